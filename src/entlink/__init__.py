@@ -1,0 +1,1 @@
+"""Order entangled pairs from a quantum link layer."""

@@ -1,0 +1,50 @@
+"""What one node or station needs to know about the network."""
+
+from msgspec import Struct
+
+from entlink.model.names import link_name
+from entlink.model.physics import Calibration
+
+Address = tuple[str, int]
+
+
+class LinkEnd(Struct, frozen=True):
+    """A link as one of its nodes sees it."""
+
+    peer: str
+    calibration: Calibration
+    peer_address: Address
+    station_address: Address
+    peer_secrets: tuple[bytes, ...]
+    """Shared with the peer. The first is used and all are accepted, so that they can rotate."""
+    station_secrets: tuple[bytes, ...]
+    """Shared with the station, and with this end's device."""
+
+
+class Application(Struct, frozen=True):
+    token_digests: tuple[bytes, ...]
+    """SHA-256 of each token that is accepted."""
+    weight: float = 1.0
+    operator: bool = False
+
+
+class NodeConfig(Struct, frozen=True):
+    name: str
+    links: tuple[LinkEnd, ...]
+    applications: dict[str, Application]
+    policy: str = "entlink"
+    retention_s: float = 3600
+    """How long a finished order can be looked up and safely retried."""
+
+
+class StationConfig(Struct, frozen=True):
+    """One link's midpoint. Each tuple has the lead's value first."""
+
+    ends: tuple[str, str]
+    calibration: Calibration
+    addresses: tuple[Address, Address]
+    secrets: tuple[tuple[bytes, ...], tuple[bytes, ...]]
+
+    @property
+    def link(self) -> str:
+        return link_name(*self.ends)

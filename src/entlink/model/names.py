@@ -1,0 +1,25 @@
+"""How links, orders and pairs are named."""
+
+NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
+"""Nodes and applications."""
+
+ORDER_ID_PATTERN = r"^[A-Za-z0-9_.:-]{1,64}\Z"
+
+
+def link_name(a: str, b: str) -> str:
+    """`lead:follower`. The end with the lower name leads."""
+    return f"{a}:{b}" if a < b else f"{b}:{a}"
+
+
+def order_name(node: str, app: str, order_id: str) -> str:
+    """The name that both ends use for an order: its ID, scoped to its requester."""
+    return f"{node}/{app}/{order_id}"
+
+
+def pair_prefix(link: str, epoch: int, nonce: int) -> str:
+    """What the IDs of one epoch's pairs share. Fixed widths make text order the pairs' order."""
+    return f"{link}/{epoch:08x}-{nonce:016x}/"
+
+
+def pair_id(prefix: str, seq: int) -> str:
+    return f"{prefix}{seq:012x}"

@@ -1,0 +1,97 @@
+"""What an application asks for, and the ways in which the answer can be no."""
+
+from enum import StrEnum
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from entlink.model.physics import Basis
+from entlink.model.time import MS
+
+MAX_PAIRS = 1_000_000_000
+MAX_DEADLINE_MS = 7 * 24 * 3600 * 1000
+MAX_HOLD_MS = 60_000
+MAX_BASES = 16
+
+Mode = Literal["keep", "measure"]
+Bases = Annotated[tuple[Basis, ...], Meta(min_length=1, max_length=MAX_BASES)]
+
+
+class Terms(Struct, frozen=True, forbid_unknown_fields=True):
+    """The part of an order that decides whether a link can serve it."""
+
+    mode: Mode
+    pairs: Annotated[int, Meta(ge=1, le=MAX_PAIRS)]
+    min_fidelity: Annotated[float, Meta(ge=0, le=1)]
+    deadline_ms: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_MS)]
+    together: bool = False
+    hold_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
+    confidence: Annotated[float, Meta(ge=0, le=1)] = 0.95
+
+    @property
+    def deadline_ns(self) -> int:
+        return int(self.deadline_ms * MS)
+
+    @property
+    def hold_ns(self) -> int:
+        return int(self.hold_ms * MS)
+
+    @property
+    def verdict_margin_ns(self) -> int:
+        """How long before the deadline a client that has heard nothing declares failure."""
+        return min(max(self.deadline_ns // 50, MS), 50 * MS)
+
+
+class Reason(StrEnum):
+    """Why an order was refused or failed."""
+
+    # The hardware cannot do it, even when idle.
+    FIDELITY_UNREACHABLE = "fidelity_unreachable"
+    TOO_FEW_QUBITS = "too_few_qubits"
+    HOPELESS = "hopeless"
+    # The link cannot do it now.
+    OVERLOADED = "overloaded"
+    OVER_SHARE = "over_share"
+    LINK_DARK = "link_dark"
+    LINK_DOWN = "link_down"
+    CATCHING_UP = "catching_up"
+    DISK_TROUBLE = "disk_trouble"
+    DRAINING = "draining"
+    TOO_MANY_ORDERS = "too_many_orders"
+    # The order is not welcome.
+    NO_SUCH_LINK = "no_such_link"
+    NOT_ACCEPTING = "not_accepting"
+    OVER_RECEIVER_LIMIT = "over_receiver_limit"
+    ID_IN_USE = "id_in_use"
+    # It was acknowledged, and then failed.
+    DEADLINE = "deadline"
+    HANDOVER_MISSED = "handover_missed"
+    CANCELLED = "cancelled"
+    NODE_UNREACHABLE = "node_unreachable"
+    HISTORY_LOST = "history_lost"
+
+
+class CounterOffer(Struct, frozen=True):
+    """A nearby order that the link would admit."""
+
+    terms: Terms
+    chance: float
+
+
+class Quote(Struct, frozen=True):
+    """A link's answer to some terms. With no `reason`, it would admit them."""
+
+    chance: float
+    reason: Reason | None = None
+    retry_after_ms: float | None = None
+    """When the same terms are worth trying again; None if they never are."""
+    counter_offers: tuple[CounterOffer, ...] = ()
+
+
+class Lost(Struct, frozen=True, order=True):
+    """A run of an order's pairs that one application did not get."""
+
+    position: int
+    count: int
+    first_pair: str
+    last_pair: str

@@ -1,0 +1,61 @@
+"""What the service knows about its hardware."""
+
+import math
+from enum import IntEnum
+
+from msgspec import Struct
+
+from entlink.model.time import MS, NEVER
+
+
+class Bell(IntEnum):
+    """Bit 0 is a phase flip and bit 1 a bit flip, applied to Φ+."""
+
+    PHI_PLUS = 0  # (|00> + |11>) / √2
+    PHI_MINUS = 1  # (|00> − |11>) / √2
+    PSI_PLUS = 2  # (|01> + |10>) / √2
+    PSI_MINUS = 3  # (|01> − |10>) / √2
+
+
+class Basis(Struct, frozen=True, forbid_unknown_fields=True):
+    """A measurement axis on the Bloch sphere, in radians. Outcome 0 lies along it."""
+
+    theta: float = 0.0
+    phi: float = 0.0
+    weight: float = 1.0
+    """How often this basis is drawn, relative to the others in its set."""
+
+
+Z = Basis()
+X = Basis(math.pi / 2)
+Y = Basis(math.pi / 2, math.pi / 2)
+
+
+def werner_fidelity(fresh: float, decay_ms: float, age_ns: float) -> float:
+    """The fidelity of a pair whose halves have both been stored for `age_ns`."""
+    return 0.25 + (fresh - 0.25) * math.exp(-age_ns / (decay_ms * MS))
+
+
+class Calibration(Struct, frozen=True):
+    """One link's hardware."""
+
+    qubits: int
+    emitters: int
+    km: float
+    attempt_hz: float
+    success_prob: float
+    fidelity: float
+    decay_ms: float
+
+    @property
+    def emitter_rate(self) -> float:
+        """Pairs a second from one attempting emitter."""
+        return self.attempt_hz * self.success_prob
+
+    def life_ns(self, min_fidelity: float) -> int:
+        """How long a stored pair stays at or above `min_fidelity`; negative if it never is."""
+        if min_fidelity > self.fidelity:
+            return -1
+        if min_fidelity <= 0.25:
+            return NEVER
+        return int(self.decay_ms * MS * math.log((self.fidelity - 0.25) / (min_fidelity - 0.25)))

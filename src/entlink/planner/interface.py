@@ -1,0 +1,92 @@
+"""What the lead of a link asks of a scheduling policy. All times are on the link's clock."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.time import NEVER
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """An order as a policy sees it. The lead keeps the last three fields up to date."""
+
+    name: str
+    flow: str
+    """Who is asking, for fairness: `node/application`."""
+    weight: float
+    terms: Terms
+    deadline: int
+    """When the requester must have heard that the order is complete."""
+    remaining: int
+    """Pairs still to commit."""
+    credit: int
+    """How many of those its readers have room for."""
+    ready: bool = False
+    """Whether both ends have it on disk. Until then it can be attempted for, but not assigned."""
+
+
+@dataclass(slots=True)
+class View:
+    """The link as the lead knows it."""
+
+    now: int
+    halves: list[int]
+    """Attempt times of the stored pairs that no order has yet, oldest first."""
+    heard_until: int
+    """Successes after this time may exist, their heralds held back as the last `Decision` asked."""
+    held: list[tuple[int, int]]
+    """(when they should be free, how many) for the qubits of committed pairs."""
+    handover_ns: int
+    """The usual time from a commit until both applications have its pairs."""
+    slow_handover_ns: int
+    """The same for nearly the slowest recent ones."""
+
+
+class Share(NamedTuple):
+    """A measured order's place in the schedule."""
+
+    job: Job
+    weight: int
+    first: int
+    """How many more of its pairs, past those committed, go before any stored pair."""
+    batch_ns: int
+
+
+@dataclass(slots=True)
+class Decision:
+    assign: list[tuple[Job, list[int]]] = field(default_factory=list)
+    """Commit these halves, oldest first, to these stored orders."""
+    drop: list[int] = field(default_factory=list)
+    fail: list[tuple[Job, Reason]] = field(default_factory=list)
+    stock: int = 0
+    """Store pairs until this many are unassigned; the link's qubit count or more means always."""
+    report_at: int = 0
+    """Herald without delay once this many are unassigned."""
+    report_within_ns: int = 0
+    """Until then, a herald may wait this long."""
+    shares: list[Share] = field(default_factory=list)
+    wake_at: int = NEVER
+
+
+class Policy(Protocol):
+    """One link's admission and schedule. `entlink.planner.policies.create` makes one by name."""
+
+    def quote(self, job: Job, view: View) -> Quote:
+        """What `admit` would answer, changing nothing."""
+
+    def admit(self, job: Job, view: View) -> Quote:
+        """Take the job on, unless the answer has a reason."""
+
+    def restore(self, job: Job, view: View) -> None:
+        """Take on a job that was admitted before a restart."""
+
+    def remove(self, job: Job) -> None:
+        """The job has all its pairs, or has failed."""
+
+    def decide(self, view: View) -> Decision:
+        """Called after anything changes, and at `wake_at`.
+
+        `stock` and `report_at` describe the link once `assign`, `drop` and `fail` are carried out.
+        The lead fails an order at its deadline whatever the policy does.
+        """

@@ -1,0 +1,1 @@
+"""What travels between processes: the message formats and the channel that carries them."""

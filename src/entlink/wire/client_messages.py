@@ -1,0 +1,366 @@
+"""The client protocol: one JSON object a line, on a stream socket.
+
+Times are nanoseconds on the client's own monotonic clock, from any origin. Each request carries a
+reading of that clock, from which the node converts its limits, always erring on the early side.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Quote, Reason, Terms
+from entlink.model.physics import Basis, Calibration, X, Z
+
+VERSION = 1
+MAX_REQUEST_BYTES = 64 * 1024
+DEFAULT_BASES = (Z, X)
+
+Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
+OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
+OrderName = Annotated[str, Meta(max_length=200)]
+"""`node/application/id`, the same at both ends."""
+Count = Annotated[int, Meta(ge=0, le=1 << 61)]
+Pattern = Annotated[str, Meta(max_length=130)]
+Outcome = Literal["fulfilled", "failed"]
+State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
+
+
+def _snake_case(name: str) -> str:
+    return "".join(f"_{c.lower()}" if c.isupper() else c for c in name)[1:]
+
+
+class _Request(Struct, tag=_snake_case, kw_only=True, forbid_unknown_fields=True):
+    now: Count
+
+
+class _Question(_Request, kw_only=True):
+    """A request with exactly one answer, which repeats `ref`. `error` can answer any."""
+
+    ref: Count
+
+
+class _Event(Struct, tag=_snake_case, omit_defaults=True):
+    pass
+
+
+# Client to node
+
+
+class Hello(_Request):
+    """The first line. `client` is random, and stays the same when the client reconnects."""
+
+    version: int
+    app: Name
+    token: Annotated[str, Meta(max_length=256)]
+    client: OrderId
+
+
+class Pong(_Request):
+    """A fresh clock reading. Send it at once on `ping`: a hand-over may be waiting."""
+
+
+class Accept(_Question):
+    """Receive orders on this connection, including open ones that no connection is reading."""
+
+    senders: Annotated[tuple[Pattern, ...], Meta(max_length=256)]
+    """Shell patterns for `node/application`. None at all stops accepting."""
+    max_pairs: Count = MAX_PAIRS
+    max_hold_ms: float = MAX_HOLD_MS
+    max_open: Count = 256
+    bases: Bases = DEFAULT_BASES
+
+
+class Order(_Request):
+    """Answered by `acknowledged` or `refused`; by `status` if another client placed this ID."""
+
+    id: OrderId
+    peer: Name
+    receiver: Name
+    terms: Terms
+    submitted: Count
+    """When the deadline started to run. A retry repeats it."""
+    bases: Bases = DEFAULT_BASES
+
+
+class GetQuote(_Question):
+    peer: Name
+    terms: Terms
+
+
+class Ack(_Request):
+    """The application has the pairs before position `through`, except for all those in `lost`."""
+
+    order: OrderName
+    through: Count
+    lost: tuple[Lost, ...] = ()
+
+
+class Resume(_Request):
+    """Carry on with an order on a new connection. It is an `ack` too, answered by `status`."""
+
+    order: OrderName
+    peer: Name
+    through: Count
+    lost: tuple[Lost, ...] = ()
+    send_from: Count = 0
+    """The first position that the client has not seen, if that is past `through`."""
+    take_over: bool = False
+    """Become the holder of a measured order whose requesting client is gone."""
+
+
+class Verdict(_Request):
+    """The holder's last word. Repeat it after each reconnection, until `recorded`."""
+
+    order: OrderName
+    peer: Name
+    outcome: Outcome
+    reason: Reason | None = None
+    hurry: bool = False
+    """Sync it now, not with the next batch: the client is waiting to close."""
+
+
+class Cancel(_Question):
+    """Answered by `ok` once passed on. The order's outcome says whether it came in time."""
+
+    order: OrderName
+
+
+class LookUp(_Question):
+    order: OrderName
+
+
+class Rotation(Struct, tag="rotate", forbid_unknown_fields=True):
+    pair: str
+    axis: Literal["x", "y", "z"]
+    angle: float
+
+
+class Measurement(Struct, tag="measure", forbid_unknown_fields=True):
+    pair: str
+    basis: Basis
+
+
+class Operate(_Question):
+    """Act on stored qubits, in order. Repeating a `ref` after a reconnection is safe."""
+
+    actions: Annotated[list[Rotation | Measurement], Meta(min_length=1, max_length=256)]
+
+
+class Release(_Request):
+    pairs: list[str]
+
+
+class GetLinks(_Question):
+    pass
+
+
+class Inspect(_Question):
+    """Operators only: the node's state and counters, with one link's queue and memory if named."""
+
+    peer: Name | None = None
+
+
+class Drain(_Question):
+    """Operators only: refuse new orders, or stop refusing them."""
+
+    draining: bool = True
+
+
+Request = (
+    Hello | Pong | Accept | Order | GetQuote | Ack | Resume | Verdict | Cancel | LookUp
+    | Operate | Release | GetLinks | Inspect | Drain
+)  # fmt: skip
+
+
+# Node to client
+
+
+class Welcome(_Event):
+    node: str
+    version: int
+
+
+class Ping(_Event):
+    pass
+
+
+class Ok(_Event):
+    ref: int
+
+
+class Error(_Event):
+    """With no `ref`, the node closes the connection after this line."""
+
+    code: Literal["malformed", "too_large", "version", "denied", "too_fast", "busy", "invalid"]
+    message: str
+    ref: int | None = None
+
+
+class Acknowledged(_Event):
+    order: str
+    chance: float
+
+
+class Refused(_Event):
+    order: str
+    quote: Quote
+
+
+class Quoted(_Event):
+    ref: int
+    quote: Quote
+
+
+class Incoming(_Event):
+    """An order for this receiver. Its pairs follow, from `position`."""
+
+    order: str
+    peer: str
+    terms: Terms
+    bases: tuple[Basis, ...]
+    position: int = 0
+    lost: tuple[Lost, ...] = ()
+    """What this end has already reported lost."""
+
+
+class _Pairs(_Event):
+    """Consecutive pairs of an order. A pair's ID is `prefix` and its number in 12 hex digits."""
+
+    order: str
+    position: int
+    prefix: str
+    seqs: list[int]
+    bells: list[int]
+
+
+class StoredPairs(_Pairs):
+    """Hand these over only while the clock reads less than `deliver_by`; else they are lost."""
+
+    deliver_by: int
+    born: list[int]
+    """No later than each pair's attempt time: its fidelity bound decays from here."""
+    fidelity: float
+    decay_ms: float
+
+
+class MeasuredPairs(_Pairs):
+    bases: list[int]
+    """Indexes into this end's bases."""
+    outcomes: list[int]
+
+
+class LostPairs(_Pairs):
+    """Committed pairs that this end cannot hand over. Report them, and list them in `ack`."""
+
+
+class Void(_Event):
+    """Everything that the other application has reported lost so far."""
+
+    order: str
+    lost: tuple[Lost, ...]
+
+
+class Complete(_Event):
+    """To the holder: the receiver has every pair. With its own in hand and in time, fulfilled."""
+
+    order: str
+    through: int
+
+
+class Ended(_Event):
+    """To the holder, always `failed`. To the receiver, the outcome, or `unconfirmed`."""
+
+    order: str
+    state: State
+    reason: Reason | None = None
+    through: int = 0
+    """How many pairs were committed. All of them come before this line."""
+
+
+class Recorded(_Event):
+    """Both disks have the verdict, or the order is unknown to them."""
+
+    order: str
+
+
+class Status(_Event):
+    """An order as this end knows it. Answers `look_up` (with `ref`), `resume` and a reused ID."""
+
+    order: str
+    state: State
+    ref: int | None = None
+    reason: Reason | None = None
+    holding: bool = False
+    """Whether this client holds the order, or for a receiver, reads it."""
+    peer: str | None = None
+    receiver: str | None = None
+    terms: Terms | None = None
+    bases: tuple[Basis, ...] = ()
+    chance: float | None = None
+    remaining_ms: float | None = None
+    """A lower bound on the time to the deadline."""
+    committed: int = 0
+    acknowledged: tuple[int, int] = (0, 0)
+    """The requester's cursor and the receiver's."""
+    lost: tuple[Lost, ...] = ()
+    void: tuple[Lost, ...] = ()
+    refusal: Quote | None = None
+    """For an unknown order that this node recently refused."""
+
+
+class Results(_Event):
+    """For each action: the measured bit, 0 for a rotation, or null if the qubit was gone."""
+
+    ref: int
+    results: list[int | None]
+
+
+LinkState = Literal["idle", "busy", "overloaded", "dark", "catching_up", "down"]
+
+
+class Neighbour(Struct):
+    peer: str
+    calibration: Calibration
+    state: LinkState
+
+
+class Links(_Event):
+    ref: int
+    links: list[Neighbour]
+
+
+class LinkReport(Struct):
+    """Counters run from the node's start, and count the orders placed at this end."""
+
+    peer: str
+    state: LinkState
+    leads: bool
+    epoch: int
+    open_orders: int
+    counters: dict[str, int]
+    """`acknowledged`, `fulfilled`, `pairs`, `refused:REASON` and `failed:REASON`."""
+    wait_ms_buckets: dict[str, int]
+    """Fulfilled stored orders by the time that they took, keyed by each bucket's upper edge."""
+    queue: list[Status] = []
+    spare_ages_ms: list[float] = []
+    """At the lead, the stored halves that no order has yet."""
+    held_qubits: int = 0
+
+
+class Report(_Event):
+    ref: int
+    node: str
+    uptime_s: float
+    clients: int
+    draining: bool
+    disk_trouble: str | None
+    counters: dict[str, int]
+    links: list[LinkReport]
+
+
+Event = (
+    Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
+    | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Results | Links
+    | Report
+)  # fmt: skip
