@@ -1,0 +1,1 @@
+"""Checks the promises from what the applications and the simulator recorded."""

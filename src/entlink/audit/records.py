@@ -1,0 +1,285 @@
+"""The lines of history.jsonl and truth.jsonl. Recorders may import this module; it is light.
+
+A file is any number of parts, joined end to end. Each part starts with a `Header`, which names the
+clock of its times: integer nanoseconds of the recording host's CLOCK_BOOTTIME, or true time in a
+virtual run. One application's records, and one link's truth, come in the order in which they were
+written; nothing else needs sorting.
+
+An order is named `node/application/id`, and a link `a:b` with the lower name first. A pair's ID is
+its `prefix`, which starts with the link's name and a slash, and its number in 12 hex digits.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+VERSION = 1
+
+
+def _snake_case(name: str) -> str:
+    return "".join(f"_{c.lower()}" if c.isupper() else c for c in name)[1:]
+
+
+class _Record(Struct, tag=_snake_case, omit_defaults=True, gc=False):
+    pass
+
+
+class Header(_Record):
+    """`clock` is the same for all that read one clock, such as the host's boot ID."""
+
+    version: int
+    clock: str
+
+
+# history.jsonl: the run
+
+
+class RunStarted(_Record):
+    """The scenario's times count from `t`. This part's clock is the audit's reference."""
+
+    t: int
+
+
+class RunEnded(_Record):
+    """The applications recorded everything up to `t`. What is due later is not judged."""
+
+    t: int
+
+
+class Fault(_Record):
+    """A fault as it was really injected, in the words of faults.csv or any others.
+
+    It lasts until the target was running again. These add to the scenario's own schedule.
+    """
+
+    t: int
+    until: int
+    action: str
+    target: str
+    value: float = 0.0
+
+
+class ClockSample(_Record):
+    """A round trip: at some moment from `t` to `until`, the clock named `clock` read `reading`."""
+
+    t: int
+    until: int
+    clock: str
+    reading: int
+
+
+# history.jsonl: the applications
+
+
+class _ByApplication(_Record):
+    t: int
+    node: str
+    app: str
+
+
+class Started(_ByApplication):
+    """A new client. Optional for an application's first one."""
+
+
+class Killed(_ByApplication):
+    """The application's client was lost, with all that it had not recorded."""
+
+
+class Frozen(_ByApplication):
+    """The application's process did not run until `until`: a pause, or a measured stall."""
+
+    until: int
+
+
+class NotReading(_ByApplication):
+    """The application ran, but on purpose did not read or save its streams until `until`."""
+
+    until: int
+
+
+class _AboutOrder(_ByApplication):
+    order: str
+
+
+class Asked(Struct, frozen=True, omit_defaults=True, gc=False):
+    mode: Literal["keep", "measure"]
+    pairs: int
+    min_fidelity: float
+    deadline_ms: float
+    together: bool = False
+    hold_ms: float = 0.0
+    confidence: float = 0.95
+
+
+class Submitted(_AboutOrder):
+    """`t` is when the deadline started to run."""
+
+    peer: str
+    receiver: str
+    terms: Asked
+    row: int | None = None
+    """Its row of orders.csv, from 0."""
+    deadline_at: int | None = None
+    """When the requester's own clock reaches the deadline, if that clock is not the recorder's."""
+
+
+class Offer(Struct, frozen=True, gc=False):
+    terms: Asked
+    chance: float
+
+
+class Refused(_AboutOrder):
+    reason: str
+    chance: float
+    retry_after_ms: float | None = None
+    counter_offers: tuple[Offer, ...] = ()
+
+
+class Acknowledged(_AboutOrder):
+    chance: float
+
+
+class Incoming(_AboutOrder):
+    """The receiver was told of an order."""
+
+    terms: Asked
+
+
+class _Pairs(_AboutOrder):
+    """Consecutive pairs of an order, as the client reported them to this application."""
+
+    prefix: str
+    seqs: list[int]
+    bells: bytes
+
+
+class Stored(_Pairs):
+    """`t` is the delivery time on the handles, and `bounds` their lower bounds on the fidelity."""
+
+    bounds: list[float]
+
+
+class Measured(_Pairs):
+    """One byte a pair. `bases` are indexes into this end's bases."""
+
+    bases: bytes
+    bits: bytes
+
+
+class Lost(_Pairs):
+    """Reported, but not handed over."""
+
+
+class Void(_AboutOrder):
+    """The other end lost the order's pairs with IDs from `first_pair` to `last_pair`."""
+
+    first_pair: str
+    last_pair: str
+
+
+class Released(_AboutOrder):
+    """The application released or measured this many of the order's qubits."""
+
+    count: int
+
+
+class Cursor(_AboutOrder):
+    """The application has saved the pairs before position `through`, counting lost ones."""
+
+    through: int
+
+
+class Resumed(_AboutOrder):
+    """A new client carries on from position `through`: what came later was never saved.
+
+    At the requester, it has taken the order over.
+    """
+
+    through: int
+
+
+class Cancelled(_AboutOrder):
+    """The application asked to cancel."""
+
+
+class Outcome(_AboutOrder):
+    """At either end. An order that got no answer fails too. Only a receiver sees `unconfirmed`."""
+
+    state: Literal["fulfilled", "failed", "unconfirmed"]
+    reason: str | None = None
+
+
+class LookedUp(_AboutOrder):
+    """`t` is when the answer came, and `asked` when the question was put."""
+
+    asked: int
+    state: str
+    reason: str | None = None
+
+
+OrderRecord = (
+    Submitted | Refused | Acknowledged | Incoming | Stored | Measured | Lost | Void | Released
+    | Cursor | Resumed | Cancelled | Outcome | LookedUp
+)  # fmt: skip
+HistoryRecord = (
+    Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
+    | OrderRecord
+)  # fmt: skip
+
+
+# truth.jsonl
+
+
+class Born(_Record):
+    """A stored pair was heralded. `t`, its true attempt time, names its halves on the link."""
+
+    t: int
+    prefix: str
+    seq: int
+    bell: int
+    late_ns: int = 0
+    """How long after it was due the simulator got round to it."""
+
+
+class HalvesEnded(_Record):
+    """The halves at `node` of the pairs born at these times were released, measured or reset."""
+
+    t: int
+    link: str
+    node: str
+    born: list[int]
+    by_application: bool
+
+
+class MeasuredBatch(_Record):
+    """Pairs attempted from `t` to `until`, and measured at once. `a` is the lower-named end."""
+
+    t: int
+    until: int
+    prefix: str
+    seqs: list[int]
+    bells: bytes
+    bases_a: bytes
+    bits_a: bytes
+    bases_b: bytes
+    bits_b: bytes
+    late_ns: int = 0
+
+
+class Down(_Record):
+    """The link's simulator was not running. With `truth_lost`, records from then may be missing."""
+
+    t: int
+    until: int
+    link: str
+    truth_lost: bool = False
+
+
+class Closed(_Record):
+    """The simulator stopped cleanly: the link's truth is complete up to `t`."""
+
+    t: int
+    link: str
+
+
+TruthRecord = Header | Born | HalvesEnded | MeasuredBatch | Down | Closed
