@@ -1,0 +1,38 @@
+"""The actions that faults.csv may name."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+MAX_SKEW_MS = 1e12
+MAX_DELAY_MS = 3_600_000
+MAX_ROLLBACK_S = 1e9
+
+
+class Action(Struct, frozen=True):
+    target: Literal["node", "link", "any"]
+    """What it can be aimed at, besides `*`."""
+    value: tuple[float, float] | None = None
+    """The range of its `value`, if it takes one."""
+    virtual_only: bool = False
+    """Only the virtual cluster can do it."""
+
+
+_FRACTION = (0.0, 1.0)
+
+ACTIONS: dict[str, Action] = {
+    "kill": Action("node"),
+    "pause": Action("node"),
+    "wipe": Action("node"),
+    "rollback": Action("node", (0, MAX_ROLLBACK_S)),
+    "skew": Action("node", (-MAX_SKEW_MS, MAX_SKEW_MS)),
+    "kill_station": Action("link"),
+    "pause_station": Action("link"),
+    "wipe_station": Action("link"),
+    "dark": Action("link"),
+    "cut": Action("any"),
+    "loss": Action("any", _FRACTION),
+    "duplicate": Action("any", _FRACTION),
+    "reorder": Action("any", _FRACTION),
+    "delay": Action("any", (0, MAX_DELAY_MS)),
+}

@@ -1,0 +1,138 @@
+"""Reads a scenario folder and checks every value before anything starts."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from entlink.model.names import link_name
+from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Mode
+from entlink.scenario import cells
+from entlink.scenario.actions import ACTIONS
+from entlink.scenario.rows import EVERYWHERE, Fault, Link, Order, Scenario
+from entlink.scenario.table import ScenarioError, Table
+
+Value = TypeVar("Value")
+
+MAX_QUBITS = 1024
+MAX_KM = 20_000
+MAX_ATTEMPT_HZ = 1e12
+MAX_DECAY_MS = 1e12
+MAX_TIME_S = 1e9
+
+_MODES: tuple[Mode, ...] = ("keep", "measure")
+
+
+def read_scenario(folder: Path, *, virtual: bool = False) -> Scenario:
+    """With `virtual`, faults.csv may also name the actions that only a virtual cluster has."""
+    if not folder.is_dir():
+        raise ScenarioError(f"{folder} is not a folder; a scenario is links.csv and orders.csv")
+    links = read_links(folder / "links.csv")
+    orders = read_orders(folder / "orders.csv", links)
+    faults_path = folder / "faults.csv"
+    faults = read_faults(faults_path, links, virtual=virtual) if faults_path.exists() else []
+    return Scenario(links, orders, faults)
+
+
+def read_links(path: Path) -> list[Link]:
+    table = Table(path, Link.__struct_fields__)
+    links = list(
+        map(
+            Link,
+            table.column("a", cells.name),
+            table.column("b", cells.name),
+            table.column("qubits", partial(cells.count, table, MAX_QUBITS)),
+            table.column("emitters", partial(cells.count, table, MAX_QUBITS)),
+            table.column("km", partial(cells.number, table, 0, MAX_KM)),
+            table.column("attempt_hz", partial(cells.positive, table, MAX_ATTEMPT_HZ)),
+            table.column("success_prob", partial(cells.positive, table, 1)),
+            table.column("fidelity", partial(cells.number, table, 0.25, 1)),
+            table.column("decay_ms", partial(cells.positive, table, MAX_DECAY_MS)),
+        )
+    )
+    if not links:
+        raise ScenarioError(f"{path} has no links below its header")
+    first_seen: dict[str, int] = {}
+    for index, link in enumerate(links):
+        if link.a == link.b:
+            raise table.error(index, "b", "is at both ends of the link")
+        if link.emitters > link.qubits:
+            raise table.error(index, "emitters", f"is more than the link's {link.qubits} qubits")
+        if (first := first_seen.setdefault(link.name, index)) != index:
+            row = table.row_number(first)
+            raise table.error(index, "b", f"is already joined to {link.a} in row {row}")
+    return links
+
+
+def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
+    table = Table(path, Order.__struct_fields__)
+    nodes = {end for link in links for end in (link.a, link.b)}
+    modes = table.column("mode", partial(cells.word, _MODES))
+
+    def node(cell: str) -> str:
+        if cell not in nodes:
+            raise ValueError("is not a node in links.csv")
+        return cell
+
+    def for_stored_pairs(column: str, parse: Callable[[str], Value], unused: Value) -> list[Value]:
+        values = table.column(column, lambda cell: parse(cell) if cell else None)
+        for index, value in enumerate(values):
+            if value is None and modes[index] == "keep":
+                raise table.error(index, column, "needs a value in a keep order")
+        return [unused if value is None else value for value in values]
+
+    orders = list(
+        map(
+            Order,
+            table.column("at_s", partial(cells.number, table, 0, MAX_TIME_S)),
+            table.column("app", cells.name),
+            table.column("node", node),
+            table.column("peer", node),
+            modes,
+            table.column("pairs", partial(cells.count, table, MAX_PAIRS)),
+            table.column("min_fidelity", partial(cells.number, table, 0, 1)),
+            table.column("deadline_ms", partial(cells.positive, table, MAX_DEADLINE_MS)),
+            for_stored_pairs("together", cells.truth, False),
+            for_stored_pairs("hold_ms", partial(cells.number, table, 0, MAX_HOLD_MS), 0.0),
+        )
+    )
+    joined = {ends for link in links for ends in ((link.a, link.b), (link.b, link.a))}
+    for index, order in enumerate(orders):
+        if (order.node, order.peer) not in joined:
+            raise table.error(index, "peer", f"has no link to {order.node} in links.csv")
+    return orders
+
+
+def read_faults(path: Path, links: Sequence[Link], *, virtual: bool = False) -> list[Fault]:
+    table = Table(path, Fault.__struct_fields__)
+    kinds = {end: "node" for link in links for end in (link.a, link.b)}
+    kinds |= {link.name: "link" for link in links}
+
+    def target(cell: str) -> str:
+        a, colon, b = cell.partition(":")
+        name = link_name(a.strip(), b.strip()) if colon else cell
+        if name != EVERYWHERE and name not in kinds:
+            raise ValueError(f"is not a {'link' if colon else 'node'} in links.csv")
+        return name
+
+    rows = zip(
+        table.column("at_s", partial(cells.number, table, 0, MAX_TIME_S)),
+        table.column("action", partial(cells.word, ACTIONS)),
+        table.column("target", target),
+        table.column("for_s", partial(cells.number, table, 0, MAX_TIME_S)),
+        table.column("value", str),
+        strict=True,
+    )
+    faults = []
+    for index, (at_s, name, aimed_at, for_s, cell) in enumerate(rows):
+        action = ACTIONS[name]
+        if action.virtual_only and not virtual:
+            raise table.error(index, "action", "works only with --virtual")
+        if aimed_at != EVERYWHERE and action.target not in ("any", kinds[aimed_at]):
+            raise table.error(index, "target", f"is not a {action.target}, which {name} needs")
+        try:
+            value = cells.number(table, *action.value, cell) if action.value else 0.0
+        except ValueError as problem:
+            raise table.error(index, "value", str(problem)) from None
+        faults.append(Fault(at_s, name, aimed_at, for_s, value))
+    return faults

@@ -1,0 +1,113 @@
+"""One type for each file of a scenario. The fields are the columns, in order."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from entlink.model.names import link_name
+from entlink.model.orders import Mode, Terms
+from entlink.model.physics import Calibration
+
+EVERYWHERE = "*"
+
+
+class Link(Struct, frozen=True):
+    a: str
+    b: str
+    qubits: int
+    emitters: int
+    km: float
+    attempt_hz: float
+    success_prob: float
+    fidelity: float
+    decay_ms: float
+
+    @property
+    def name(self) -> str:
+        return link_name(self.a, self.b)
+
+    @property
+    def calibration(self) -> Calibration:
+        return Calibration(
+            self.qubits,
+            self.emitters,
+            self.km,
+            self.attempt_hz,
+            self.success_prob,
+            self.fidelity,
+            self.decay_ms,
+        )
+
+
+class Order(Struct, frozen=True, gc=False):
+    """At `at_s`, `app` at `node` orders from the application of the same name at `peer`."""
+
+    at_s: float
+    app: str
+    node: str
+    peer: str
+    mode: Mode
+    pairs: int
+    min_fidelity: float
+    deadline_ms: float
+    together: bool
+    hold_ms: float
+
+    @property
+    def link(self) -> str:
+        return link_name(self.node, self.peer)
+
+    @property
+    def kind(self) -> str:
+        """What reports group applications by: the name up to its first hyphen."""
+        return self.app.partition("-")[0]
+
+    @property
+    def terms(self) -> Terms:
+        if self.mode == "measure":
+            return Terms("measure", self.pairs, self.min_fidelity, self.deadline_ms)
+        return Terms(
+            "keep", self.pairs, self.min_fidelity, self.deadline_ms, self.together, self.hold_ms
+        )
+
+
+class Fault(Struct, frozen=True):
+    at_s: float
+    action: str
+    """A key of `actions.ACTIONS`."""
+    target: str
+    """A node, a link as `lead:follower`, or `*`."""
+    for_s: float
+    value: float = 0
+
+    @property
+    def until_s(self) -> float:
+        return self.at_s + self.for_s
+
+    def touches(self, link: Link) -> bool:
+        return self.target in (EVERYWHERE, link.a, link.b, link.name)
+
+
+class Scenario(Struct, frozen=True):
+    """Rows keep the order of their files, which need not be the order of their times."""
+
+    links: Sequence[Link]
+    orders: Sequence[Order] = ()
+    faults: Sequence[Fault] = ()
+
+    @property
+    def nodes(self) -> list[str]:
+        return sorted({end for link in self.links for end in (link.a, link.b)})
+
+    @property
+    def applications(self) -> dict[str, list[str]]:
+        """For each node, the applications that order or receive there."""
+        names: dict[str, set[str]] = {node: set() for node in self.nodes}
+        for order in self.orders:
+            names[order.node].add(order.app)
+            names[order.peer].add(order.app)
+        return {node: sorted(apps) for node, apps in names.items()}
+
+    @property
+    def last_order_s(self) -> float:
+        return max((order.at_s for order in self.orders), default=0.0)

@@ -1,0 +1,129 @@
+"""CSV as spreadsheets save it, with errors that name the file, the row and the column."""
+
+import csv
+import io
+import re
+from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import TypeVar
+
+Value = TypeVar("Value")
+
+DELIMITERS = ",;\t|"
+MAX_ROWS_ABOVE_HEADER = 50
+
+_SURE_DECIMAL = re.compile(r"[-+]?(?:0?([.,])\d+|\d+([.,])(?:\d{1,2}|\d{4,}))(?:[eE][-+]?\d+)?")
+
+
+class ScenarioError(ValueError):
+    """A scenario file cannot be used. The message says where and why."""
+
+
+class Table:
+    """The named columns of one file. Rows are numbered as a spreadsheet shows them."""
+
+    def __init__(self, path: Path, columns: Sequence[str]) -> None:
+        self.path = path
+        self._row_numbers: list[int] = []
+        text = _read_text(path)
+        self.delimiter, header_row, header = self._find_header(text, columns)
+        rows = self._body(text, header_row, len(header))
+        self._cells = {name: [row[at] for row in rows] for at, name in enumerate(header)
+                       if name in columns}  # fmt: skip
+
+    def column(self, name: str, parse: Callable[[str], Value]) -> list[Value]:
+        """Every cell of a column. `parse` raises ValueError with what a cell should have been."""
+        cells = self._cells[name]
+        values: dict[str, Value] = {}
+        for cell in dict.fromkeys(cells):
+            try:
+                values[cell] = parse(cell.strip())
+            except ValueError as problem:
+                raise self.error(cells.index(cell), name, str(problem)) from None
+        return [values[cell] for cell in cells]
+
+    def error(self, index: int, column: str, problem: str) -> ScenarioError:
+        cell = self._cells[column][index].strip()
+        shown = repr(cell[:80]) if cell else "the empty cell"
+        return ScenarioError(
+            f"{self.path}, row {self.row_number(index)}, column {column}: {shown} {problem}"
+        )
+
+    def row_number(self, index: int) -> int:
+        return self._row_numbers[index]
+
+    @cached_property
+    def decimal_mark(self) -> str | None:
+        """The one that the file's unambiguous numbers use; None if they do not settle it."""
+        cells = {cell for column in self._cells.values() for cell in column}
+        matches = (_SURE_DECIMAL.fullmatch(cell.strip()) for cell in cells)
+        marks = {match[1] or match[2] for match in matches if match}
+        if not marks and self.delimiter == ",":
+            return "."
+        return marks.pop() if len(marks) == 1 else None
+
+    def _find_header(self, text: str, columns: Sequence[str]) -> tuple[str, int, list[str]]:
+        """The delimiter, row number and names of the row that holds most of the columns."""
+        lines = io.StringIO(text)
+        top = [lines.readline() for _ in range(MAX_ROWS_ABOVE_HEADER + 1)]
+        try:
+            candidates = [
+                (delimiter, number, [_column_name(cell) for cell in row])
+                for delimiter in DELIMITERS
+                for number, row in enumerate(_rows("".join(top), delimiter), 1)
+            ]
+        except csv.Error as problem:
+            raise ScenarioError(f"{self.path} is not a CSV file: {problem}") from None
+        wanted = set(columns)
+        best = max(candidates, key=lambda c: len(wanted.intersection(c[2])), default=None)
+        if best is None or wanted.isdisjoint(best[2]):
+            raise ScenarioError(f"{self.path} has no header row; it needs {','.join(columns)}")
+        _, number, header = best
+        for name in columns:
+            if header.count(name) != 1:
+                problem_text = "appears twice in" if name in header else "is missing from"
+                raise ScenarioError(
+                    f"{self.path}, row {number}: column {name} {problem_text} the header"
+                )
+        while not header[-1]:
+            header.pop()
+        return best
+
+    def _body(self, text: str, header_row: int, width: int) -> list[list[str]]:
+        rows = []
+        number = 0
+        try:
+            for number, row in enumerate(_rows(text, self.delimiter), 1):
+                if number <= header_row or not "".join(row).strip():
+                    continue
+                if len(row) != width:
+                    if "".join(row[width:]).strip():
+                        raise ScenarioError(
+                            f"{self.path}, row {number}: more cells than the header's {width}; "
+                            f"put quotes around any value that contains {self.delimiter!r}"
+                        )
+                    row += [""] * (width - len(row))
+                rows.append(row)
+                self._row_numbers.append(number)
+        except csv.Error as problem:
+            raise ScenarioError(f"{self.path}, row {number + 1}: {problem}") from None
+        return rows
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError as problem:
+        row = problem.object.count(b"\n", 0, problem.start) + 1
+        raise ScenarioError(f'{path}, row {row}: not UTF-8 text; save it as "CSV UTF-8"') from None
+    except OSError as problem:
+        raise ScenarioError(f"{path}: {problem.strerror}") from None
+
+
+def _rows(text: str, delimiter: str) -> Iterator[list[str]]:
+    return csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+
+
+def _column_name(cell: str) -> str:
+    return "_".join(cell.casefold().replace("-", " ").split())

@@ -1,0 +1,25 @@
+"""Writes a scenario folder."""
+
+import csv
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from entlink.scenario.rows import Fault, Link, Order, Scenario
+
+
+def write_scenario(scenario: Scenario, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    _write(folder / "links.csv", Link.__struct_fields__, scenario.links)
+    _write(folder / "orders.csv", Order.__struct_fields__, scenario.orders)
+    _write(folder / "faults.csv", Fault.__struct_fields__, scenario.faults)
+
+
+def _write(path: Path, header: Sequence[str], rows: Iterable[Struct]) -> None:
+    with path.open("w", newline="", encoding="utf-8") as file:
+        out = csv.writer(file, lineterminator="\n")
+        out.writerow(header)
+        for row in rows:
+            out.writerow([str(v).lower() if isinstance(v, bool) else v for v in astuple(row)])
