@@ -1,0 +1,1 @@
+"""Runs the protocol cores for real: files, sockets, clocks and processes."""

@@ -1,0 +1,85 @@
+"""Host names and ports."""
+
+import errno
+import ipaddress
+import random
+import socket
+from collections.abc import Iterable
+
+from entlink.model.config import Address
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.network import Endpoint
+
+LOOPBACK = "127.0.0.1"
+DEFAULT_BASE_PORT = 7000
+"""For separate machines, where we cannot see which ports are free."""
+FREE_PORTS = range(16384, 32768)
+"""Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port."""
+PORT_SEARCHES = 200
+
+
+def is_loopback(host: str) -> bool:
+    return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
+
+
+def _is_numeric(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def family_of(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def listening_address(endpoint: Endpoint) -> Address:
+    """A part placed by host name listens everywhere: its own machine may resolve that oddly."""
+    if _is_numeric(endpoint.host):
+        return endpoint.host, endpoint.port
+    return LOOPBACK if is_loopback(endpoint.host) else "0.0.0.0", endpoint.port
+
+
+class Resolver:
+    """Turns endpoints into numeric addresses, asking once for each name."""
+
+    def __init__(self, own_host: str) -> None:
+        self._family = family_of(own_host)
+        self._known: dict[str, str] = {}
+
+    def __call__(self, endpoint: Endpoint) -> Address:
+        host = endpoint.host
+        if host not in self._known:
+            try:
+                found = socket.getaddrinfo(host, None, self._family, socket.SOCK_DGRAM)
+            except (OSError, UnicodeError) as error:
+                raise NetworkError(f"cannot resolve the host {host!r}: {error}") from error
+            self._known[host] = str(found[0][4][0])
+        return self._known[host], endpoint.port
+
+
+def free_base_port(hosts: Iterable[str], count: int) -> int:
+    """The first of `count` ports that are free now on each of these loopback hosts.
+
+    The choice is random, so that networks which are set up together but not yet running are
+    unlikely to meet.
+    """
+    if count < len(FREE_PORTS):
+        for _ in range(PORT_SEARCHES):
+            base = random.SystemRandom().randrange(FREE_PORTS.start, FREE_PORTS.stop - count)
+            if all(is_free(host, port) for host in hosts for port in range(base, base + count)):
+                return base
+    raise NetworkError(f"found no run of {count} free ports: give a base port")
+
+
+def is_free(host: str, port: int) -> bool:
+    for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
+        with socket.socket(family_of(host), kind) as probe:
+            try:
+                probe.bind((host, port))
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise NetworkError(f"cannot listen on {host}: {error.strerror}") from error
+                return False
+    return True

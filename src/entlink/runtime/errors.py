@@ -1,0 +1,9 @@
+"""What can go wrong in setting up and running a network."""
+
+
+class NetworkError(Exception):
+    """A network cannot be made, read, changed or run. The message tells the operator why."""
+
+
+class NotReady(NetworkError):
+    """Some links did not come into service in time."""

@@ -1,0 +1,48 @@
+"""Where a network's files are."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Layout:
+    """A network's folder. A part is a node or a station process, and their names never clash."""
+
+    directory: Path
+
+    @property
+    def network_file(self) -> Path:
+        return self.directory / "network.json"
+
+    def secrets(self, part: str) -> Path:
+        return self.directory / "secrets" / f"{part}.json"
+
+    @property
+    def rotation_file(self) -> Path:
+        """The new secrets, while a rotation is under way."""
+        return self.directory / "rotation.json"
+
+    def credential(self, node: str, app: str) -> Path:
+        return self.directory / "credentials" / node / f"{app}.json"
+
+    def node_disk(self, node: str) -> Path:
+        return self.directory / "data" / node
+
+    @property
+    def nature(self) -> Path:
+        """The simulator's clocks and stored halves, which outlive its processes."""
+        return self.directory / "nature"
+
+    def truth(self, station: str) -> Path:
+        return self.directory / "truth" / f"{station}.jsonl"
+
+    def truth_files(self) -> list[Path]:
+        return sorted((self.directory / "truth").glob("*.jsonl"))
+
+    def log(self, part: str) -> Path:
+        return self.directory / "logs" / f"{part}.jsonl"
+
+    @property
+    def run(self) -> Path:
+        """Lock files of the running processes, and their fault schedules."""
+        return self.directory / "run"

@@ -1,0 +1,169 @@
+"""The network file: what runs where. It holds no secrets, and every machine has a copy."""
+
+import re
+from collections.abc import Iterable, Mapping
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta, Raw, Struct
+
+from entlink.model.names import NAME_PATTERN, link_name
+from entlink.model.physics import Calibration
+from entlink.runtime import files
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+
+OPERATOR = "operator"
+"""The application that every node has for its operator."""
+STATION_PREFIX = "station."
+"""No node's name has a dot."""
+
+T = TypeVar("T")
+
+
+class Endpoint(Struct, forbid_unknown_fields=True):
+    """A station's UDP port, or the number of both a node's UDP port and its client TCP port."""
+
+    host: str
+    port: Annotated[int, Meta(ge=1, le=65535)]
+
+
+class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    weight: Annotated[float, Meta(gt=0)] = 1.0
+    operator: bool = False
+
+
+class NodeEntry(Endpoint):
+    tls: bool
+    applications: dict[str, ApplicationEntry]
+
+
+class LinkEntry(Struct, forbid_unknown_fields=True):
+    station: str
+    calibration: Calibration
+
+
+class _Settings(files.Versioned, kw_only=True):
+    policy: str
+    retention_s: Annotated[float, Meta(gt=0)]
+    stations: dict[str, Endpoint]
+
+
+class Network(_Settings, kw_only=True):
+    nodes: dict[str, NodeEntry]
+    links: dict[str, LinkEntry]
+
+    @property
+    def parts(self) -> dict[str, Endpoint]:
+        return {**self.stations, **self.nodes}
+
+    def node(self, name: str) -> NodeEntry:
+        if name not in self.nodes:
+            raise NetworkError(f"the network has no node {name!r}")
+        return self.nodes[name]
+
+    def part_for(self, target: str) -> str:
+        """The process that runs a node, a station, or a link written `a:b` in either order."""
+        if target in self.nodes or target in self.stations:
+            return target
+        a, _, b = target.partition(":")
+        if link := self.links.get(link_name(a, b)):
+            return link.station
+        raise NetworkError(f"the network has no node, link or station {target!r}")
+
+
+class _Unparsed(_Settings, kw_only=True):
+    nodes: dict[str, Raw]
+    links: dict[str, Raw]
+
+
+def ends_of(link: str) -> tuple[str, str]:
+    lead, _, follower = link.partition(":")
+    return lead, follower
+
+
+def is_station(part: str) -> bool:
+    return part.startswith(STATION_PREFIX)
+
+
+def check_name(kind: str, name: str) -> None:
+    if not re.match(NAME_PATTERN, name):
+        raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")
+
+
+def load_network(layout: Layout) -> Network:
+    return _checked(layout, files.read(layout.network_file, Network))
+
+
+def load_neighbourhood(layout: Layout, part: str) -> Network:
+    """Only one part's links and their ends. The other entries are skipped, not parsed."""
+    whole = files.read(layout.network_file, _Unparsed)
+    if part not in whole.nodes and part not in whole.stations:
+        raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
+    if is_station(part):
+        links = _parse(layout, whole.links, whole.links, LinkEntry)
+        links = {name: link for name, link in links.items() if link.station == part}
+    else:
+        own = [name for name in whole.links if part in name and part in ends_of(name)]
+        links = _parse(layout, whole.links, own, LinkEntry)
+    near = [part, *(end for name in links for end in ends_of(name))]
+    network = Network(
+        policy=whole.policy,
+        retention_s=whole.retention_s,
+        stations=whole.stations,
+        nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
+        links=links,
+    )
+    return _checked(layout, network)
+
+
+def _parse(
+    layout: Layout, entries: Mapping[str, Raw], names: Iterable[str], kind: type[T]
+) -> dict[str, T]:
+    parsed = {}
+    for name in names:
+        try:
+            parsed[name] = msgspec.json.decode(entries[name], type=kind)
+        except msgspec.DecodeError as error:
+            raise NetworkError(f"{layout.network_file}: entry {name!r}: {error}") from error
+    return parsed
+
+
+def _checked(layout: Layout, network: Network) -> Network:
+    try:
+        check_network(network)
+    except NetworkError as error:
+        raise NetworkError(f"{layout.network_file}: {error}") from None
+    return network
+
+
+def check_network(network: Network) -> None:
+    for name, node in network.nodes.items():
+        check_name("node", name)
+        for app in node.applications:
+            check_name("application", app)
+    for name in network.stations:
+        if not is_station(name):
+            raise NetworkError(f"station name {name!r} does not start with {STATION_PREFIX!r}")
+        check_name("station", name.removeprefix(STATION_PREFIX))
+    for name, link in network.links.items():
+        lead, follower = ends_of(name)
+        if lead >= follower:
+            raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
+        if lead not in network.nodes or follower not in network.nodes:
+            raise NetworkError(f"link {name!r} ends at an unknown node")
+        if link.station not in network.stations:
+            raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
+
+
+def save_network(layout: Layout, network: Network) -> None:
+    """One entry a line, so that the file is easy to search, edit and compare."""
+    encode = msgspec.json.encode
+    fields = []
+    for field, value in msgspec.structs.asdict(network).items():
+        if isinstance(value, dict):
+            entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
+            fields.append(b" %s: {%s\n }" % (encode(field), entries))
+        else:
+            fields.append(b" %s: %s" % (encode(field), encode(value)))
+    files.write(layout.network_file, b"{\n%s\n}\n" % b",\n".join(fields), files.PUBLIC)

@@ -1,0 +1,154 @@
+"""Makes a new network: places its parts on hosts, and writes its files."""
+
+import itertools
+import math
+import os
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from pathlib import Path
+from types import MappingProxyType
+
+from entlink.model.names import link_name
+from entlink.model.physics import Calibration
+from entlink.runtime import addresses
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import (
+    OPERATOR,
+    STATION_PREFIX,
+    ApplicationEntry,
+    Endpoint,
+    LinkEntry,
+    Network,
+    NodeEntry,
+    check_network,
+    ends_of,
+    save_network,
+)
+from entlink.runtime.vault import issue_secrets, save_vault
+
+DEFAULT_POLICY = "entlink"
+DEFAULT_RETENTION_S = 3600
+# Links that share a process share its wake-ups, but also its one core.
+STATION_PROCESSES = 16
+LINKS_PER_STATION = (4, 75)
+
+
+def create_network(
+    directory: Path,
+    links: Mapping[tuple[str, str], Calibration],
+    applications: Mapping[str, Iterable[str]] = MappingProxyType({}),
+    *,
+    weights: Mapping[str, float] = MappingProxyType({}),
+    hosts: Sequence[str] = (),
+    base_port: int | None = None,
+    tls: bool = False,
+    links_per_station: int | None = None,
+    own_station: Iterable[str] = (),
+    policy: str = DEFAULT_POLICY,
+    retention_s: float = DEFAULT_RETENTION_S,
+) -> Layout:
+    """Write the network file, the secrets and the credentials.
+
+    `applications` names each node's, and `weights` is by application name. Nodes are dealt out to
+    `hosts` in turn, and a link's station goes on its lead's host. Each link in `own_station` gets a
+    process to itself. TLS is always on beyond loopback.
+    """
+    layout = Layout(directory.absolute())
+    if layout.network_file.exists():
+        raise NetworkError(f"{directory} already holds a network")
+    network = plan_network(
+        links,
+        applications,
+        weights=weights,
+        hosts=hosts,
+        tls=tls,
+        links_per_station=links_per_station,
+        own_station=own_station,
+        policy=policy,
+        retention_s=retention_s,
+    )
+    _move_ports(network, base_port)
+    directory.mkdir(parents=True, exist_ok=True)
+    save_vault(layout, network, issue_secrets(network, os.urandom), old={})
+    save_network(layout, network)
+    return layout
+
+
+def plan_network(
+    links: Mapping[tuple[str, str], Calibration],
+    applications: Mapping[str, Iterable[str]] = MappingProxyType({}),
+    *,
+    weights: Mapping[str, float] = MappingProxyType({}),
+    hosts: Sequence[str] = (),
+    tls: bool = False,
+    links_per_station: int | None = None,
+    own_station: Iterable[str] = (),
+    policy: str = DEFAULT_POLICY,
+    retention_s: float = DEFAULT_RETENTION_S,
+) -> Network:
+    """The same placement without any I/O. Each host's ports are numbered from 1."""
+    calibrations = {link_name(*ends): calibration for ends, calibration in links.items()}
+    if not links or len(calibrations) < len(links):
+        raise NetworkError("a network needs a link, and at most one between any two nodes")
+    if retention_s <= 0 or (links_per_station is not None and links_per_station < 1):
+        raise NetworkError("the retention time and the links per station must be positive")
+    hosts = hosts or [addresses.LOOPBACK]
+    ports = {host: itertools.count(1) for host in hosts}
+    network = Network(policy=policy, retention_s=retention_s, stations={}, nodes={}, links={})
+
+    names = sorted({end for ends in links for end in ends})
+    for name, host in zip(names, itertools.cycle(hosts)):
+        network.nodes[name] = new_node(host, next(ports[host]), tls)
+    for name, apps in applications.items():
+        for app in apps:
+            add_application(network, name, app, weights.get(app, 1.0))
+
+    alone = {link_name(*ends_of(link)) for link in own_station}
+    size = links_per_station or _default_links_per_station(len(links))
+    for host in ports:
+        led_here = [n for n in sorted(calibrations) if network.nodes[ends_of(n)[0]].host == host]
+        for group in _station_groups(led_here, size, alone):
+            station = f"{STATION_PREFIX}{len(network.stations)}"
+            network.stations[station] = Endpoint(host, next(ports[host]))
+            network.links.update({link: LinkEntry(station, calibrations[link]) for link in group})
+    network.links = dict(sorted(network.links.items()))
+    check_network(network)
+    return network
+
+
+def new_node(host: str, port: int, tls: bool) -> NodeEntry:
+    applications = {OPERATOR: ApplicationEntry(operator=True)}
+    return NodeEntry(host, port, tls or not addresses.is_loopback(host), applications)
+
+
+def add_application(network: Network, node: str, app: str, weight: float) -> None:
+    if app == OPERATOR:
+        raise NetworkError(f"the application name {OPERATOR!r} is reserved")
+    if not 0 < weight < math.inf:
+        raise NetworkError(f"the weight of {app!r} must be a positive number, not {weight}")
+    network.node(node).applications[app] = ApplicationEntry(weight)
+
+
+def _default_links_per_station(links: int) -> int:
+    fewest, most = LINKS_PER_STATION
+    return min(max(math.ceil(links / STATION_PROCESSES), fewest), most)
+
+
+def _station_groups(links: list[str], size: int, alone: Collection[str]) -> list[list[str]]:
+    """Links are dealt out in turn, so that a burst at one hub spreads over many processes."""
+    shared = [link for link in links if link not in alone]
+    count = math.ceil(len(shared) / size)
+    return [shared[i::count] for i in range(count)] + [[link] for link in links if link in alone]
+
+
+def _move_ports(network: Network, base_port: int | None) -> None:
+    endpoints = network.parts.values()
+    hosts = {endpoint.host for endpoint in endpoints}
+    count = max(endpoint.port for endpoint in endpoints)
+    if base_port is None:
+        local = all(map(addresses.is_loopback, hosts))
+        base_port = addresses.free_base_port(hosts, count) if local else addresses.DEFAULT_BASE_PORT
+    if not 1 <= base_port <= 65536 - count:
+        raise NetworkError(f"{count} ports from {base_port} do not fit between 1 and 65535")
+    for endpoint in endpoints:
+        endpoint.port += base_port - 1
