@@ -7,9 +7,10 @@ from typing import TypeVar
 
 from entlink.model.names import link_name
 from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Mode
+from entlink.runtime.faults import EVERYTHING, Fault
 from entlink.scenario import cells
 from entlink.scenario.actions import ACTIONS
-from entlink.scenario.rows import EVERYWHERE, Fault, Link, Order, Scenario
+from entlink.scenario.rows import Link, Order, Scenario
 from entlink.scenario.table import ScenarioError, Table
 
 Value = TypeVar("Value")
@@ -107,11 +108,20 @@ def read_faults(path: Path, links: Sequence[Link], *, virtual: bool = False) -> 
     table = Table(path, Fault.__struct_fields__)
     kinds = {end: "node" for link in links for end in (link.a, link.b)}
     kinds |= {link.name: "link" for link in links}
+    kinds[EVERYTHING] = "any"
 
     def target(cell: str) -> str:
+        if ">" in cell:
+            sender, _, receiver = (end.strip() for end in cell.partition(">"))
+            known = [link_name(sender, receiver)]
+            if EVERYTHING in (sender, receiver):
+                known = [end for end in (sender, receiver) if ":" not in end and end != EVERYTHING]
+            if not known or known[0] not in kinds:
+                raise ValueError("is not a direction of a link in links.csv")
+            return f"{sender}>{receiver}"
         a, colon, b = cell.partition(":")
         name = link_name(a.strip(), b.strip()) if colon else cell
-        if name != EVERYWHERE and name not in kinds:
+        if name not in kinds:
             raise ValueError(f"is not a {'link' if colon else 'node'} in links.csv")
         return name
 
@@ -128,7 +138,7 @@ def read_faults(path: Path, links: Sequence[Link], *, virtual: bool = False) -> 
         action = ACTIONS[name]
         if action.virtual_only and not virtual:
             raise table.error(index, "action", "works only with --virtual")
-        if aimed_at != EVERYWHERE and action.target not in ("any", kinds[aimed_at]):
+        if action.target != "any" and kinds.get(aimed_at) not in ("any", action.target):
             raise table.error(index, "target", f"is not a {action.target}, which {name} needs")
         try:
             value = cells.number(table, *action.value, cell) if action.value else 0.0

@@ -1,4 +1,4 @@
-"""One type for each file of a scenario. The fields are the columns, in order."""
+"""A scenario and its rows. Their fields are the files' columns, in order."""
 
 from collections.abc import Sequence
 
@@ -7,8 +7,7 @@ from msgspec import Struct
 from entlink.model.names import link_name
 from entlink.model.orders import Mode, Terms
 from entlink.model.physics import Calibration
-
-EVERYWHERE = "*"
+from entlink.runtime.faults import Fault
 
 
 class Link(Struct, frozen=True):
@@ -69,23 +68,6 @@ class Order(Struct, frozen=True, gc=False):
         return Terms(
             "keep", self.pairs, self.min_fidelity, self.deadline_ms, self.together, self.hold_ms
         )
-
-
-class Fault(Struct, frozen=True):
-    at_s: float
-    action: str
-    """A key of `actions.ACTIONS`."""
-    target: str
-    """A node, a link as `lead:follower`, or `*`."""
-    for_s: float
-    value: float = 0
-
-    @property
-    def until_s(self) -> float:
-        return self.at_s + self.for_s
-
-    def touches(self, link: Link) -> bool:
-        return self.target in (EVERYWHERE, link.a, link.b, link.name)
 
 
 class Scenario(Struct, frozen=True):

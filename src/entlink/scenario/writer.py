@@ -7,7 +7,8 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from entlink.scenario.rows import Fault, Link, Order, Scenario
+from entlink.runtime.faults import Fault
+from entlink.scenario.rows import Link, Order, Scenario
 
 
 def write_scenario(scenario: Scenario, folder: Path) -> None:

@@ -1,0 +1,71 @@
+"""How many `together` orders a link's photons allow, whatever software runs it."""
+
+import math
+import random
+from collections import deque
+from functools import lru_cache
+
+from msgspec import Struct
+
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
+from entlink.model.time import MS
+
+SETS = 4000
+MAX_STEPS = 2_000_000
+"""Ends the estimate early where sets almost never complete."""
+
+
+class Limit(Struct, frozen=True):
+    sets_per_s: float
+    chance: float
+    """Of one set within the deadline, starting from an empty memory."""
+
+
+def physical_limit(link: Calibration, terms: Terms) -> Limit:
+    """What a controller with no delay achieves when another order is always waiting."""
+    life_ms = float(f"{link.life_ns(terms.min_fidelity) / MS:.3g}")
+    if life_ms <= 0 or terms.pairs > link.qubits:
+        return Limit(0, 0)
+    return _estimate(
+        link.qubits,
+        link.emitters,
+        link.emitter_rate,
+        life_ms / 1000,
+        terms.pairs,
+        terms.hold_ms / 1000,
+        terms.deadline_ms / 1000,
+    )
+
+
+@lru_cache(maxsize=1024)
+def _estimate(
+    qubits: int,
+    emitters: int,
+    emitter_rate: float,
+    life_s: float,
+    pairs: int,
+    hold_s: float,
+    deadline_s: float,
+) -> Limit:
+    rng = random.Random(0)
+    total_s, sets, in_time, steps = 0.0, 0, 0, 0
+    while sets < SETS:
+        now = 0.0
+        expiries: deque[float] = deque()
+        while len(expiries) < pairs:
+            if (steps := steps + 1) > MAX_STEPS:
+                return Limit(sets / (total_s + now), in_time / max(sets, 1))
+            held = pairs if now < hold_s else 0
+            attempting = min(emitters, qubits - held - len(expiries))
+            herald = now + rng.expovariate(emitter_rate * attempting) if attempting else math.inf
+            change = hold_s if held else expiries[0] if expiries else math.inf
+            now = max(now, min(herald, change))
+            if herald < change:
+                expiries.append(now + life_s)
+            elif not held:
+                expiries.popleft()
+        total_s += max(now, hold_s)
+        sets += 1
+        in_time += now <= deadline_s
+    return Limit(sets / total_s, in_time / sets)

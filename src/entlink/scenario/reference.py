@@ -1,0 +1,102 @@
+"""The scenarios on which the published figures are measured. Their output must never change."""
+
+import random
+
+from entlink.model.orders import Terms
+from entlink.runtime.faults import Fault
+from entlink.scenario import blocks
+from entlink.scenario.blocks import SENSING, can_sense, keys, order, scaled, traffic
+from entlink.scenario.capacity import physical_limit
+from entlink.scenario.rows import Link, Scenario
+
+_STORM_ACTIONS = (
+    "kill", "kill", "pause", "pause", "cut", "wipe", "rollback", "skew",
+    "kill_station", "pause_station", "wipe_station", "dark",
+)  # fmt: skip
+
+
+def tidewater(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """The 400-node metro with every memory qubit emitting: 500 orders a second."""
+    links, x = blocks.metro(rng, scaled(400, scale, least=2), multiplexed=True), load * scale
+    sensing = [link for link in links if can_sense(link)]
+    wide = [link for link in links if link.emitters >= 10]
+    narrow = [link for link in links if link.qubits < 10]
+    orders = [
+        *traffic(rng, seconds, 200 * x, "sense", sensing, SENSING),
+        *traffic(rng, seconds, 10 * x, "hopeless", narrow, SENSING),
+        *traffic(rng, seconds, 125 * x, "stream", wide, blocks.SENSING_ONE_BY_ONE),
+        *traffic(rng, seconds, 145 * x, "single", links, blocks.ONE_PAIR),
+        *traffic(rng, seconds, 20 * x, "calibrate", links, blocks.CALIBRATION, skew=0.3),
+        *keys(rng, sensing, round(15 * x)),
+        *keys(rng, [link for link in links if not can_sense(link)], round(35 * x)),
+    ]
+    return Scenario(links, orders)
+
+
+def tidewater_serial(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """The metro with one emitter a link, and 1,000 key orders."""
+    links, x = blocks.metro(rng, scaled(400, scale, least=2), multiplexed=False), load * scale
+    orders = [
+        *traffic(rng, seconds, 25 * x, "hopeless", links, SENSING),
+        *traffic(rng, seconds, 375 * x, "single", links, blocks.ONE_PAIR, skew=0.5),
+        *traffic(rng, seconds, 100 * x, "double", links, blocks.TWO_TOGETHER, skew=0.5),
+        *keys(rng, links, round(1000 * scale)),
+    ]
+    return Scenario(links, orders)
+
+
+def overload(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """16 links, each offered 1.5 times the sensing orders that it can serve."""
+    links, capacity = _good_links(scale)
+    orders = traffic(rng, seconds, 1.5 * load * capacity, "sense", links, SENSING, skew=0)
+    return Scenario(links, list(orders))
+
+
+def crowded(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """16 links, each with a key order, three modest applications and a flood."""
+    links, capacity = _good_links(scale)
+    key = Terms("measure", scaled(36, seconds), 0.9, scaled(900, seconds))
+    orders = [order(rng, 0, "key", link, key) for link in links]
+    rates = {"flood": 3 * load * capacity} | {f"modest{i}": len(links) for i in range(3)}
+    for kind, rate in rates.items():
+        stream = traffic(rng, seconds, rate, kind, links, SENSING, skew=0)
+        orders += (o for o in stream if o.at_s > 0.5)
+    return Scenario(links, orders)
+
+
+def storm(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """Tidewater with a fault about once a second, aimed where the traffic is.
+
+    No disk is lost while another fault is open on the same node or a neighbour.
+    """
+    calm = tidewater(rng, seconds, load, scale)
+    near: dict[str, set[str]] = {}
+    for link in calm.links:
+        near.setdefault(link.a, {link.a}).add(link.b)
+        near.setdefault(link.b, {link.b}).add(link.a)
+    troubled: dict[str, float] = {}
+    guarded: dict[str, float] = {}
+    faults = []
+    at_s = 2.0
+    while calm.orders and (at_s := at_s + rng.expovariate(1.5)) < seconds - 5:
+        hit, action = rng.choice(calm.orders), rng.choice(_STORM_ACTIONS)
+        for_s = round(rng.choice((0.02, 0.1, 0.5, 2.0)) * rng.uniform(0.5, 1.5), 3)
+        loses_disk = action in ("wipe", "rollback")
+        if any(guarded.get(node, 0) > at_s for node in (hit.node, hit.peer)):
+            continue
+        if loses_disk and any(troubled.get(node, 0) > at_s for node in near[hit.node]):
+            continue
+        target = hit.link if action == "dark" or action.endswith("_station") else hit.node
+        value = {"rollback": 2, "skew": rng.choice((-5000, -80, 80, 5000))}.get(action, 0)
+        faults.append(Fault(round(at_s, 3), action, target, for_s, value))
+        clear_s = at_s + for_s + 3
+        troubled.update(dict.fromkeys(target.split(":"), clear_s))
+        if loses_disk:
+            guarded.update(dict.fromkeys(near[hit.node], clear_s))
+    return Scenario(calm.links, calm.orders, faults)
+
+
+def _good_links(scale: float) -> tuple[list[Link], float]:
+    """A chain of like links, and the sensing orders a second that they can serve in all."""
+    links = [blocks.make_link(i, i + 1, 20, 20, 80, 10) for i in range(scaled(16, scale))]
+    return links, physical_limit(links[0].calibration, SENSING).sets_per_s * len(links)
