@@ -1,0 +1,194 @@
+"""A reliable, ordered, encrypted stream of messages over datagrams. It does no I/O."""
+
+import logging
+from collections.abc import Callable
+from typing import Any
+from zlib import crc32
+
+import msgspec
+
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.wire.clock import RemoteClock
+from entlink.wire.datagram import Datagram, Route
+from entlink.wire.handshake import Dialer, Listener
+from entlink.wire.header import GREETING_NUMBER, HEADER, Rejected, channel_id, channel_prefix
+from entlink.wire.session import Pace, Session
+
+__all__ = [
+    "MAX_BACKLOG_BYTES",
+    "Channel",
+    "Pace",
+    "channel_id",
+    "device_channel_name",
+    "peer_channel_name",
+    "station_channel_name",
+]
+
+MAX_BACKLOG_BYTES = 32 << 20
+
+_log = logging.getLogger("entlink.wire")
+
+
+def peer_channel_name(link: str) -> str:
+    return f"peer/{link}"
+
+
+def station_channel_name(link: str, node: str) -> str:
+    return f"station/{link}/{node}"
+
+
+def device_channel_name(link: str, node: str) -> str:
+    return f"device/{link}/{node}"
+
+
+class Channel:
+    """One end of a channel. Exactly one of the two ends `dials`.
+
+    Within a session, messages arrive in order and exactly once. A session ends only when an end
+    restarts or resets, never through silence; what was then undelivered is dropped.
+
+    `now` must be read after the input was received, and before the output is sent.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        route: Route,
+        secrets: tuple[bytes, ...],
+        *,
+        dials: bool,
+        decoder: msgspec.msgpack.Decoder[Any],
+        random_bytes: Callable[[int], bytes],
+        clock: RemoteClock | None = None,
+        keepalive_ns: int = 10 * SECOND,
+    ) -> None:
+        self.name = name
+        self.route = route
+        self.clock = clock or RemoteClock()
+        self._prefix = channel_prefix(name)
+        self.id = channel_id(self._prefix)
+        self._dials = dials
+        self._decode = decoder.decode
+        self._encode = msgspec.msgpack.Encoder().encode
+        self._keepalive_ns = keepalive_ns
+        self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
+        self._current: Session | None = None
+        self._sessions_begun = 0
+
+        self.session = 0
+        """0 while there is none; otherwise a number that grows with each new session."""
+        self.wake_at = 0
+        """When to call `transmit` again, as of the last call."""
+        self._touched = True
+        self.rejected = 0
+        """Datagrams that were garbled, forged or from another session."""
+        self.last_rejection = ""
+        """Why the last of them was rejected, for the operator."""
+
+    @property
+    def secrets(self) -> tuple[bytes, ...]:
+        """The first is used and all are accepted. A change takes effect at the next session."""
+        return self._handshake.secrets
+
+    @secrets.setter
+    def secrets(self, secrets: tuple[bytes, ...]) -> None:
+        self._handshake.secrets = secrets
+
+    @property
+    def backlog(self) -> int:
+        """Bytes not yet acknowledged."""
+        return len(self._current.outbound.buffer) if self._current else 0
+
+    @property
+    def rtt_ns(self) -> int:
+        return self._current.rtt_ns if self._current else 0
+
+    def waiting_ns(self, now: int) -> int:
+        """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
+        return self._current.waiting_ns(now) if self._current else 0
+
+    def receive(self, datagram: bytes, now: int) -> list[Any]:
+        """The messages that a datagram completes. It may instead begin a new `session`."""
+        try:
+            if len(datagram) < HEADER.size:
+                raise Rejected("it is too short")
+            prefix, number = HEADER.unpack_from(datagram)
+            if prefix != self._prefix:
+                raise Rejected(f"it is for another channel or wire version (version {prefix[0]})")
+            if number == GREETING_NUMBER:
+                self._greeted(datagram, now)
+                return []
+            if self._current is None:
+                raise Rejected("there is no session")
+            if self._current.is_repeat(number):
+                return []
+            self._touched = True
+            return [self._decode(data) for data in self._current.receive(number, datagram, now)]
+        except Rejected as cause:
+            self.rejected += 1
+            self.last_rejection = str(cause)
+        except msgspec.DecodeError as cause:
+            _log.error("%s: ending the session over an unreadable message: %s", self.name, cause)
+            self.reset()
+        return []
+
+    def send(self, message: msgspec.Struct, pace: Pace = Pace.URGENT) -> None:
+        """Queue a message of any size for `transmit`. Without a session it is dropped."""
+        if self._current is None:
+            return
+        if len(self._current.outbound.buffer) > MAX_BACKLOG_BYTES:
+            _log.warning("%s: ending the session, as the other end is too far behind", self.name)
+            self.reset()
+            return
+        self._current.send(self._encode(message), pace)
+        self._touched = True
+
+    def probe(self) -> None:
+        """Ask for a prompt answer, which refreshes the clock bounds and `waiting_ns`."""
+        if self._current:
+            self._current.probe()
+            self._touched = True
+
+    def reset(self) -> None:
+        """End the session. A new one follows."""
+        self._current = None
+        self.session = 0
+        self._handshake.reset()
+        self._touched = True
+
+    def transmit(self, now: int, out: list[Datagram]) -> None:
+        """Append the datagrams that are due, and update `wake_at`."""
+        if not self._touched and now < self.wake_at:
+            return
+        self._touched = False
+        datagrams = self._handshake.transmit(now)
+        self.wake_at = self._handshake.wake_at
+        if self._current:
+            datagrams += self._current.transmit(now)
+            self.wake_at = min(self.wake_at, self._current.wake_at)
+        for datagram in datagrams:
+            out.append((self.route, datagram))
+
+    def _greeted(self, datagram: bytes, now: int) -> None:
+        was_greeting = self._handshake.wake_at != NEVER
+        agreement = self._handshake.receive(datagram, now)
+        self._touched = True
+        if agreement:
+            self._sessions_begun += 1
+            self.session = self._sessions_begun
+            self._current = Session(
+                self._prefix,
+                agreement,
+                self.clock,
+                now,
+                dials=self._dials,
+                keepalive_ns=self._keepalive_ns,
+                tick_phase_ns=self._tick_phase_ns(),
+            )
+        elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
+            self.probe()  # What was sent before the listener had the keys is lost.
+
+    def _tick_phase_ns(self) -> int:
+        """The same for all of a node's channels, but not for all the nodes on a machine."""
+        node = min(self.route.nodes) if self._dials else max(self.route.nodes)
+        return crc32(node.encode()) * MS

@@ -1,0 +1,187 @@
+"""Agreeing on a session through a fresh two-way challenge.
+
+Both ends speak in greetings, each of which states the sender's challenge and current session.
+
+    dialer                                      listener
+    knock(a, no session)        ->
+                                <-              offer(b, answers a, its session)
+    adopts session (a, b)
+    knock(a', session (a, b))   ->              adopts session (a, b)
+                                <-              offer(b', answers a', session (a, b))
+
+An end adopts only a session built on its current challenge, and draws a new challenge when it
+does. So a replayed greeting can provoke an answer, but can change nothing. A listener without a
+session sends offers that answer nothing, which make the dialer knock.
+"""
+
+import hmac
+import struct
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from entlink.model.time import MS, NEVER
+from entlink.wire.header import GREETING_NUMBER, HEADER, Rejected, channel_prefix
+
+FIRST_RETRY_NS = 20 * MS
+MAX_RETRY_NS = 250 * MS
+"""Keeps the recovery from a cut well under a second."""
+
+_CHALLENGE_BYTES = 16
+_PROOF_BYTES = 8
+_MAC_BYTES = 16
+_SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
+_NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
+_NO_SESSION = bytes(_SESSION_ID_BYTES)
+_MAX_UNANSWERED_KNOCKS = 8
+_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqq")
+
+_FROM_DIALER = b"dialer"
+_FROM_LISTENER = b"listener"
+
+
+class Greeting(NamedTuple):
+    challenge: bytes
+    answers: bytes
+    session_id: bytes
+    stamp: int
+    echo_stamp: int
+    echo_receipt: int
+
+
+class Agreement(NamedTuple):
+    """A new session, and the greeting that proved it fresh."""
+
+    send_key: bytes
+    receive_key: bytes
+    greeting: Greeting
+
+
+class Handshake:
+    """What both roles share: authenticating greetings, deriving keys, and repeating themselves."""
+
+    _own_role: bytes
+    _peer_role: bytes
+
+    def __init__(
+        self, name: str, secrets: tuple[bytes, ...], random_bytes: Callable[[int], bytes]
+    ) -> None:
+        self.secrets = secrets
+        self._name = name.encode()
+        self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
+        self._random_bytes = random_bytes
+        self.reset()
+
+    def reset(self) -> None:
+        """Leave the current session, and ask for another."""
+        self._enter(_NO_SESSION)
+        self._start_greeting()
+
+    def receive(self, datagram: bytes, now: int) -> Agreement | None:
+        signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
+        if len(signed) == HEADER.size + _GREETING.size:
+            for secret in self.secrets:
+                if hmac.compare_digest(mac, self._mac(secret, self._peer_role, signed)):
+                    greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
+                    return self._greeted(greeting, secret, now)
+        raise Rejected("its greeting matches none of the secrets")
+
+    def transmit(self, now: int) -> list[bytes]:
+        raise NotImplementedError
+
+    def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
+        raise NotImplementedError
+
+    def _enter(self, session_id: bytes) -> None:
+        self._session_id = session_id
+        self._challenge = self._random_bytes(_CHALLENGE_BYTES)
+
+    def _start_greeting(self) -> None:
+        self.wake_at = -NEVER
+        self._retry_ns = FIRST_RETRY_NS
+
+    def _back_off(self, now: int) -> None:
+        self.wake_at = now + self._retry_ns
+        self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
+
+    def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
+        body = _GREETING.pack(self._challenge, answers, self._session_id, now, *echo)
+        signed = self._header + body
+        return signed + self._mac(secret, self._own_role, signed)
+
+    def _session_id_for(self, secret: bytes, challenges: bytes) -> bytes:
+        """Both challenges, and a proof that tells the listener which secret the keys come from."""
+        return challenges + self._derive(secret, b"proof", challenges)[:_PROOF_BYTES]
+
+    def _adopt(self, secret: bytes, challenges: bytes, greeting: Greeting) -> Agreement:
+        self._enter(self._session_id_for(secret, challenges))
+        return Agreement(
+            self._derive(secret, b"key of " + self._own_role, challenges),
+            self._derive(secret, b"key of " + self._peer_role, challenges),
+            greeting,
+        )
+
+    def _mac(self, secret: bytes, role: bytes, signed: bytes) -> bytes:
+        return self._derive(secret, b"greeting of " + role, signed)[:_MAC_BYTES]
+
+    def _derive(self, secret: bytes, purpose: bytes, data: bytes) -> bytes:
+        return hmac.digest(secret, b"\0".join((b"entlink", purpose, self._name, data)), "sha256")
+
+
+class Dialer(Handshake):
+    """Knocks until the listener says that it is in the same session."""
+
+    _own_role, _peer_role = _FROM_DIALER, _FROM_LISTENER
+    _echo = (0, 0)
+
+    def transmit(self, now: int) -> list[bytes]:
+        if now < self.wake_at:
+            return []
+        self._back_off(now)
+        return [self._greeting(self.secrets[0], _NO_CHALLENGE, now, self._echo)]
+
+    def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
+        if greeting.answers == _NO_CHALLENGE:
+            self._start_greeting()  # The listener has restarted, or this is a replay: ask it.
+        elif greeting.answers == self._challenge:
+            if greeting.session_id == self._session_id != _NO_SESSION:
+                self._enter(self._session_id)
+                self.wake_at = NEVER
+            else:
+                self._echo = greeting.stamp, now
+                self._start_greeting()
+                return self._adopt(secret, self._challenge + greeting.challenge, greeting)
+        return None
+
+
+class Listener(Handshake):
+    """Answers every knock, and announces itself while it has no session."""
+
+    _own_role, _peer_role = _FROM_LISTENER, _FROM_DIALER
+
+    def __init__(
+        self, name: str, secrets: tuple[bytes, ...], random_bytes: Callable[[int], bytes]
+    ) -> None:
+        super().__init__(name, secrets, random_bytes)
+        self._knocks: deque[tuple[Greeting, bytes, int]] = deque(maxlen=_MAX_UNANSWERED_KNOCKS)
+
+    def transmit(self, now: int) -> list[bytes]:
+        offers = [
+            self._greeting(secret, knock.challenge, now, (knock.stamp, receipt))
+            for knock, secret, receipt in self._knocks
+        ]
+        self._knocks.clear()
+        if now >= self.wake_at:
+            self._back_off(now)
+            return offers or [self._greeting(self.secrets[0], _NO_CHALLENGE, now, (0, 0))]
+        return offers
+
+    def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
+        self._knocks.append((greeting, secret, now))
+        challenges = greeting.session_id[:-_PROOF_BYTES]
+        if challenges.endswith(self._challenge):
+            for candidate in self.secrets:
+                if self._session_id_for(candidate, challenges) == greeting.session_id:
+                    self.wake_at = NEVER
+                    return self._adopt(candidate, challenges, greeting)
+        return None

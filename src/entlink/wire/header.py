@@ -1,0 +1,29 @@
+"""The clear bytes that start every datagram: version, channel ID and datagram number."""
+
+import struct
+from hashlib import sha256
+
+VERSION = 1
+ID_BYTES = 8
+
+HEADER = struct.Struct(f"!{1 + ID_BYTES}sQ")
+"""The channel's prefix (version and ID), then the number."""
+
+GREETING_NUMBER = 0
+"""Marks a handshake datagram. A session numbers its own from 1."""
+
+MAX_DATAGRAM_BYTES = 1400
+"""Fits a 1,500-byte MTU under IPv6 and UDP, with room for a tunnel."""
+
+
+class Rejected(Exception):
+    """A datagram is not authentic, or not for the current session."""
+
+
+def channel_prefix(name: str) -> bytes:
+    return bytes([VERSION]) + sha256(name.encode()).digest()[:ID_BYTES]
+
+
+def channel_id(datagram: bytes) -> bytes:
+    """The ID of the channel that a datagram claims to belong to."""
+    return datagram[1 : 1 + ID_BYTES]
