@@ -1,0 +1,130 @@
+"""Pairs as the application gets them: in blocks, whose columns cost nothing until they are read."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from msgspec import Struct
+
+from entlink.client.frame import outcome_flips
+from entlink.model.names import pair_id
+from entlink.model.physics import Basis, Bell
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+_BELLS = tuple(Bell)
+
+
+class StoredPair(Struct, frozen=True, gc=False):
+    """A handle to this end's qubit of a pair, unless `lost`."""
+
+    id: str
+    order: str
+    position: int
+    bell: Bell
+    delivered_ns: int
+    fidelity: float
+    """A lower bound at `delivered_ns`; 0 if lost."""
+    lost: bool
+    at_requester: bool
+
+
+class MeasuredPair(Struct, frozen=True, gc=False):
+    """This end's measurement of a pair. `basis` and `outcome` are None if it is `lost`."""
+
+    id: str
+    order: str
+    position: int
+    bell: Bell
+    basis: Basis | None
+    outcome: int | None
+    lost: bool
+
+
+class Block(Struct, frozen=True):
+    """Consecutive pairs of one order, all delivered or all `lost`."""
+
+    order: str
+    position: int
+    prefix: str
+    seqs: list[int]
+    bells: list[int]
+    at_ns: int
+    """When they were delivered, or found to be lost."""
+    lost: bool
+    at_requester: bool
+
+    def __len__(self) -> int:
+        return len(self.seqs)
+
+    @property
+    def end(self) -> int:
+        """The position after the last pair."""
+        return self.position + len(self.seqs)
+
+    @property
+    def ids(self) -> list[str]:
+        return [pair_id(self.prefix, seq) for seq in self.seqs]
+
+
+class StoredBlock(Block, frozen=True):
+    fidelities: list[float]
+    """Lower bounds at delivery; empty if lost."""
+
+    def __iter__(self) -> Iterator[StoredPair]:
+        fidelities = self.fidelities or [0.0] * len(self)
+        order, at_ns, lost, at_requester = self.order, self.at_ns, self.lost, self.at_requester
+        columns = zip(self.ids, self.bells, fidelities, strict=True)
+        for position, (id_, bell, fidelity) in enumerate(columns, self.position):
+            yield StoredPair(
+                id_, order, position, _BELLS[bell], at_ns, fidelity, lost, at_requester
+            )
+
+
+class MeasuredBlock(Block, frozen=True):
+    basis_set: tuple[Basis, ...]
+    bases: list[int]
+    """Indexes into `basis_set`; empty if lost."""
+    outcomes: list[int]
+    """The raw bits; empty if lost."""
+
+    def __repr__(self) -> str:
+        """Without the outcomes, which are secret and must not stray into a log."""
+        kind = "lost" if self.lost else "measured"
+        return f"<{len(self)} {kind} pairs of {self.order} from {self.position}>"
+
+    def __iter__(self) -> Iterator[MeasuredPair]:
+        order, lost = self.order, self.lost
+        for index, id_ in enumerate(self.ids):
+            basis = None if lost else self.basis_set[self.bases[index]]
+            outcome = None if lost else self.outcomes[index]
+            bell = _BELLS[self.bells[index]]
+            yield MeasuredPair(id_, order, self.position + index, bell, basis, outcome, lost)
+
+    def phi_plus_outcomes(self) -> list[int]:
+        """The outcomes as if every pair had been Φ+. Both ends may call it; one is corrected.
+
+        The requester's bases must lie along X, Y or Z. The receiver's may be at any angle.
+        """
+        if self.lost or not self.at_requester:
+            return list(self.outcomes)
+        flips = [outcome_flips(basis) for basis in self.basis_set]
+        columns = zip(self.outcomes, self.bases, self.bells, strict=True)
+        return [outcome ^ flips[basis][bell] for outcome, basis, bell in columns]
+
+    def to_numpy(self, *, phi_plus: bool = False) -> "NDArray[Any]":
+        """A structured array of position, seq, bell, basis and outcome; no rows if lost.
+
+        With `phi_plus`, `outcome` is in the Φ+ frame. `bell` is always the raw label.
+        """
+        import numpy as np
+
+        fields = {"position": "i8", "seq": "i8", "bell": "u1", "basis": "u1", "outcome": "u1"}
+        rows = np.empty(len(self.outcomes), list(fields.items()))
+        if not self.lost:
+            rows["position"] = np.arange(self.position, self.end)
+            rows["seq"] = self.seqs
+            rows["bell"] = self.bells
+            rows["basis"] = self.bases
+            rows["outcome"] = self.phi_plus_outcomes() if phi_plus else self.outcomes
+        return rows

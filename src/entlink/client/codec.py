@@ -1,0 +1,59 @@
+"""The client's side of the line format, with the checks that spare the node a bad request."""
+
+from typing import Any
+
+import msgspec
+
+from entlink.client.errors import InvalidRequest, ProtocolError
+from entlink.wire import client_messages as wire
+
+MAX_EVENT_BYTES = 64 * 1024 * 1024
+
+
+def _plain_number(value: Any) -> Any:
+    if hasattr(value, "item"):  # a NumPy scalar
+        return value.item()
+    raise TypeError(f"a {type(value).__name__} cannot be part of a request")
+
+
+encode = msgspec.json.Encoder(enc_hook=_plain_number).encode
+_decode_request = msgspec.json.Decoder(wire.Request).decode
+_decode_events = msgspec.json.Decoder(wire.Event).decode_lines
+
+
+def check(request: wire.Request) -> None:
+    """Apply the node's own rules to what a caller gave: the node would drop the connection."""
+    try:
+        line = encode(request)
+        _decode_request(line)
+    except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
+        raise InvalidRequest(str(error).replace("$.", "")) from None
+    if len(line) + 32 > wire.MAX_REQUEST_BYTES:  # `now` may be longer when it is repeated
+        raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
+    if isinstance(request, wire.Order | wire.Accept) and any(b.weight <= 0 for b in request.bases):
+        raise InvalidRequest("the weight of a basis must be above 0")
+    if isinstance(request, wire.Order | wire.GetQuote):
+        terms = request.terms
+        if terms.mode == "measure" and (terms.together or terms.hold_ms):
+            raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
+
+
+class LineReader:
+    """Turns one connection's bytes into the node's messages."""
+
+    def __init__(self) -> None:
+        self._partial = bytearray()
+
+    def feed(self, data: bytes) -> list[wire.Event]:
+        end = data.rfind(b"\n") + 1
+        if not end:
+            self._partial += data
+            if len(self._partial) > MAX_EVENT_BYTES:
+                raise ProtocolError(f"the node sent a line of over {MAX_EVENT_BYTES} bytes")
+            return []
+        lines = self._partial + data[:end] if self._partial else data[:end]
+        self._partial[:] = data[end:]
+        try:
+            return _decode_events(lines)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise ProtocolError(f"the node sent a line that is not understood: {error}") from None

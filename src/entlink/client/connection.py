@@ -1,0 +1,202 @@
+"""Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
+
+import asyncio
+import ipaddress
+import secrets
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext, suppress
+
+from entlink.client.clock import now_ns
+from entlink.client.credential import Credential
+from entlink.client.errors import ClientClosed, CredentialError, NodeUnreachable, ProtocolError
+from entlink.client.events import Event
+from entlink.client.session import Session, logger
+from entlink.model.time import NEVER, SECOND
+
+REDIAL_S = 0.1
+DIAL_TIMEOUT_S = 3.0
+LINGER_S = 1.0
+"""How long `close` waits for verdicts to be recorded."""
+MAX_SLEEP_S = 1.0
+"""The loop's timers do not count suspension, and the kernel lets long ones run late."""
+MAX_UNSENT_BYTES = 16 * 1024 * 1024
+SILENT_HOST_S = 5
+"""After this long the kernel probes a remote node, whose machine may be gone."""
+
+
+class Connection(asyncio.Protocol):
+    """Create it in a running loop. `on_event` may call the session; others then `flush_soon`.
+
+    `lock` is held whenever the loop uses the session, so that other threads can use it too.
+    """
+
+    def __init__(
+        self,
+        credential: Credential,
+        on_event: Callable[[Event], object],
+        lock: AbstractContextManager[object] | None = None,
+    ) -> None:
+        self.session = Session(credential, secrets.token_hex(8))
+        self._on_event = on_event
+        self._lock = lock or nullcontext()
+        self._tls = _tls_context(credential)
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = NEVER
+        self._flush_due = False
+        self._trouble = "no answer"
+        self._waiters: list[asyncio.Future[None]] = []
+        self._lost = asyncio.Event()
+        self._dialler = self._loop.create_task(self._keep_connected())
+
+    async def ready(self, timeout_s: float = 5) -> None:
+        """Wait until the node has accepted the credential."""
+        session, who = self.session, self.session.credential
+        if not await self._until(lambda: session.connected or session.closed, timeout_s):
+            raise NodeUnreachable(
+                f"cannot reach node {who.node} at {who.host}:{who.port}: {self._trouble}"
+            )
+        if session.closed:
+            raise session.rejection or ClientClosed("the client is closed")
+
+    async def close(self) -> None:
+        """Cancel the orders that this client holds, and wait briefly to have that recorded."""
+        session = self.session
+        with self._lock:
+            session.close(now_ns())
+        self.flush()
+        try:
+            await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
+        finally:
+            self._dialler.cancel()
+            transport = self._transport
+            if transport:
+                transport.close()
+        if transport:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._lost.wait(), LINGER_S)
+            transport.abort()
+        await asyncio.wait([self._dialler])
+        self._set_timer(NEVER)
+
+    def flush_soon(self) -> None:
+        """Flush once this turn of the loop is over, so that its lines share one write."""
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        session = self.session
+        self._flush_due = True  # this one covers whatever the callback does
+        with self._lock:
+            while event := session.next_event():
+                try:
+                    self._on_event(event)
+                except Exception:
+                    logger.exception("the event callback failed on %s", type(event).__name__)
+            data, wake_at = session.data_to_send(), session.wake_at
+        self._flush_due = False
+        transport = self._transport
+        if data and transport and not transport.is_closing():
+            transport.write(data)
+            if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+                transport.abort()
+        if wake_at != self._timer_at:
+            self._set_timer(wake_at)
+        while self._waiters:
+            waiter = self._waiters.pop()
+            if not waiter.done():
+                waiter.set_result(None)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport  # type: ignore[assignment]  # uvloop's is no subclass
+        self._lost.clear()
+        with suppress(OSError):  # it may be gone already
+            _tune(transport.get_extra_info("socket"))
+        with self._lock:
+            self.session.connection_made(now_ns())
+        self.flush()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            with self._lock:
+                self.session.data_received(data, now_ns())
+        except ProtocolError as error:
+            self._trouble = str(error)
+            logger.warning("%s", error)
+            if self._transport:
+                self._transport.abort()
+        self.flush()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._lost.set()
+        with self._lock:
+            self.session.connection_lost(now_ns())
+        self.flush()
+
+    async def _keep_connected(self) -> None:
+        who = self.session.credential
+        while not self.session.rejection:
+            next_dial = self._loop.time() + REDIAL_S
+            try:
+                async with asyncio.timeout(DIAL_TIMEOUT_S):
+                    await self._loop.create_connection(
+                        lambda: self, who.host, who.port, ssl=self._tls
+                    )
+            except OSError as error:
+                self._trouble = str(error) or "no answer"
+            else:
+                await self._lost.wait()
+            await asyncio.sleep(next_dial - self._loop.time())
+
+    async def _until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    self._waiters.append(waiter := self._loop.create_future())
+                    await waiter
+        return condition()
+
+    def _set_timer(self, wake_at: int) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer, self._timer_at = None, wake_at
+        if wake_at < NEVER:
+            delay_s = min((wake_at - now_ns()) / SECOND, MAX_SLEEP_S)
+            self._timer = self._loop.call_later(delay_s, self._wake)
+
+    def _wake(self) -> None:
+        self._timer, self._timer_at = None, NEVER
+        with self._lock:
+            self.session.advance(now_ns())
+        self.flush()
+
+
+def _tls_context(credential: Credential) -> ssl.SSLContext | None:
+    if credential.ca is None:
+        return None
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(cadata=credential.ca)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise CredentialError(f"the credential's `ca` is not a certificate: {error}") from None
+    return context
+
+
+def _tune(sock: socket.socket) -> None:
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if ipaddress.ip_address(sock.getpeername()[0]).is_loopback:
+        return
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {
+        "TCP_KEEPIDLE": SILENT_HOST_S,
+        "TCP_KEEPINTVL": 1,
+        "TCP_USER_TIMEOUT": 2 * SILENT_HOST_S * 1000,
+    }
+    for name, value in options.items():
+        if hasattr(socket, name):
+            sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

@@ -1,0 +1,72 @@
+"""What can go wrong, by whose doing: the caller's, the service's or the connection's."""
+
+from entlink.model.orders import Quote, Reason
+from entlink.wire.client_messages import Status
+
+
+class EntlinkError(Exception):
+    """The base of every error that the client raises."""
+
+
+class InvalidRequest(EntlinkError, ValueError):
+    """The caller's mistake. Repeating the call will not help."""
+
+
+class CredentialError(InvalidRequest):
+    """The credential is missing or unreadable."""
+
+
+class ClientClosed(EntlinkError):
+    """The client was closed before or during the call."""
+
+
+class Denied(EntlinkError):
+    """The node does not accept the credential, or does not allow it this call."""
+
+
+class NodeUnreachable(EntlinkError):
+    """The node did not answer in time."""
+
+
+class NodeBusy(EntlinkError):
+    """The node turned the call away for now. Slow down and repeat it."""
+
+
+class ProtocolError(EntlinkError):
+    """The other end does not speak this version of the client protocol."""
+
+
+class Refused(EntlinkError):
+    """The order was not admitted. `quote` says why, when to retry, and what would be."""
+
+    def __init__(self, order: str, quote: Quote) -> None:
+        super().__init__(order, quote)
+        self.order = order
+        self.quote = quote
+        self.reason = quote.reason
+
+    def __str__(self) -> str:
+        return f"{self.order} was refused: {self.reason} (chance {self.quote.chance:.3g})"
+
+
+class Unanswered(EntlinkError):
+    """The order failed before the node acknowledged or refused it. It hands over nothing."""
+
+    def __init__(self, order: str, reason: Reason | None) -> None:
+        super().__init__(order, reason)
+        self.order = order
+        self.reason = reason
+
+    def __str__(self) -> str:
+        return f"{self.order} was never answered, and failed: {self.reason}"
+
+
+class HeldElsewhere(EntlinkError):
+    """Another client placed or holds this order. `status` is what a look-up would say."""
+
+    def __init__(self, status: Status) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        return f"{self.status.order} belongs to another client, and is {self.status.state}"

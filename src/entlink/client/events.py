@@ -1,0 +1,104 @@
+"""What a session tells its application."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Literal
+
+from msgspec import Struct
+
+from entlink.client.blocks import Block
+from entlink.client.errors import EntlinkError
+from entlink.model.orders import Lost, Quote, Reason
+from entlink.wire import client_messages as wire
+
+if TYPE_CHECKING:
+    from entlink.client.order import Order
+
+Answer = wire.Ok | wire.Error | wire.Quoted | wire.Status | wire.Results | wire.Links | wire.Report
+OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
+
+
+class Outcome(Struct, frozen=True, gc=False):
+    """How an order ended. Its holder never gets `unconfirmed`, unless it is taken over."""
+
+    state: OutcomeState
+    reason: Reason | None
+    at_ns: int
+
+    @property
+    def fulfilled(self) -> bool:
+        return self.state == "fulfilled"
+
+    def __str__(self) -> str:
+        return f"{self.state}: {self.reason}" if self.reason else self.state
+
+
+class Event(Struct, frozen=True):
+    at_ns: int
+
+
+class Connected(Event, frozen=True):
+    """The node has accepted the credential."""
+
+
+class Disconnected(Event, frozen=True):
+    pass
+
+
+class Rejected(Event, frozen=True):
+    """The node will never serve this session, which is now closed."""
+
+    error: EntlinkError
+
+
+class Answered(Event, frozen=True):
+    ref: int
+    answer: Answer
+
+
+class OrderEvent(Event, frozen=True):
+    order: Order
+
+
+class OrderAcknowledged(OrderEvent, frozen=True):
+    chance: float
+
+
+class OrderRefused(OrderEvent, frozen=True):
+    quote: Quote
+
+
+class OrderKnown(OrderEvent, frozen=True):
+    """Another client placed or holds the order. This is a look-up, and no outcome follows."""
+
+    status: wire.Status
+
+
+class OrderIncoming(OrderEvent, frozen=True):
+    pass
+
+
+class OrderResumed(OrderEvent, frozen=True):
+    """The node has answered a resumption from a saved cursor."""
+
+
+class PairsReady(OrderEvent, frozen=True):
+    """There is something to take. Stored pairs do not wait long."""
+
+
+class PairsReported(OrderEvent, frozen=True):
+    """Pairs were delivered or lost. Each is reported once, in order, taken or not."""
+
+    block: Block
+
+
+class PairsVoided(OrderEvent, frozen=True):
+    """The other application did not get the pairs at these positions. Each is told once."""
+
+    positions: range
+    run: Lost
+    """The whole run of void pairs that they belong to."""
+
+
+class OrderEnded(OrderEvent, frozen=True):
+    outcome: Outcome

@@ -1,0 +1,345 @@
+"""One order as one client sees it: when pairs may be handed over, and how it ends.
+
+The holder, which is the client that placed or took over the order, decides the outcome by its own
+clock and tells the node. Any other client repeats what the node says.
+"""
+
+from typing import Any
+
+from entlink.client import events
+from entlink.client.blocks import Block
+from entlink.client.errors import InvalidRequest
+from entlink.client.events import Outcome, OutcomeState
+from entlink.client.outbox import Outbox
+from entlink.client.runs import Runs, uncovered, union
+from entlink.client.stream import Cursor, Pairs, PairStream
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.time import MAX_DRIFT, MS, NEVER
+from entlink.wire import client_messages as wire
+
+GAP_RETRY_NS = 100 * MS
+
+
+class Order:
+    """Applications read its attributes. They act on it through the session."""
+
+    __slots__ = (
+        "_complete_at", "_deadline", "_ending", "_fail_at", "_out", "_request", "_resumed_at",
+        "_sent", "_unread", "acked_at", "cancelling", "chance", "context", "declined", "holding",
+        "is_requester", "name", "outcome", "peer", "resuming", "scheduled_at", "stream",
+        "submitted_ns", "unrecorded", "void",
+    )  # fmt: skip
+
+    def __init__(self, name: str, peer: str, is_requester: bool, out: Outbox) -> None:
+        self.name = name
+        self.peer = peer
+        self.is_requester = is_requester
+        self.submitted_ns: int | None = None
+        self.chance: float | None = None
+        """Set once the order is acknowledged."""
+        self.declined: Quote | wire.Status | None = None
+        """Its refusal, or what the node said of an order that is another client's."""
+        self.outcome: Outcome | None = None
+        self.void: Runs = ()
+        self.context: Any = None
+        """The application's own."""
+        self.stream = PairStream(is_requester)
+        self.holding = self.resuming = self.cancelling = self.unrecorded = False
+        self.acked_at = -NEVER
+        self.scheduled_at = NEVER
+        self._out = out
+        self._request: wire.Order | None = None  # until it is answered
+        self._sent = False
+        self._unread: list[Block] = []  # reported as lost, and not yet taken
+        self._deadline = self._fail_at = NEVER
+        self._resumed_at = -NEVER
+        self._complete_at: int | None = None
+        self._ending: wire.Status | None = None
+
+    def __repr__(self) -> str:
+        return f"<Order {self.name}: {self.outcome or 'open'}>"
+
+    @property
+    def terms(self) -> Terms:
+        if self.stream.terms is None:
+            raise InvalidRequest(f"the node has not given the terms of {self.name}")
+        return self.stream.terms
+
+    @property
+    def cursor(self) -> Cursor:
+        """The place after everything that has been reported."""
+        return Cursor(self.name, self.peer, self.stream.reported, self.stream.lost)
+
+    @property
+    def wake_at(self) -> int:
+        return self._fail_at if self._request else min(self._fail_at, self.stream.expires_at)
+
+    @property
+    def is_over(self) -> bool:
+        return self.outcome is not None or self.declined is not None
+
+    @property
+    def may_be_admitted(self) -> bool:
+        return self.declined is None and (self._sent or self._request is None)
+
+    @property
+    def _keeps(self) -> bool:
+        terms = self.stream.terms
+        return terms is not None and terms.mode == "keep"
+
+    # The three ways to begin
+
+    def place(self, request: wire.Order, now: int) -> None:
+        self._request = request
+        self.submitted_ns = request.submitted
+        self.stream.terms, self.stream.bases = request.terms, request.bases
+        self._hold_until(request.submitted + request.terms.deadline_ns)
+        self.repeat(now)
+
+    def offered(self, incoming: wire.Incoming) -> None:
+        self.stream.terms, self.stream.bases = incoming.terms, incoming.bases
+        self.stream.skip_to(incoming.position, incoming.lost)
+
+    def resume_from(self, cursor: Cursor, now: int) -> None:
+        self.resuming = True
+        self.stream.skip_to(cursor.through, cursor.lost)
+        self.repeat(now)
+
+    def repeat(self, now: int) -> None:
+        """Tell a new connection where the order stands."""
+        if not self._out.online:
+            return
+        if self._request and not self.outcome:
+            self._request.now = now
+            self._sent = True
+            self._out.send(self._request)
+            return
+        stream = self.stream
+        self._resumed_at = now
+        self._out.send(
+            wire.Resume(
+                self.name,
+                self.peer,
+                stream.acknowledged,
+                stream.saved_lost,
+                send_from=stream.seen,
+                take_over=self.resuming and self.is_requester,
+                now=now,
+            )
+        )
+
+    def send_verdict(self, now: int, *, hurry: bool) -> None:
+        assert self.outcome is not None and self.outcome.state != "unconfirmed"
+        state, reason = self.outcome.state, self.outcome.reason
+        self._out.send(wire.Verdict(self.name, self.peer, state, reason, hurry, now=now))
+
+    # What the application does
+
+    def take(self, now: int) -> Block | None:
+        self.expire(now)
+        if self._unread:
+            return self._unread.pop(0)
+        if self._request or not self.stream.has_waiting:
+            return None
+        acknowledged = self.stream.acknowledged
+        block = self.stream.deliver(now)
+        self._out.events.append(events.PairsReported(now, self, block))
+        self._send_ack(acknowledged, now)
+        self._report_losses(now)
+        self._fulfil_if_complete(now)
+        return block
+
+    def acknowledge(self, through: int, now: int) -> None:
+        if not 0 <= through <= self.stream.reported:
+            raise InvalidRequest(
+                f"cannot acknowledge {through} pairs of {self.name}: "
+                f"{self.stream.reported} have been handed over"
+            )
+        before = self.stream.acknowledged
+        self.stream.acknowledge(through)
+        self._send_ack(before, now)
+
+    def cancel(self, now: int) -> None:
+        """Only the node can say whether a measured order had already been completed."""
+        self.cancelling = True
+        if self.holding and not self._out.online and (self._keeps or not self.may_be_admitted):
+            self.end("failed", Reason.CANCELLED, now)
+
+    def detach(self) -> None:
+        self.holding = False
+        self._deadline = self._fail_at = NEVER
+
+    def abandon_stored_pairs(self, now: int) -> None:
+        """Nobody will take them, and the other end should hear so at once."""
+        self._report_losses(now, barred=self._keeps)
+
+    # What the clock does
+
+    def expire(self, now: int) -> None:
+        """Comes before every input, so that a client that was paused acts on nothing stale."""
+        if now > self._deadline:
+            self._time_out(now)
+        self._report_losses(now)
+
+    def advance(self, now: int) -> None:
+        if now >= self._fail_at:
+            self._time_out(now)
+        self._report_losses(now)
+
+    # What the node says
+
+    def receive(self, message: wire.Event, now: int) -> None:
+        self.expire(now)
+        match message:
+            case wire.StoredPairs() | wire.MeasuredPairs() | wire.LostPairs():
+                self._receive_pairs(message, now)
+            case wire.Acknowledged() if self._request and not self.outcome:
+                self._request, self.chance = None, message.chance
+                self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
+                self._announce_pairs(now)
+            case wire.Complete() if self.holding:
+                self._complete_at = message.through
+                self._fulfil_if_complete(now)
+            case wire.Recorded():
+                self.unrecorded = False
+            case wire.Ended():
+                self._receive_end(message.state, message.reason, now)
+            case wire.Refused() if self._request and not self.outcome:
+                self._decline(message.quote)
+                self._out.events.append(events.OrderRefused(now, self, message.quote))
+            case wire.Refused():
+                self.end("failed", message.quote.reason, now)
+            case wire.Void():
+                self._receive_void(message.lost, now)
+            case wire.Status():
+                self._receive_status(message, now)
+
+    def _receive_pairs(self, pairs: Pairs, now: int) -> None:
+        arrival = self.stream.add(pairs)
+        if arrival == "new":
+            self._announce_pairs(now)
+            self._end_if_caught_up(now)
+        elif arrival == "repeated":
+            self._send_ack(pairs.position, now)  # the node has forgotten the last one
+        elif now - self._resumed_at > GAP_RETRY_NS:
+            self.repeat(now)  # ask for the gap
+
+    def _receive_void(self, runs: Runs, now: int) -> None:
+        known, self.void = self.void, union(self.void, runs)
+        for run in self.void:
+            for positions in uncovered(run, known):
+                self._out.events.append(events.PairsVoided(now, self, positions, run))
+        if self.void and self.holding and self._keeps:
+            self.end("failed", Reason.HANDOVER_MISSED, now)
+
+    def _receive_end(self, state: wire.State, reason: Reason | None, now: int) -> None:
+        if state == "failed":
+            self.end("failed", reason, now)
+        elif not self.holding:
+            self.end("fulfilled" if state == "fulfilled" else "unconfirmed", reason, now)
+
+    def _receive_status(self, status: wire.Status, now: int) -> None:
+        if status.state == "catching_up":
+            return
+        if self.outcome:
+            self._receive_void(status.void, now)
+        elif self._request or (self.resuming and status.state == "running" and not status.holding):
+            self._decline(status)
+            self._out.events.append(events.OrderKnown(now, self, status))
+        elif status.state == "unknown":
+            self.resuming = False
+            self.end("failed" if self.holding else "unconfirmed", Reason.HISTORY_LOST, now)
+        else:
+            self._carry_on(status, now)
+
+    def _carry_on(self, status: wire.Status, now: int) -> None:
+        if self.resuming:
+            self._adopt(status, now)
+        self._receive_void(status.void, now)
+        if self.holding and not status.holding and not self._keeps and status.state != "failed":
+            self.holding = False  # taken over: the verdict is the other client's to give
+            self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
+        elif status.state != "running":
+            self._ending = status
+            self._end_if_caught_up(now)
+
+    def _adopt(self, status: wire.Status, now: int) -> None:
+        self.resuming = False
+        self.chance = status.chance
+        self.stream.terms = status.terms
+        self.stream.bases = status.bases or self.stream.bases
+        self.stream.skip_to(status.acknowledged[0 if self.is_requester else 1], status.lost)
+        if self.is_requester and status.holding and status.state == "running":
+            remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
+            self._hold_until(self._resumed_at + int(remaining_ns))
+        self._out.events.append(events.OrderResumed(now, self))
+
+    # Pairs
+
+    def _announce_pairs(self, now: int) -> None:
+        self._report_losses(now)
+        if self.stream.has_waiting and not self._request:
+            self._out.events.append(events.PairsReady(now, self))
+
+    def _report_losses(self, now: int, *, barred: bool = False) -> None:
+        """Report the pairs at the head of the line that can no longer be handed over."""
+        stream = self.stream
+        if not stream.has_waiting or (self._request and not self.outcome):
+            return
+        barred |= self.outcome is not None and (self._keeps or self._request is not None)
+        reported, acknowledged = stream.reported, stream.acknowledged
+        while stream.has_waiting and (barred or now >= stream.expires_at):
+            block = stream.lose(now)
+            self._unread.append(block)
+            self._out.events.append(events.PairsReported(now, self, block))
+        if stream.reported > reported:
+            self._out.events.append(events.PairsReady(now, self))
+            self._send_ack(acknowledged, now)
+            if self.holding and self._keeps:
+                self.end("failed", Reason.HANDOVER_MISSED, now)
+
+    def _send_ack(self, known_through: int, now: int) -> None:
+        stream = self.stream
+        if stream.acknowledged > known_through:
+            self.acked_at = now
+            self._out.send(wire.Ack(self.name, stream.acknowledged, stream.saved_lost, now=now))
+
+    # The outcome
+
+    def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
+        """The first call wins, which is what makes the outcome single."""
+        if self.is_over:
+            return
+        self.outcome = Outcome(state, reason, now)
+        self._deadline = self._fail_at = NEVER
+        self._report_losses(now)
+        if self.holding and self.may_be_admitted:
+            self.unrecorded = True
+            self.send_verdict(now, hurry=False)
+        self._out.events.append(events.OrderEnded(now, self, self.outcome))
+
+    def _hold_until(self, deadline: int) -> None:
+        self.holding = True
+        self._deadline = deadline
+        self._fail_at = deadline - self.terms.verdict_margin_ns
+
+    def _time_out(self, now: int) -> None:
+        reason = Reason.DEADLINE if self._out.welcomed else Reason.NODE_UNREACHABLE
+        self.end("failed", reason, now)
+
+    def _fulfil_if_complete(self, now: int) -> None:
+        """By now a missed deadline, or a lost or void stored pair, has ended the order."""
+        through = self._complete_at
+        if through is not None and self.stream.reported >= through and self.holding:
+            self.end("fulfilled", None, now)
+
+    def _end_if_caught_up(self, now: int) -> None:
+        """An order that ended while this client was away has its last pairs still to come."""
+        status = self._ending
+        if status and self.stream.seen >= status.committed:
+            self._receive_end(status.state, status.reason, now)
+
+    def _decline(self, answer: Quote | wire.Status) -> None:
+        self.declined = answer
+        self.resuming = False
+        self.detach()

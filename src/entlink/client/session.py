@@ -1,0 +1,353 @@
+"""The client protocol without I/O: bytes and the time go in; bytes, events and a wake-up come out.
+
+After any call, a host handles `next_event()` until there is none, writes `data_to_send()`, and
+arranges to call `advance` at `wake_at`. It redials a lost connection unless `closed`. Every `now`
+is a fresh reading of one monotonic clock.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from entlink.client import events
+from entlink.client.blocks import Block
+from entlink.client.book import OrderBook
+from entlink.client.codec import LineReader, check
+from entlink.client.credential import Credential
+from entlink.client.errors import (
+    ClientClosed,
+    Denied,
+    EntlinkError,
+    InvalidRequest,
+    NodeBusy,
+    ProtocolError,
+)
+from entlink.client.order import Order
+from entlink.client.outbox import Outbox
+from entlink.client.stream import Cursor, Pairs
+from entlink.model.names import order_name, pair_id
+from entlink.model.orders import Reason, Terms
+from entlink.model.physics import Basis
+from entlink.model.time import NEVER, SECOND
+from entlink.wire import client_messages as wire
+
+logger = logging.getLogger("entlink.client")
+
+MAX_OPEN_ORDERS = 65_536
+MAX_QUESTIONS = 4_096
+MAX_UNSENT_RELEASES = 4_096
+"""Releases that wait for a connection. The node reclaims any others when their hold is up."""
+RELEASES_PER_LINE = 256
+ACK_DOUBT_NS = 30 * SECOND
+"""An acknowledgement written this soon before a connection broke may not have been read."""
+
+Question = (
+    wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.Operate | wire.GetLinks
+    | wire.Inspect | wire.Drain
+)  # fmt: skip
+
+
+def error_for(error: wire.Error) -> EntlinkError:
+    """The exception that an `error` line stands for."""
+    kinds = {"denied": Denied, "version": ProtocolError, "too_fast": NodeBusy, "busy": NodeBusy}
+    return kinds.get(error.code, InvalidRequest)(error.message)
+
+
+class Session:
+    """One client of one application, across any number of connections to its node."""
+
+    def __init__(self, credential: Credential, client_id: str) -> None:
+        """`client_id` is random: by it the node knows this client when it reconnects."""
+        self.credential = credential
+        self.client_id = client_id
+        self.closed = False
+        self.rejection: EntlinkError | None = None
+        self._out = Outbox()
+        self._reader = LineReader()
+        self._orders = OrderBook()
+        self._offered_again: dict[str, wire.Incoming] = {}
+        self._questions: dict[int, Question] = {}
+        self._accepting: wire.Accept | None = None
+        self._releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
+        self._last_ref = self._last_order = 0
+        self._disconnected_at = NEVER
+
+    # The host's side
+
+    def connection_made(self, now: int) -> None:
+        """Say all that the node may have missed, without waiting for its welcome."""
+        self.advance(now)
+        self._reader = LineReader()
+        out, orders, who = self._out, self._orders, self.credential
+        out.online = True
+        out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, now=now))
+        for order in orders.finished.values():
+            fulfilled = order.outcome is not None and order.outcome.fulfilled
+            if not fulfilled and order.acked_at > self._disconnected_at - ACK_DOUBT_NS:
+                order.repeat(now)
+        for order in (*orders.unrecorded.values(), *orders.open.values()):
+            order.repeat(now)
+        for order in orders.unrecorded.values():
+            order.send_verdict(now, hurry=self.closed)
+        for order in orders.open.values():
+            if order.cancelling:
+                self._send_cancel(order, now)
+        for question in self._questions.values():
+            if question is not self._accepting:
+                self._send(question, now)
+        releases, self._releases = self._releases, deque(maxlen=MAX_UNSENT_RELEASES)
+        self.release(releases, now)
+        if self._accepting:
+            self._send(self._accepting, now)
+
+    def connection_lost(self, now: int) -> None:
+        if self._out.welcomed:
+            self._disconnected_at = now
+            self._out.events.append(events.Disconnected(now))
+        self._out.disconnect()
+        self._offered_again.clear()
+
+    def data_received(self, data: bytes, now: int) -> None:
+        """Raises ProtocolError, after which the host drops the connection."""
+        for message in self._reader.feed(data):
+            self._receive(message, now)
+
+    def advance(self, now: int) -> None:
+        for order in self._orders.due(now):
+            order.advance(now)
+            self._orders.review(order)
+
+    @property
+    def wake_at(self) -> int:
+        return self._orders.wake_at
+
+    def data_to_send(self) -> bytes:
+        return self._out.drain()
+
+    def next_event(self) -> events.Event | None:
+        return self._out.events.popleft() if self._out.events else None
+
+    @property
+    def connected(self) -> bool:
+        return self._out.welcomed
+
+    @property
+    def settled(self) -> bool:
+        """Whether the nodes have recorded every verdict given so far."""
+        return not self._orders.unrecorded
+
+    # The application's side
+
+    def place(
+        self,
+        peer: str,
+        receiver: str,
+        terms: Terms,
+        now: int,
+        *,
+        id: str | None = None,
+        bases: Sequence[Basis] = wire.DEFAULT_BASES,
+        submitted: int | None = None,
+    ) -> Order:
+        """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now."""
+        if id is None:
+            self._last_order += 1
+            id = f"{self.client_id}-{self._last_order}"
+        submitted = now if submitted is None else min(submitted, now)
+        request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
+        check(request)
+        name = order_name(self.credential.node, self.credential.app, id)
+        if self._orders.find(name):
+            raise InvalidRequest(f"this client has already placed {name}")
+        order = self._open(name, peer)
+        order.place(request, now)
+        self._orders.review(order)
+        return order
+
+    def resume(self, cursor: Cursor, now: int) -> Order:
+        """Carry on with a measured order where an earlier client, now gone, left off."""
+        check(wire.Resume(cursor.order, cursor.peer, cursor.through, cursor.lost, now=now))
+        if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
+            raise InvalidRequest(f"this client already has {cursor.order}")
+        order = self._open(cursor.order, cursor.peer)
+        order.resume_from(cursor, now)
+        return order
+
+    def accept(self, senders: Sequence[str], now: int, **limits: Any) -> int:
+        """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
+        earlier = self._accepting
+        ref = self.ask(wire.Accept, now, senders=tuple(senders), **limits)
+        if earlier:
+            self.forget(earlier.ref)
+        question = self._questions[ref]
+        assert isinstance(question, wire.Accept)
+        self._accepting = question
+        return ref
+
+    def take(self, order: Order, now: int) -> Block | None:
+        """The order's next pairs. This is their delivery, and `now` is its time."""
+        block = order.take(now)
+        self._orders.review(order)
+        return block
+
+    def acknowledge(self, order: Order, through: int, now: int) -> None:
+        """The measured pairs before `through` are saved, and the node may erase them."""
+        order.acknowledge(through, now)
+
+    def release(self, pair_ids: Iterable[str], now: int) -> None:
+        """Free delivered qubits. Never name a lost pair: the node reclaims those."""
+        pairs = list(pair_ids)
+        if not self._out.online:
+            self._releases.extend(pairs)
+            return
+        for start in range(0, len(pairs), RELEASES_PER_LINE):
+            self._out.send(wire.Release(pairs[start : start + RELEASES_PER_LINE], now=now))
+
+    def cancel(self, order: Order, now: int) -> None:
+        """The outcome follows as usual, and says whether this came in time."""
+        order.expire(now)
+        if not order.is_over and not order.cancelling:
+            order.cancel(now)
+            self._send_cancel(order, now)
+        self._orders.review(order)
+
+    def detach(self, order: Order) -> None:
+        """Leave a measured order running, for another client to resume."""
+        if order.terms.mode != "measure":
+            raise InvalidRequest("only a measured order can be resumed by another client")
+        order.detach()
+        self._orders.remove(order)
+
+    def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
+        """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
+        self._ensure_open()
+        if len(self._questions) >= MAX_QUESTIONS:
+            raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
+        self._last_ref += 1
+        question = kind(now=now, ref=self._last_ref, **fields)
+        check(question)
+        self._questions[question.ref] = question
+        self._out.send(question)
+        return question.ref
+
+    def forget(self, ref: int) -> None:
+        """Stop waiting for an answer."""
+        self._questions.pop(ref, None)
+
+    def close(self, now: int) -> None:
+        """Cancel the orders that this client holds. The host then lingers until `settled`."""
+        self._shut(Reason.CANCELLED, now)
+        for order in self._orders.unrecorded.values():
+            order.send_verdict(now, hurry=True)
+
+    # The node's side
+
+    def _receive(self, message: wire.Event, now: int) -> None:
+        match message:
+            case wire.Ping():
+                self._out.send(wire.Pong(now=now))
+            case wire.Incoming():
+                self._receive_incoming(message, now)
+            case wire.Welcome():
+                self._receive_welcome(message, now)
+            case wire.Error(ref=None):
+                self._receive_error(message, now)
+            case wire.Status(ref=None):
+                self._route(message.order, message, now)
+            case (
+                wire.Ok() | wire.Error() | wire.Quoted() | wire.Status() | wire.Results()
+                | wire.Links() | wire.Report()
+            ):  # fmt: skip
+                self._receive_answer(message, now)
+            case _:
+                self._route(message.order, message, now)
+
+    def _route(self, name: str, message: wire.Event, now: int) -> None:
+        order = self._orders.find(name)
+        if name in self._offered_again and order and isinstance(message, Pairs) and message.seqs:
+            incoming = self._offered_again.pop(name)
+            if pair_id(message.prefix, message.seqs[0]) > order.stream.last_pair:
+                order = self._open_incoming(incoming, now)
+        if order:
+            order.receive(message, now)
+            self._orders.review(order)
+
+    def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
+        order = self._orders.find(incoming.order)
+        if order is None:
+            self._open_incoming(incoming, now)
+        elif order.outcome:
+            # A repeat, or a new order that reuses the ID: its first pair will tell.
+            self._offered_again[order.name] = incoming
+        else:
+            order.offered(incoming)
+
+    def _open_incoming(self, incoming: wire.Incoming, now: int) -> Order:
+        order = Order(incoming.order, incoming.peer, False, self._out)
+        order.offered(incoming)
+        self._orders.add(order)
+        self._out.events.append(events.OrderIncoming(now, order))
+        return order
+
+    def _receive_answer(self, answer: events.Answer, now: int) -> None:
+        assert answer.ref is not None
+        question = self._questions.pop(answer.ref, None)
+        if question:
+            if question is self._accepting and isinstance(answer, wire.Error):
+                self._accepting = None
+            self._out.events.append(events.Answered(now, answer.ref, answer))
+
+    def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:
+        if welcome.node != self.credential.node:
+            self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
+        else:
+            self._out.welcomed = True
+            self._out.events.append(events.Connected(now))
+
+    def _receive_error(self, error: wire.Error, now: int) -> None:
+        if error.code in ("denied", "version"):
+            self._reject(error_for(error), now)
+        else:
+            logger.warning("node %s hung up: %s", self.credential.node, error.message)
+
+    # Shared steps
+
+    def _open(self, name: str, peer: str) -> Order:
+        self._ensure_open()
+        if len(self._orders.open) >= MAX_OPEN_ORDERS:
+            raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
+        own = name.startswith(order_name(self.credential.node, self.credential.app, ""))
+        order = Order(name, peer, own, self._out)
+        self._orders.add(order)
+        return order
+
+    def _ensure_open(self) -> None:
+        if self.closed:
+            raise self.rejection or ClientClosed("the client is closed")
+
+    def _send(self, question: Question, now: int) -> None:
+        question.now = now
+        self._out.send(question)
+
+    def _send_cancel(self, order: Order, now: int) -> None:
+        self._last_ref += 1
+        self._out.send(wire.Cancel(order.name, ref=self._last_ref, now=now))
+
+    def _reject(self, error: EntlinkError, now: int) -> None:
+        self.rejection = error
+        self.connection_lost(now)
+        self._shut(Reason.NODE_UNREACHABLE, now)
+        self._out.events.append(events.Rejected(now, error))
+
+    def _shut(self, reason: Reason, now: int) -> None:
+        self.closed = True
+        self._accepting = None
+        self._questions.clear()
+        for order in list(self._orders.open.values()):
+            order.expire(now)
+            if order.holding:
+                order.end("failed", reason, now)
+            else:
+                order.abandon_stored_pairs(now)
+            self._orders.review(order)
