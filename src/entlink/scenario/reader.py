@@ -8,6 +8,7 @@ from typing import TypeVar
 from entlink.model.names import link_name
 from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Mode
 from entlink.runtime.faults import EVERYTHING, Fault
+from entlink.runtime.network import OPERATOR
 from entlink.scenario import cells
 from entlink.scenario.actions import ACTIONS
 from entlink.scenario.rows import Link, Order, Scenario
@@ -86,7 +87,7 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
         map(
             Order,
             table.column("at_s", partial(cells.number, table, 0, MAX_TIME_S)),
-            table.column("app", cells.name),
+            table.column("app", _application),
             table.column("node", node),
             table.column("peer", node),
             modes,
@@ -146,3 +147,9 @@ def read_faults(path: Path, links: Sequence[Link], *, virtual: bool = False) -> 
             raise table.error(index, "value", str(problem)) from None
         faults.append(Fault(at_s, name, aimed_at, for_s, value))
     return faults
+
+
+def _application(cell: str) -> str:
+    if cell == OPERATOR:
+        raise ValueError("is reserved for each node's operator")
+    return cells.name(cell)

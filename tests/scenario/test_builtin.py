@@ -1,0 +1,50 @@
+import hashlib
+import math
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
+from entlink.scenario import read_scenario, write_scenario
+from entlink.scenario.blocks import SENSING, make_link
+from entlink.scenario.builtin import SCENARIOS, build
+from entlink.scenario.capacity import physical_limit
+
+REFERENCE_DIGESTS = {
+    "tidewater": "277d623004f60a87",
+    "tidewater-serial": "59a79f146003caa5",
+    "overload": "97f5e2b59543f228",
+    "crowded": "afb5b5adbecfbef2",
+    "storm": "3e2c30b4b0b28525",
+}
+
+
+@pytest.mark.parametrize("name", REFERENCE_DIGESTS)
+def test_the_reference_scenarios_never_change(tmp_path, name):
+    write_scenario(build(name, seed=7, seconds=20.0, load=2.0, scale=0.25), tmp_path)
+    content = b"".join(path.read_bytes() for path in sorted(tmp_path.iterdir()))
+    assert hashlib.sha256(content).hexdigest()[:16] == REFERENCE_DIGESTS[name]
+
+
+@pytest.mark.parametrize("scale", [0.001, 0.05])
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_every_scenario_reads_back_as_it_was_written(tmp_path, name, scale):
+    scenario = build(name, seconds=10, scale=scale)
+    write_scenario(scenario, tmp_path)
+    assert read_scenario(tmp_path) == scenario
+
+
+def test_the_overloaded_links_capacity_is_the_published_one():
+    limit = physical_limit(make_link(0, 1, 20, 20, 80, 10).calibration, SENSING)
+    assert limit.sets_per_s == pytest.approx(19.2, abs=0.05)
+
+
+def test_capacity_with_one_qubit_matches_the_closed_form():
+    link = Calibration(1, 1, 1, 100_000, 1e-4, 0.98, 500)
+    limit = physical_limit(link, Terms("keep", 1, 0.9, 200, together=True, hold_ms=50))
+    assert limit.sets_per_s == pytest.approx(1 / (0.05 + 0.1), rel=0.03)
+    assert limit.chance == pytest.approx(1 - math.exp(-10 * 0.15), abs=0.02)
+
+
+def test_a_set_that_cannot_be_held_has_no_capacity():
+    assert physical_limit(make_link(0, 1, 4, 4, 80, 10).calibration, SENSING).sets_per_s == 0
