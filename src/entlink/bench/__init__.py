@@ -1,0 +1,1 @@
+"""Replays a scenario, audits what happened, and reports the figures."""
