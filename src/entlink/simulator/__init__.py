@@ -1,0 +1,1 @@
+"""Nature's stand-in: photons, memories and outcomes. The protocol cannot import it."""

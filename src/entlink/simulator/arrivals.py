@@ -1,0 +1,118 @@
+"""When attempts succeed: a Poisson process whose rate can change and whose future can be read.
+
+Gaps are drawn ahead at unit rate and stretched to the present rate. Looking ahead therefore
+changes nothing, and neither does collecting the successes early or late.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+from math import log
+from random import Random
+
+from entlink.model.time import NEVER, SECOND
+
+MIN_GAP_NS = 2
+"""Keeps attempt times distinct, even when read on a clock that runs a little slower."""
+
+_UNIT = 1 << 32
+"""Draws are integers, so that their sums are exact. This is a gap of mean length."""
+
+_FIRST_DRAW = 16
+
+
+def _stretch(rate: float) -> float:
+    """Nanoseconds for each step of a draw, such that the mean gap is 1/rate."""
+    return max(SECOND / rate - MIN_GAP_NS, 0) / _UNIT
+
+
+class Arrivals:
+    def __init__(self, random: Random) -> None:
+        self._random = random.random
+        self._rate = 0.0
+        self._stretch = 0.0
+        # The next success but k comes at origin + (sums[k] − base)·stretch + (k + 1)·MIN_GAP_NS.
+        self._sums: list[int] = []
+        self._base = 0
+        self._origin = 0
+        self._spent = 0  # the sum of the gaps that are used up
+        self._last = 0  # the last success or change of rate
+
+    def set_rate(self, rate: float, now: int) -> None:
+        """Successes a second from `now` on. Those up to `now` that were not taken are dropped."""
+        if rate == self._rate:
+            return
+        if self._rate and now > self._last:
+            # The process has no memory, so a gap that was under way can give way to a fresh one.
+            self._draw(1)
+            self._spent = self._sums.pop(0)
+        self._restart(rate, now)
+
+    def take(self, until: int, limit: int) -> list[int]:
+        """The times of the next successes, up to `until` and at most `limit`."""
+        if self.time_of(1, until) == NEVER:
+            return []
+        self._draw_past(until, limit)
+        sums, origin, base, stretch = self._sums, self._origin, self._base, self._stretch
+        count = bisect_right(range(min(limit, len(sums))), until, key=self._time)
+        floors = range(origin + MIN_GAP_NS, origin + (count + 1) * MIN_GAP_NS, MIN_GAP_NS)
+        times = [
+            floor + int((total - base) * stretch)
+            for floor, total in zip(floors, sums, strict=False)
+        ]
+        self._origin = floors[-1]
+        self._spent, self._last = sums[count - 1], times[-1]
+        del sums[:count]
+        return times
+
+    def take_one(self, until: int, then_rate: float) -> int:
+        """The time of the next success, from which the rate changes; NEVER if after `until`."""
+        at = self.time_of(1, until)
+        if at != NEVER:
+            self._spent = self._sums.pop(0)
+            self._restart(then_rate, at)
+        return at
+
+    def time_of(self, count: int, until: int) -> int:
+        """When `count` more successes will have come at this rate; NEVER if after `until`."""
+        if not self._rate:
+            return NEVER
+        self._draw_past(until, count)
+        at = self._time(count - 1) if count <= len(self._sums) else NEVER
+        return at if at <= until else NEVER
+
+    def time_after(self, rates: Iterable[float], until: int) -> int:
+        """What `take_one` would return last, if called for the next success and then once more
+        for each of the rates that follow it."""
+        at = self.time_of(1, until)
+        for index, rate in enumerate(rates, 1):
+            if not rate or at > until:
+                return NEVER
+            self._draw(index + 1)
+            at += MIN_GAP_NS + int((self._sums[index] - self._sums[index - 1]) * _stretch(rate))
+        return at if at <= until else NEVER
+
+    def _restart(self, rate: float, now: int) -> None:
+        self._rate = rate
+        self._stretch = _stretch(rate) if rate else 0.0
+        self._origin = self._last = now
+        self._base = self._spent
+
+    def _time(self, index: int) -> int:
+        offset = int((self._sums[index] - self._base) * self._stretch)
+        return self._origin + (index + 1) * MIN_GAP_NS + offset
+
+    def _draw_past(self, until: int, count: int) -> None:
+        """Know `count` successes ahead, or at least one that comes after `until`."""
+        sums = self._sums
+        while len(sums) < count and (not sums or self._time(len(sums) - 1) <= until):
+            self._draw(min(2 * len(sums) + _FIRST_DRAW, count))
+
+    def _draw(self, count: int) -> None:
+        """Know at least `count` gaps ahead."""
+        sums, random = self._sums, self._random
+        if len(sums) < count:
+            total = sums[-1] if sums else self._spent
+            sums += [
+                total := total - int(log(1.0 - random()) * _UNIT)
+                for _ in range(max(count - len(sums), _FIRST_DRAW))
+            ]

@@ -1,0 +1,124 @@
+"""One link's physics: the optics that the station sees, and the hardware behind both devices."""
+
+import heapq
+from hashlib import sha256
+from random import Random
+
+from entlink.model.physics import Basis, Calibration
+from entlink.model.time import NEVER
+from entlink.simulator.arrivals import Arrivals
+from entlink.simulator.memory import Memory, Pair
+from entlink.simulator.truth import Truth
+from entlink.simulator.werner import Readings, StreamStatistics
+from entlink.wire.device_messages import Measure, Outcomes, Rotate
+
+FIBRE_NS_PER_KM = 4_897
+"""Light in silica at 1550 nm, whose group index is 1.468."""
+
+
+class Nature:
+    """The station must have collected the successes up to `now` before any change is made."""
+
+    def __init__(
+        self, calibration: Calibration, pairs: dict[int, Pair], truth: Truth, seed: str, now: int
+    ) -> None:
+        def seed_for(purpose: str) -> int:
+            return int.from_bytes(sha256(f"{seed}/{purpose}".encode()).digest())
+
+        self._calibration = calibration
+        self._truth = truth
+        self._arrivals = Arrivals(Random(seed_for("arrivals")))
+        self._batch_seed = seed_for("batches") - now
+        self._attempting = False
+        self._nonces: list[int | None] = [None, None]
+        self._statistics: dict[int, StreamStatistics] = {}
+        self._read_out: list[tuple[int, int, Readings]] = []  # a heap, by the time to leave
+        self.bases: tuple[dict[int, tuple[Basis, ...]], ...] = ({}, {})
+        self.memory = Memory(calibration, pairs, Random(seed_for("memory")), truth)
+        self.delay_ns = round(calibration.km * FIBRE_NS_PER_KM)
+        self.lit = True
+
+    # The station's side: see station/optics.py.
+
+    def begun(self, nonce: int) -> bool:
+        return self._nonces[0] == self._nonces[1] == nonce
+
+    def has_bases(self, stream: int) -> bool:
+        return stream in self.bases[0] and stream in self.bases[1]
+
+    def set_attempting(self, attempting: bool, now: int) -> None:
+        self._attempting = attempting
+        self._retune(now)
+
+    def store(self, until: int, prefix: str, seq: int) -> tuple[int, int] | None:
+        at = self._arrivals.take_one(until, self._rate(self.memory.free - 1))
+        return None if at == NEVER else (at, self.memory.store(at, prefix, seq))
+
+    def measure(self, until: int, limit: int) -> list[int]:
+        return self._arrivals.take(until, limit)
+
+    def close_batch(
+        self, stream: int, times: list[int], prefix: str, seqs: list[int], now: int
+    ) -> bytes:
+        if stream not in self._statistics:
+            self._statistics[stream] = StreamStatistics(
+                self._calibration.fidelity, self.bases[0][stream], self.bases[1][stream]
+            )
+        # A generator for each batch, since a late wake-up closes them in a different order.
+        readings = self._statistics[stream].draw(len(times), Random(self._batch_seed + times[0]))
+        self._truth.measured(times[0], times[-1], prefix, seqs, readings)
+        heapq.heappush(self._read_out, (now + self.delay_ns, times[0], readings))
+        return readings.bells
+
+    def forecast_stored(self, count: int, until: int) -> int:
+        free = self.memory.free
+        if count > free:
+            return NEVER
+        return self._arrivals.time_after(map(self._rate, range(free - 1, free - count, -1)), until)
+
+    def forecast_measured(self, count: int, until: int) -> int:
+        return self._arrivals.time_of(count, until)
+
+    # The devices' side: see wire/device_messages.py.
+
+    def begin(self, end: int, nonce: int, keep: list[int], now: int) -> None:
+        self._nonces[end] = nonce
+        self.bases[end].clear()
+        self._statistics.clear()
+        kept = set(keep)
+        self.release(
+            end, [half for half in self.memory.halves(end) if half not in kept], False, now
+        )
+
+    def set_bases(self, end: int, stream: int, bases: tuple[Basis, ...]) -> None:
+        self._statistics.pop(stream, None)
+        if bases:
+            self.bases[end][stream] = bases
+        else:
+            self.bases[end].pop(stream, None)
+
+    def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
+        self.memory.release(end, halves, by_application, now)
+        self._retune(now)
+
+    def operate(self, end: int, actions: list[Rotate | Measure], now: int) -> list[int | None]:
+        results = [self.memory.act(end, action, now) for action in actions]
+        self._retune(now)
+        return results
+
+    def next_outcomes(self, now: int) -> tuple[Outcomes, Outcomes] | None:
+        """What each device pushes for the next batch that is due, at the time of its herald."""
+        if not self._read_out or self._read_out[0][0] > now:
+            return None
+        _, first_at, readings = heapq.heappop(self._read_out)
+        return (
+            Outcomes(first_at, readings.bases_a, readings.bits_a),
+            Outcomes(first_at, readings.bases_b, readings.bits_b),
+        )
+
+    def _rate(self, free: int) -> float:
+        link = self._calibration
+        return min(link.emitters, free) * link.emitter_rate if free > 0 else 0.0
+
+    def _retune(self, now: int) -> None:
+        self._arrivals.set_rate(self._rate(self.memory.free) if self._attempting else 0.0, now)

@@ -1,0 +1,145 @@
+"""The part of nature that outlives the simulator's process.
+
+The file is a header and two slots, mapped into memory so that saving takes no system call. Each
+snapshot overwrites the older slot and carries a checksum, so a kill at any instant leaves either
+it or the one before.
+"""
+
+import fcntl
+import mmap
+import os
+import struct
+import zlib
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from msgspec import Struct
+
+from entlink.model.config import StationConfig
+from entlink.simulator.clock import LinkClock
+from entlink.simulator.memory import Pair
+
+MAX_OPERATIONS = 256
+"""How many of its latest operations each device can answer again."""
+
+MAX_RESULTS = 8192
+"""How many actions those operations may have in all."""
+
+Operations = dict[tuple[int, int], list[int | None]]
+"""Results, oldest first, by operation number and first half."""
+
+_HEADER = b"entlink nature 1"
+_CHECKSUM = struct.Struct("<I")
+_PREFIX = struct.Struct("<QI")  # generation, length
+# Upper bounds on the encoded sizes.
+_FIXED_BYTES = 512
+_PAIR_BYTES = 288
+_OPERATION_BYTES = 24
+
+
+class StoreError(Exception):
+    """A link's nature file cannot be used."""
+
+
+class Snapshot(Struct, array_like=True):
+    clock: LinkClock
+    saved_at: int
+    """On the link's clock."""
+    starts: int
+    running: bool
+    """False after a clean stop."""
+    pairs: dict[int, Pair]
+    operations: tuple[Operations, Operations]
+
+
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(Snapshot)
+
+
+class NatureStore:
+    def __init__(self, memory: mmap.mmap, *, on_disk: bool) -> None:
+        self._memory = memory
+        self._on_disk = on_disk
+        self._slots = _slots(len(memory))
+        self._generation = 0
+        self._older = 0
+
+    @classmethod
+    def in_memory(cls, config: StationConfig) -> Self:
+        """A store that lasts as long as the object does, even if it is closed."""
+        return cls(mmap.mmap(-1, _size(config), flags=mmap.MAP_PRIVATE), on_disk=False)
+
+    @classmethod
+    def open(cls, directory: Path, config: StationConfig) -> Self:
+        """Take the link's file in `directory`, making either if need be. Holds one descriptor."""
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        path = directory / f"{config.link}.nature"
+        fd = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            try:
+                fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise StoreError(f"{path} is in use: is the link's station running?") from None
+            if os.pread(fd, len(_HEADER), 0).strip(b"\0") not in (_HEADER, b""):
+                raise StoreError(f"{path} is not a nature file of this version; move it away")
+            _grow(fd, _size(config))
+            os.pwrite(fd, _HEADER, 0)
+            return cls(mmap.mmap(fd, 0), on_disk=True)
+        finally:
+            os.close(fd)  # the map has its own duplicate, which keeps the lock
+
+    def load(self) -> Snapshot | None:
+        """The newest whole snapshot. Call this before the first `save`."""
+        self._generation, newer, frame = _newest(self._memory)
+        self._older = 1 - newer
+        return _DECODER.decode(frame[_CHECKSUM.size + _PREFIX.size :]) if frame else None
+
+    def save(self, snapshot: Snapshot) -> None:
+        body = _ENCODER.encode(snapshot)
+        checked = _PREFIX.pack(self._generation + 1, len(body)) + body
+        frame = _CHECKSUM.pack(zlib.crc32(checked)) + checked
+        slot = self._slots[self._older]
+        if len(frame) > len(slot):
+            raise StoreError(f"a snapshot of {len(frame)} bytes exceeds its slot of {len(slot)}")
+        self._memory[slot.start : slot.start + len(frame)] = frame
+        self._generation += 1
+        self._older = 1 - self._older
+
+    def close(self) -> None:
+        if self._on_disk:
+            self._memory.close()
+
+
+def _size(config: StationConfig) -> int:
+    # Each end's qubits may all hold halves whose partners are gone.
+    per_end = config.calibration.qubits * _PAIR_BYTES
+    per_end += MAX_OPERATIONS * _OPERATION_BYTES + MAX_RESULTS
+    return len(_HEADER) + 2 * (_FIXED_BYTES + 2 * per_end)
+
+
+def _slots(size: int) -> tuple[range, range]:
+    middle = (len(_HEADER) + size) // 2
+    return range(len(_HEADER), middle), range(middle, size)
+
+
+def _newest(data: bytes | mmap.mmap) -> tuple[int, int, bytes]:
+    """The generation, slot and frame of the newest whole snapshot. The frame is empty if none."""
+    newest = (0, 1, b"")
+    for index, slot in enumerate(_slots(len(data))):
+        if len(slot) < _CHECKSUM.size + _PREFIX.size:
+            continue
+        generation, length = _PREFIX.unpack_from(data, slot.start + _CHECKSUM.size)
+        frame = data[slot.start : slot.start + _CHECKSUM.size + _PREFIX.size + length]
+        if _CHECKSUM.unpack_from(frame)[0] == zlib.crc32(frame[_CHECKSUM.size :]):
+            newest = max(newest, (generation, index, frame))
+    return newest
+
+
+def _grow(fd: int, size: int) -> None:
+    """Reserve the blocks now: a full disk would otherwise show as SIGBUS in the middle of a run."""
+    old_size = os.fstat(fd).st_size
+    if old_size < size:
+        # Growing moves the second slot, so the newest snapshot goes to the first.
+        os.pwrite(fd, _newest(os.pread(fd, old_size, 0))[2], len(_HEADER))
+        os.posix_fallocate(fd, 0, size)

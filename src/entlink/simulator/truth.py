@@ -1,0 +1,86 @@
+"""The simulator's own record of what happened, for the audit. The service never reads it."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from entlink.audit import records
+from entlink.audit.records import TruthRecord
+from entlink.model.config import StationConfig
+from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.werner import Readings
+
+WriteTruth = Callable[[list[TruthRecord]], object]
+
+
+class Truth:
+    """Takes one link's events on its clock, and writes them on the host's. Off with no `write`."""
+
+    def __init__(self, config: StationConfig, clock: LinkClock, write: WriteTruth | None) -> None:
+        self._link = config.link
+        self._ends = config.ends
+        self._host_time = clock.host_time
+        self._write = write
+        self._unwritten: list[TruthRecord] = []
+        self.late_ns = 0
+        """How late the simulator woke for the events that it is now working through."""
+
+    def born(self, at: int, prefix: str, seq: int, bell: int) -> int:
+        """Returns the pair's name in the record."""
+        born = self._host_time(at)
+        if self._write:
+            self._unwritten.append(records.Born(born, prefix, seq, bell, self.late_ns))
+        return born
+
+    def halves_ended(self, end: int, born: list[int], by_application: bool, now: int) -> None:
+        if self._write:
+            t, node = self._host_time(now), self._ends[end]
+            self._unwritten.append(records.HalvesEnded(t, self._link, node, born, by_application))
+
+    def measured(
+        self, first_at: int, last_at: int, prefix: str, seqs: list[int], readings: Readings
+    ) -> None:
+        if self._write:
+            t, until = self._host_time(first_at), self._host_time(last_at)
+            self._unwritten.append(
+                records.MeasuredBatch(t, until, prefix, seqs, *readings, late_ns=self.late_ns)
+            )
+
+    def down(self, since: int, now: int, truth_lost: bool) -> None:
+        if self._write:
+            t, until = self._host_time(since), self._host_time(now)
+            self._unwritten.append(records.Down(t, until, self._link, truth_lost))
+
+    def closed(self, now: int) -> None:
+        if self._write:
+            self._unwritten.append(records.Closed(self._host_time(now), self._link))
+
+    def flush(self) -> None:
+        if self._unwritten and self._write:
+            self._write(self._unwritten)
+            self._unwritten = []
+
+
+class TruthFile:
+    """Appends a part of truth.jsonl, unbuffered, so that it survives the death of the process.
+
+    Any number of links in one process can share it. It holds outcomes, so only its owner reads it.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._encoder = msgspec.json.Encoder()
+        self._fd = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
+        size = os.fstat(self._fd).st_size
+        if size and os.pread(self._fd, 1, size - 1) != b"\n":
+            os.write(self._fd, b"\n")  # the previous writer died in mid-line
+        self.write([records.Header(records.VERSION, Host.this_machine().boot_id)])
+
+    def write(self, batch: list[TruthRecord]) -> None:
+        data = self._encoder.encode_lines(batch)
+        while data:
+            data = data[os.write(self._fd, data) :]
+
+    def close(self) -> None:
+        os.close(self._fd)

@@ -1,0 +1,1 @@
+"""The heralding station: it matches both ends' arms, and numbers and reports the successes."""
