@@ -9,8 +9,8 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext, suppress
 
 from entlink.client.clock import now_ns
-from entlink.client.credential import Credential
-from entlink.client.errors import ClientClosed, CredentialError, NodeUnreachable, ProtocolError
+from entlink.client.credential import Credential, CredentialSource
+from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.session import Session, logger
 from entlink.model.time import NEVER, SECOND
@@ -34,10 +34,13 @@ class Connection(asyncio.Protocol):
 
     def __init__(
         self,
-        credential: Credential,
+        credential: CredentialSource,
         on_event: Callable[[Event], object],
         lock: AbstractContextManager[object] | None = None,
     ) -> None:
+        self._source = credential
+        if not isinstance(credential, Credential):
+            credential = Credential.load(credential)
         self.session = Session(credential, secrets.token_hex(8))
         self._on_event = on_event
         self._lock = lock or nullcontext()
@@ -59,8 +62,7 @@ class Connection(asyncio.Protocol):
             raise NodeUnreachable(
                 f"cannot reach node {who.node} at {who.host}:{who.port}: {self._trouble}"
             )
-        if session.closed:
-            raise session.rejection or ClientClosed("the client is closed")
+        session.ensure_open()
 
     async def close(self) -> None:
         """Cancel the orders that this client holds, and wait briefly to have that recorded."""
@@ -82,6 +84,10 @@ class Connection(asyncio.Protocol):
         await asyncio.wait([self._dialler])
         self._set_timer(NEVER)
 
+    @property
+    def needs_flush(self) -> bool:
+        return self.session.has_output or self.session.wake_at < self._timer_at
+
     def flush_soon(self) -> None:
         """Flush once this turn of the loop is over, so that its lines share one write."""
         if not self._flush_due:
@@ -97,15 +103,15 @@ class Connection(asyncio.Protocol):
                     self._on_event(event)
                 except Exception:
                     logger.exception("the event callback failed on %s", type(event).__name__)
-            data, wake_at = session.data_to_send(), session.wake_at
+            data = session.data_to_send()
+            if (wake_at := session.wake_at) != self._timer_at:
+                self._set_timer(wake_at)
         self._flush_due = False
         transport = self._transport
         if data and transport and not transport.is_closing():
             transport.write(data)
             if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
                 transport.abort()
-        if wake_at != self._timer_at:
-            self._set_timer(wake_at)
         while self._waiters:
             waiter = self._waiters.pop()
             if not waiter.done():
@@ -139,8 +145,8 @@ class Connection(asyncio.Protocol):
         self.flush()
 
     async def _keep_connected(self) -> None:
-        who = self.session.credential
         while not self.session.rejection:
+            who = self.session.credential
             next_dial = self._loop.time() + REDIAL_S
             try:
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
@@ -152,6 +158,17 @@ class Connection(asyncio.Protocol):
             else:
                 await self._lost.wait()
             await asyncio.sleep(next_dial - self._loop.time())
+            self._reload_credential()
+
+    def _reload_credential(self) -> None:
+        """The operator may have rotated the token or the certificate in the file."""
+        if isinstance(self._source, Credential):
+            return
+        with suppress(CredentialError):
+            old, new = self.session.credential, Credential.load(self._source)
+            if new != old and (new.node, new.app) == (old.node, old.app):
+                self._tls = _tls_context(new)
+                self.session.credential = new
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
         with suppress(TimeoutError):

@@ -44,3 +44,7 @@ class Credential(Struct, frozen=True):
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
             os.fchmod(file.fileno(), 0o600)
             file.write(msgspec.json.encode(self) + b"\n")
+
+
+CredentialSource = Credential | str | os.PathLike[str] | None
+"""A credential, or its file; None stands for the file that $ENTLINK_CREDENTIAL names."""

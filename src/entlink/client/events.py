@@ -82,6 +82,10 @@ class OrderResumed(OrderEvent, frozen=True):
     """The node has answered a resumption from a saved cursor."""
 
 
+class OrderDetached(OrderEvent, frozen=True):
+    """The application left the order to another client. No outcome follows."""
+
+
 class PairsReady(OrderEvent, frozen=True):
     """There is something to take. Stored pairs do not wait long."""
 

@@ -25,9 +25,9 @@ class Order:
 
     __slots__ = (
         "_complete_at", "_deadline", "_ending", "_fail_at", "_out", "_request", "_resumed_at",
-        "_sent", "_unread", "acked_at", "cancelling", "chance", "context", "declined", "holding",
-        "is_requester", "name", "outcome", "peer", "resuming", "scheduled_at", "stream",
-        "submitted_ns", "unrecorded", "void",
+        "_sent", "_unread", "acked_at", "cancelling", "chance", "context", "declined", "detached",
+        "holding", "is_requester", "name", "outcome", "peer", "resuming", "scheduled_at",
+        "stream", "submitted_ns", "unrecorded", "void",
     )  # fmt: skip
 
     def __init__(self, name: str, peer: str, is_requester: bool, out: Outbox) -> None:
@@ -44,7 +44,7 @@ class Order:
         self.context: Any = None
         """The application's own."""
         self.stream = PairStream(is_requester)
-        self.holding = self.resuming = self.cancelling = self.unrecorded = False
+        self.holding = self.resuming = self.cancelling = self.detached = self.unrecorded = False
         self.acked_at = -NEVER
         self.scheduled_at = NEVER
         self._out = out
@@ -165,9 +165,12 @@ class Order:
         if self.holding and not self._out.online and (self._keeps or not self.may_be_admitted):
             self.end("failed", Reason.CANCELLED, now)
 
-    def detach(self) -> None:
-        self.holding = False
-        self._deadline = self._fail_at = NEVER
+    def detach(self, now: int) -> None:
+        if self._keeps:
+            raise InvalidRequest("only a measured order can be resumed by another client")
+        self.detached = True
+        self._let_go()
+        self._out.events.append(events.OrderDetached(now, self))
 
     def abandon_stored_pairs(self, now: int) -> None:
         """Nobody will take them, and the other end should hear so at once."""
@@ -341,5 +344,8 @@ class Order:
 
     def _decline(self, answer: Quote | wire.Status) -> None:
         self.declined = answer
-        self.resuming = False
-        self.detach()
+        self._let_go()
+
+    def _let_go(self) -> None:
+        self.holding = self.resuming = False
+        self._deadline = self._fail_at = NEVER

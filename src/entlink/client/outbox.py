@@ -16,6 +16,9 @@ class Outbox:
         """Whether the node has answered on it."""
         self._lines: list[bytes] = []
 
+    def __bool__(self) -> bool:
+        return bool(self._lines or self.events)
+
     def send(self, request: wire.Request) -> None:
         """Dropped while offline: a new connection is told the state, not the backlog."""
         if self.online:

@@ -129,6 +129,10 @@ class Session:
         return self._out.events.popleft() if self._out.events else None
 
     @property
+    def has_output(self) -> bool:
+        return bool(self._out)
+
+    @property
     def connected(self) -> bool:
         return self._out.welcomed
 
@@ -157,7 +161,7 @@ class Session:
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         check(request)
-        name = order_name(self.credential.node, self.credential.app, id)
+        name = self.name_of(id)
         if self._orders.find(name):
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer)
@@ -212,16 +216,14 @@ class Session:
             self._send_cancel(order, now)
         self._orders.review(order)
 
-    def detach(self, order: Order) -> None:
+    def detach(self, order: Order, now: int) -> None:
         """Leave a measured order running, for another client to resume."""
-        if order.terms.mode != "measure":
-            raise InvalidRequest("only a measured order can be resumed by another client")
-        order.detach()
+        order.detach(now)
         self._orders.remove(order)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
         """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
-        self._ensure_open()
+        self.ensure_open()
         if len(self._questions) >= MAX_QUESTIONS:
             raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
         self._last_ref += 1
@@ -232,7 +234,7 @@ class Session:
         return question.ref
 
     def forget(self, ref: int) -> None:
-        """Stop waiting for an answer."""
+        """Stop waiting for an answer. An `accept` still stands."""
         self._questions.pop(ref, None)
 
     def close(self, now: int) -> None:
@@ -240,6 +242,15 @@ class Session:
         self._shut(Reason.CANCELLED, now)
         for order in self._orders.unrecorded.values():
             order.send_verdict(now, hurry=True)
+
+    def ensure_open(self) -> None:
+        if self.closed:
+            raise self.rejection or ClientClosed("the client is closed")
+
+    def name_of(self, order: str) -> str:
+        """An order's name, given that or this application's own ID for it."""
+        who = self.credential
+        return order if "/" in order else order_name(who.node, who.app, order)
 
     # The node's side
 
@@ -314,17 +325,13 @@ class Session:
     # Shared steps
 
     def _open(self, name: str, peer: str) -> Order:
-        self._ensure_open()
+        self.ensure_open()
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        own = name.startswith(order_name(self.credential.node, self.credential.app, ""))
+        own = name.startswith(self.name_of(""))
         order = Order(name, peer, own, self._out)
         self._orders.add(order)
         return order
-
-    def _ensure_open(self) -> None:
-        if self.closed:
-            raise self.rejection or ClientClosed("the client is closed")
 
     def _send(self, question: Question, now: int) -> None:
         question.now = now

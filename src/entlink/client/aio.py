@@ -1,0 +1,175 @@
+"""The asyncio client."""
+
+import asyncio
+import functools
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, Self
+
+from entlink.client import calls
+from entlink.client.calls import DEFAULT_TIMEOUT_S, BaseClient
+from entlink.client.clock import now_ns
+from entlink.client.connection import Connection
+from entlink.client.credential import CredentialSource
+from entlink.client.errors import InvalidRequest
+from entlink.client.events import Event, Outcome
+from entlink.client.reader import B, BaseOrder, Reader, Steps, T
+from entlink.model.time import NEVER, SECOND
+
+P = ParamSpec("P")
+
+
+class AsyncOrder(BaseOrder[B]):
+    """Iterate over it for its blocks of pairs, then ask for its outcome."""
+
+    def __init__(self, reader: Reader[B], client: "AsyncClient") -> None:
+        super().__init__(reader, client._act)
+        self._run = client._run
+
+    def __aiter__(self) -> AsyncIterator[B]:
+        return self
+
+    async def __anext__(self) -> B:
+        block = await self._run(self._reader.next_block())
+        if block is None:
+            raise StopAsyncIteration
+        return block
+
+    async def outcome(self) -> Outcome:
+        """Wait for the end. An order is fulfilled only if its pairs are read."""
+        return await self._run(self._reader.outcome())
+
+
+def _method(
+    call: Callable[Concatenate[BaseClient, P], Steps[T]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    @functools.wraps(call)
+    async def method(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await self._run(call(self, *args, **kwargs))
+
+    return method
+
+
+def _order_method(
+    call: Callable[Concatenate[BaseClient, P], Steps[Reader[B]]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, AsyncOrder[B]]]:
+    @functools.wraps(call)
+    async def method(self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncOrder[B]:
+        return AsyncOrder(await self._run(call(self, *args, **kwargs)), self)
+
+    return method
+
+
+class AsyncClient(BaseClient):
+    """An application's connection to its node, for one event loop.
+
+    async with AsyncClient("alice.json") as client:
+        order = await client.create_measure("b", "bob", pairs=99, min_fidelity=0.9, deadline_ms=5e3)
+        async for block in order:
+            print(block.outcomes)
+    """
+
+    _connection: Connection
+
+    create = _order_method(calls.create)
+    create_keep = _order_method(calls.create_keep)
+    create_measure = _order_method(calls.create_measure)
+    resume = _order_method(calls.resume)
+    accept = _method(calls.accept)
+    receive = _order_method(calls.receive)
+    receive_keep = _order_method(calls.receive_keep)
+    receive_measure = _order_method(calls.receive_measure)
+    operate = _method(calls.operate)
+    measure = _method(calls.measure)
+    rotate = _method(calls.rotate)
+    correct = _method(calls.correct)
+    quote = _method(calls.quote)
+    look_up = _method(calls.look_up)
+    cancel = _method(calls.cancel)
+    links = _method(calls.links)
+    inspect = _method(calls.inspect)
+    drain = _method(calls.drain)
+
+    def __init__(
+        self,
+        credential: CredentialSource = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        on_event: Callable[[Event], object] | None = None,
+    ) -> None:
+        super().__init__(credential, timeout_s, on_event)
+        self._waiters: dict[object, list[asyncio.Future[None]]] = {}
+
+    async def connect(self) -> Self:
+        """Reach the node for the first time. From then on the client reconnects by itself."""
+        if self._session:
+            raise InvalidRequest("a client connects only once")
+        self._connection = Connection(self._source, self._dispatch)
+        self._session = self._connection.session
+        try:
+            await self._connection.ready(self.timeout_s)
+        except BaseException:
+            await self.close()
+            raise
+        return self
+
+    async def close(self) -> None:
+        """Cancel the orders that this client still holds, and hang up."""
+        if self._session:
+            try:
+                await self._connection.close()
+            finally:
+                self._wake(None)
+
+    async def __aenter__(self) -> Self:
+        return await self.connect()
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _act(self, action: Callable[[], object]) -> None:
+        action()
+        self._flush()
+
+    def _flush(self) -> None:
+        if self._session and self._connection.needs_flush:
+            self._connection.flush_soon()
+
+    def _wake(self, subject: object) -> None:
+        for key in list(self._waiters) if subject is None else (subject,):
+            for waiter in self._waiters.get(key, ()):
+                _finish(waiter)
+
+    async def _run(self, steps: Steps[T]) -> T:
+        try:
+            while True:
+                subject, until = next(steps)
+                self._flush()
+                await self._news_of(subject, until)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+        finally:
+            steps.close()
+            self._flush()
+
+    async def _news_of(self, subject: object, until: int) -> None:
+        loop = asyncio.get_running_loop()
+        waiter = loop.create_future()
+        waiters = self._waiters.setdefault(subject, [])
+        waiters.append(waiter)
+        timer = None
+        if until < NEVER:
+            timer = loop.call_later((until - now_ns()) / SECOND, _finish, waiter)
+        try:
+            await waiter
+        finally:
+            if timer:
+                timer.cancel()
+            waiters.remove(waiter)
+            if not waiters:
+                del self._waiters[subject]
+
+
+def _finish(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)

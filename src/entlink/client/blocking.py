@@ -1,0 +1,187 @@
+"""The blocking client.
+
+A thread of its own keeps the connection, so that pings are answered and deadlines kept while the
+application computes. Calls run in the caller's thread, under a lock, and any thread may make them.
+"""
+
+import asyncio
+import functools
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import Concatenate, ParamSpec, Self
+
+from entlink.client import calls
+from entlink.client.calls import DEFAULT_TIMEOUT_S, BaseClient
+from entlink.client.clock import now_ns
+from entlink.client.connection import Connection
+from entlink.client.credential import CredentialSource
+from entlink.client.errors import InvalidRequest
+from entlink.client.events import Event, Outcome
+from entlink.client.reader import B, BaseOrder, Reader, Steps, T
+from entlink.model.time import NEVER, SECOND
+
+P = ParamSpec("P")
+
+
+class BlockingOrder(BaseOrder[B]):
+    """Iterate over it for its blocks of pairs, then ask for its outcome."""
+
+    def __init__(self, reader: Reader[B], client: "Client") -> None:
+        super().__init__(reader, client._act)
+        self._run = client._run
+
+    def __iter__(self) -> Iterator[B]:
+        return self
+
+    def __next__(self) -> B:
+        block = self._run(self._reader.next_block())
+        if block is None:
+            raise StopIteration
+        return block
+
+    def outcome(self) -> Outcome:
+        """Wait for the end. An order is fulfilled only if its pairs are read."""
+        return self._run(self._reader.outcome())
+
+
+def _method(
+    call: Callable[Concatenate[BaseClient, P], Steps[T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(call)
+    def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return self._run(call(self, *args, **kwargs))
+
+    return method
+
+
+def _order_method(
+    call: Callable[Concatenate[BaseClient, P], Steps[Reader[B]]],
+) -> Callable[Concatenate["Client", P], BlockingOrder[B]]:
+    @functools.wraps(call)
+    def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> BlockingOrder[B]:
+        return BlockingOrder(self._run(call(self, *args, **kwargs)), self)
+
+    return method
+
+
+class Client(BaseClient):
+    """An application's connection to its node. `on_event` runs in the client's own thread.
+
+    with Client("alice.json") as client:
+        order = client.create_measure("b", "bob", pairs=99, min_fidelity=0.9, deadline_ms=5e3)
+        for block in order:
+            print(block.outcomes)
+    """
+
+    _connection: Connection
+    _loop: asyncio.AbstractEventLoop
+    _closing: asyncio.Event
+
+    create = _order_method(calls.create)
+    create_keep = _order_method(calls.create_keep)
+    create_measure = _order_method(calls.create_measure)
+    resume = _order_method(calls.resume)
+    accept = _method(calls.accept)
+    receive = _order_method(calls.receive)
+    receive_keep = _order_method(calls.receive_keep)
+    receive_measure = _order_method(calls.receive_measure)
+    operate = _method(calls.operate)
+    measure = _method(calls.measure)
+    rotate = _method(calls.rotate)
+    correct = _method(calls.correct)
+    quote = _method(calls.quote)
+    look_up = _method(calls.look_up)
+    cancel = _method(calls.cancel)
+    links = _method(calls.links)
+    inspect = _method(calls.inspect)
+    drain = _method(calls.drain)
+
+    def __init__(
+        self,
+        credential: CredentialSource = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        on_event: Callable[[Event], object] | None = None,
+    ) -> None:
+        super().__init__(credential, timeout_s, on_event)
+        self._news = threading.Condition()
+        self._thread: threading.Thread | None = None
+
+    def connect(self) -> Self:
+        """Reach the node for the first time. From then on the client reconnects by itself."""
+        if self._thread:
+            raise InvalidRequest("a client connects only once")
+        connected: Future[None] = Future()
+        self._thread = threading.Thread(
+            target=asyncio.run, args=[self._serve(connected)], name="entlink client", daemon=True
+        )
+        self._thread.start()
+        try:
+            connected.result()
+        except Exception:
+            self._thread.join()
+            raise
+        return self
+
+    def close(self) -> None:
+        """Cancel the orders that this client still holds, and hang up."""
+        if self._thread and self._session:
+            self._in_loop(self._closing.set)
+            if threading.current_thread() is not self._thread:
+                self._thread.join()
+
+    def __enter__(self) -> Self:
+        return self.connect()
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    async def _serve(self, connected: Future[None]) -> None:
+        self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
+        try:
+            self._connection = Connection(self._source, self._dispatch, self._news)
+            self._session = self._connection.session
+            await self._connection.ready(self.timeout_s)
+        except Exception as error:
+            connected.set_exception(error)
+        else:
+            connected.set_result(None)
+            await self._closing.wait()
+        if self._session:
+            await self._connection.close()
+            with self._news:
+                self._wake(None)
+
+    def _act(self, action: Callable[[], object]) -> None:
+        with self._news:
+            action()
+            self._flush()
+
+    def _flush(self) -> None:
+        if self._session and self._connection.needs_flush:
+            self._in_loop(self._connection.flush)
+
+    def _wake(self, subject: object) -> None:
+        self._news.notify_all()
+
+    def _run(self, steps: Steps[T]) -> T:
+        with self._news:
+            try:
+                while True:
+                    _, until = next(steps)
+                    if threading.current_thread() is self._thread:
+                        raise InvalidRequest("`on_event` must not make a call that waits")
+                    self._flush()
+                    self._news.wait((until - now_ns()) / SECOND if until < NEVER else None)
+            except StopIteration as stop:
+                result: T = stop.value
+                return result
+            finally:
+                steps.close()
+                self._flush()
+
+    def _in_loop(self, callback: Callable[[], object]) -> None:
+        with suppress(RuntimeError):  # the client has closed, and its loop with it
+            self._loop.call_soon_threadsafe(callback)

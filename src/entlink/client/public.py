@@ -1,0 +1,34 @@
+"""The names that `import entlink` offers."""
+
+from entlink.client.aio import AsyncClient, AsyncOrder
+from entlink.client.blocking import BlockingOrder, Client
+from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
+from entlink.client.clock import now_ns
+from entlink.client.credential import Credential
+from entlink.client.errors import (
+    ClientClosed,
+    CredentialError,
+    Denied,
+    EntlinkError,
+    HeldElsewhere,
+    InvalidRequest,
+    NodeBusy,
+    NodeUnreachable,
+    ProtocolError,
+    Refused,
+    Unanswered,
+)
+from entlink.client.events import Outcome
+from entlink.client.stream import Cursor
+from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
+from entlink.model.physics import Basis, Bell, Calibration, X, Y, Z
+from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Status
+
+__all__ = [
+    "AsyncClient", "AsyncOrder", "Basis", "Bell", "Block", "BlockingOrder", "Calibration", "Client",
+    "ClientClosed", "CounterOffer", "Credential", "CredentialError", "Cursor", "Denied",
+    "EntlinkError", "HeldElsewhere", "InvalidRequest", "Lost", "MeasuredBlock", "MeasuredPair",
+    "Measurement", "Neighbour", "NodeBusy", "NodeUnreachable", "Outcome", "ProtocolError", "Quote",
+    "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair", "Terms", "Unanswered",
+    "X", "Y", "Z", "now_ns",
+]  # fmt: skip

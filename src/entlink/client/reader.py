@@ -1,0 +1,136 @@
+"""What the async and the blocking client's orders have in common.
+
+A call that waits is written once, as `Steps`: a generator that yields what it is waiting for, and
+returns its result. Each client runs it in the caller's own task or thread, so that the clock is
+read for a delivery just before the application gets the pairs.
+"""
+
+from collections.abc import Callable, Generator
+from typing import Generic, TypeVar, cast
+
+from entlink.client.blocks import Block
+from entlink.client.clock import now_ns
+from entlink.client.errors import ClientClosed
+from entlink.client.events import Outcome
+from entlink.client.order import Order
+from entlink.client.session import Session
+from entlink.client.stream import Cursor
+from entlink.model.orders import Lost, Terms
+from entlink.model.physics import Basis
+from entlink.model.time import NEVER
+
+T = TypeVar("T")
+B = TypeVar("B", bound=Block, covariant=True)
+
+Wait = tuple[object, int]
+"""Run me again when there is news of this subject, or at this time."""
+Steps = Generator[Wait, None, T]
+
+
+class Reader(Generic[B]):
+    """An application's progress through one order."""
+
+    def __init__(self, session: Session, order: Order, *, auto_ack: bool) -> None:
+        self.session = session
+        self.order = order
+        self._auto_ack = auto_ack
+        self._given = order.stream.reported
+        self._finished = False
+        self._late: list[Block] = []
+        order.context = self
+
+    def next_block(self) -> Steps[B | None]:
+        self._acknowledge_given()
+        if self._late:
+            return cast(B, self._late.pop(0))
+        while (block := self.session.take(self.order, now_ns())) is None:
+            if self.order.outcome:
+                self._finished = True
+                return None
+            yield self.wait()
+        self._given = block.end
+        return cast(B, block)
+
+    def outcome(self) -> Steps[Outcome]:
+        self._acknowledge_given()
+        while self.order.outcome is None:
+            yield self.wait()
+        return self.order.outcome
+
+    def acknowledge(self, through: int | None) -> None:
+        through = self._given if through is None else through
+        self.session.acknowledge(self.order, through, now_ns())
+
+    def collect_late(self) -> None:
+        """Pairs that come after the application saw the end must still be reported."""
+        while self._finished and (block := self.session.take(self.order, now_ns())):
+            self._late.append(block)
+            self._given = block.end
+            self._acknowledge_given()
+
+    def wait(self) -> Wait:
+        self.session.ensure_open()
+        if self.order.detached:
+            raise ClientClosed(f"{self.order.name} was detached")
+        return self.order, NEVER
+
+    def _acknowledge_given(self) -> None:
+        if self._auto_ack and self._given > self.order.stream.acknowledged:
+            self.acknowledge(None)
+
+
+class BaseOrder(Generic[B]):
+    """An order that this client placed, received or resumed."""
+
+    def __init__(self, reader: Reader[B], act: Callable[[Callable[[], object]], None]) -> None:
+        self._reader = reader
+        self._order = reader.order
+        self._act = act
+
+    def __repr__(self) -> str:
+        return repr(self._order)
+
+    @property
+    def name(self) -> str:
+        """`node/application/id`, the same at both ends."""
+        return self._order.name
+
+    @property
+    def peer(self) -> str:
+        return self._order.peer
+
+    @property
+    def terms(self) -> Terms:
+        return self._order.terms
+
+    @property
+    def bases(self) -> tuple[Basis, ...]:
+        """This end's bases, for a measured order."""
+        return self._order.stream.bases
+
+    @property
+    def chance(self) -> float | None:
+        """The chance that the link stated when it admitted the order; None for a receiver."""
+        return self._order.chance
+
+    @property
+    def void(self) -> tuple[Lost, ...]:
+        """The pairs that the other application has so far reported lost."""
+        return self._order.void
+
+    @property
+    def cursor(self) -> Cursor:
+        """The place after the last block. Save it with that block, to `resume` from there."""
+        return self._order.cursor
+
+    def acknowledge(self, through: int | None = None) -> None:
+        """The pairs before position `through` (by default, all so far) are safely saved."""
+        self._act(lambda: self._reader.acknowledge(through))
+
+    def cancel(self) -> None:
+        """The outcome follows as usual: `cancelled`, unless it was too late for that."""
+        self._act(lambda: self._reader.session.cancel(self._order, now_ns()))
+
+    def detach(self) -> None:
+        """Let a measured order outlive this client, which would cancel it on closing."""
+        self._act(lambda: self._reader.session.detach(self._order, now_ns()))
