@@ -8,7 +8,7 @@ from entlink.model.config import Address, Application, LinkEnd, NodeConfig, Stat
 from entlink.runtime import files
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import Endpoint, Network, ends_of
+from entlink.runtime.network import Endpoint, Network, ends_of, links_at
 
 Locate = Callable[[Endpoint], Address]
 
@@ -52,19 +52,18 @@ def node_config(
     network: Network, name: str, keyring: Keyring, locate: Locate = as_written
 ) -> NodeConfig:
     links = []
-    for link, entry in network.links.items():
+    for link in links_at(name, network.links):
         lead, follower = ends_of(link)
-        if name in (lead, follower):
-            peer = follower if name == lead else lead
-            end = LinkEnd(
-                peer,
-                entry.calibration,
-                locate(network.nodes[peer]),
-                locate(network.stations[entry.station]),
-                _required(name, keyring.shared, peer_key(link)),
-                _required(name, keyring.shared, station_key(link, name)),
-            )
-            links.append(end)
+        peer, entry = follower if name == lead else lead, network.links[link]
+        end = LinkEnd(
+            peer,
+            entry.calibration,
+            locate(network.nodes[peer]),
+            locate(network.stations[entry.station]),
+            _required(name, keyring.shared, peer_key(link)),
+            _required(name, keyring.shared, station_key(link, name)),
+        )
+        links.append(end)
     applications = {
         app: Application(_required(name, keyring.token_digests, app), entry.weight, entry.operator)
         for app, entry in network.node(name).applications.items()

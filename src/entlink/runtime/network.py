@@ -9,6 +9,7 @@ from msgspec import Meta, Raw, Struct
 
 from entlink.model.names import NAME_PATTERN, link_name
 from entlink.model.physics import Calibration
+from entlink.planner import policies
 from entlink.runtime import files
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
@@ -17,6 +18,8 @@ OPERATOR = "operator"
 """The application that every node has for its operator."""
 STATION_PREFIX = "station."
 """No node's name has a dot."""
+UNREADY_STATES = ("down", "catching_up")
+"""A link in any other state considers orders."""
 
 T = TypeVar("T")
 
@@ -57,6 +60,14 @@ class Network(_Settings, kw_only=True):
     def parts(self) -> dict[str, Endpoint]:
         return {**self.stations, **self.nodes}
 
+    def placed_on(self, host: str | None) -> list[str]:
+        """The parts on one host, or with None all of them. Stations come first."""
+        parts = [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]
+        if not parts:
+            hosts = ", ".join(sorted({endpoint.host for endpoint in self.parts.values()}))
+            raise NetworkError(f"nothing is placed on {host!r}; the network's hosts are {hosts}")
+        return parts
+
     def node(self, name: str) -> NodeEntry:
         if name not in self.nodes:
             raise NetworkError(f"the network has no node {name!r}")
@@ -82,6 +93,10 @@ def ends_of(link: str) -> tuple[str, str]:
     return lead, follower
 
 
+def links_at(node: str, links: Iterable[str]) -> list[str]:
+    return [link for link in links if node in link and node in ends_of(link)]
+
+
 def is_station(part: str) -> bool:
     return part.startswith(STATION_PREFIX)
 
@@ -104,8 +119,7 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         links = _parse(layout, whole.links, whole.links, LinkEntry)
         links = {name: link for name, link in links.items() if link.station == part}
     else:
-        own = [name for name in whole.links if part in name and part in ends_of(name)]
-        links = _parse(layout, whole.links, own, LinkEntry)
+        links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]
     network = Network(
         policy=whole.policy,
@@ -138,6 +152,9 @@ def _checked(layout: Layout, network: Network) -> Network:
 
 
 def check_network(network: Network) -> None:
+    if network.policy not in policies.NAMES:
+        choices = ", ".join(policies.NAMES)
+        raise NetworkError(f"the policy {network.policy!r} is not one of {choices}")
     for name, node in network.nodes.items():
         check_name("node", name)
         for app in node.applications:

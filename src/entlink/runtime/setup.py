@@ -24,7 +24,7 @@ from entlink.runtime.network import (
     ends_of,
     save_network,
 )
-from entlink.runtime.vault import issue_secrets, save_vault
+from entlink.runtime.vault import issue_secrets, save_credentials, save_keyrings
 
 DEFAULT_POLICY = "entlink"
 DEFAULT_RETENTION_S = 3600
@@ -69,7 +69,9 @@ def create_network(
     )
     _move_ports(network, base_port)
     directory.mkdir(parents=True, exist_ok=True)
-    save_vault(layout, network, issue_secrets(network, os.urandom), old={})
+    vault = issue_secrets(network, os.urandom)
+    save_keyrings(layout, vault.keyrings, old={})
+    save_credentials(layout, network, vault)
     save_network(layout, network)
     return layout
 
@@ -104,7 +106,7 @@ def plan_network(
             add_application(network, name, app, weights.get(app, 1.0))
 
     alone = {link_name(*ends_of(link)) for link in own_station}
-    size = links_per_station or _default_links_per_station(len(links))
+    size = links_per_station or default_links_per_station(len(links))
     for host in ports:
         led_here = [n for n in sorted(calibrations) if network.nodes[ends_of(n)[0]].host == host]
         for group in _station_groups(led_here, size, alone):
@@ -129,7 +131,7 @@ def add_application(network: Network, node: str, app: str, weight: float) -> Non
     network.node(node).applications[app] = ApplicationEntry(weight)
 
 
-def _default_links_per_station(links: int) -> int:
+def default_links_per_station(links: int) -> int:
     fewest, most = LINKS_PER_STATION
     return min(max(math.ceil(links / STATION_PROCESSES), fewest), most)
 

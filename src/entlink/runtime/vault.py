@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from entlink.client.credential import Credential
 from entlink.runtime import files
 from entlink.runtime.certificates import self_signed
 from entlink.runtime.keyring import Identity, Keyring, load_keyring, peer_key, station_key
@@ -14,18 +15,6 @@ from entlink.runtime.layout import Layout
 from entlink.runtime.network import Network, ends_of
 
 SECRET_BYTES = 32
-
-
-class CredentialFile(files.Versioned, kw_only=True):
-    """All that an application needs to reach its node."""
-
-    node: str
-    app: str
-    token: str
-    host: str
-    port: int
-    ca: str | None
-    """The certificates to trust, as PEM; None for a node without TLS."""
 
 
 class Vault(Struct):
@@ -72,24 +61,20 @@ def load_keyrings(layout: Layout, network: Network) -> dict[str, Keyring]:
     return {part: load_keyring(layout, part) for part in network.parts}
 
 
-def save_vault(
-    layout: Layout, network: Network, vault: Vault, old: dict[str, Keyring]
+def save_keyrings(
+    layout: Layout, keyrings: dict[str, Keyring], old: dict[str, Keyring]
 ) -> list[str]:
-    """Write the new credentials, then the keyrings that differ from `old`, and name the latter."""
-    for node, tokens in vault.tokens.items():
-        for app, token in tokens.items():
-            entry = network.nodes[node]
-            trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
-            credential = CredentialFile(
-                node=node,
-                app=app,
-                token=token,
-                host=entry.host,
-                port=entry.port,
-                ca=trusted or None,
-            )
-            files.write_private(layout.credential(node, app), credential)
-    changed = [part for part, keyring in vault.keyrings.items() if keyring != old.get(part)]
+    """Write those that differ from `old`, and name them."""
+    changed = [part for part, keyring in keyrings.items() if keyring != old.get(part)]
     for part in changed:
-        files.write_private(layout.secrets(part), vault.keyrings[part])
+        files.write_private(layout.secrets(part), keyrings[part])
     return changed
+
+
+def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
+    for node, tokens in vault.tokens.items():
+        entry = network.nodes[node]
+        trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
+        for app, token in tokens.items():
+            credential = Credential(app, node, entry.host, entry.port, token, trusted or None)
+            files.write_private(layout.credential(node, app), credential)

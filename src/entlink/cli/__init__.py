@@ -1,0 +1,90 @@
+"""The `entlink` command.
+
+Each command is a module with `add_arguments(parser)` and `run(args) -> int`. Only the one that runs
+is imported.
+"""
+
+import argparse
+import importlib
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+from entlink.cli.errors import CommandError
+from entlink.runtime.errors import NetworkError
+
+COMMANDS = {
+    "Use a network": {
+        "demo": "run a small metro with loss and a node kill, and audit it",
+        "order": "order pairs from an application at a neighbouring node",
+        "receive": "accept orders and print their pairs",
+    },
+    "Run a network": {
+        "init": "write a network's files from a links.csv",
+        "up": "start a whole network, or one host's share of it",
+        "node": "run one node",
+        "station": "run one station process",
+        "export": "copy the files that one host needs",
+    },
+    "Change a running network": {
+        "link": "add or remove links",
+        "app": "add or remove an application",
+        "rotate": "replace all secrets, in three phases",
+        "reload": "make this machine's processes read the files again",
+        "drain": "make a node refuse new orders, and wait for its stored ones",
+        "restart": "drain a node and restart it",
+    },
+    "Measure and check": {
+        "scenario": "write a built-in scenario",
+        "bench": "replay a scenario, and audit the run",
+        "audit": "check a run's records against the five promises",
+        "search": "search seeds of the virtual cluster for a broken promise",
+    },
+}
+EXIT_ERROR = 2
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    name, *arguments = (sys.argv[1:] if argv is None else argv) or ["--help"]
+    if name in ("-h", "--help", "help"):
+        print(_overview())
+        return 0
+    if name == "--version":
+        from importlib.metadata import version
+
+        print("entlink", version("entlink"))
+        return 0
+    if not any(name in group for group in COMMANDS.values()):
+        print(f"entlink: no command {name!r}\n\n{_overview()}", file=sys.stderr)
+        return EXIT_ERROR
+    try:
+        return _run(name, arguments)
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    except BrokenPipeError:
+        # Or the interpreter would complain when it flushes at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 128 + signal.SIGPIPE
+    except (CommandError, NetworkError, OSError) as error:
+        print(f"entlink {name}: {error}", file=sys.stderr)
+        return EXIT_ERROR
+
+
+def _run(name: str, arguments: list[str]) -> int:
+    command = importlib.import_module(f"{__name__}.{name}")
+    parser = argparse.ArgumentParser(
+        f"entlink {name}",
+        description=command.__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    command.add_arguments(parser)
+    status: int = command.run(parser.parse_args(arguments))
+    return status
+
+
+def _overview() -> str:
+    lines = ["usage: entlink COMMAND [--help] ..."]
+    for heading, commands in COMMANDS.items():
+        lines += ["", f"{heading}:", *(f"  {name:<10} {text}" for name, text in commands.items())]
+    return "\n".join(lines)

@@ -1,0 +1,24 @@
+"""Copy the files that one host needs: the network file, and its own secrets and credentials.
+
+entlink export 10.0.0.2 out/ && rsync -a out/ 10.0.0.2:/var/lib/entlink/
+"""
+
+import argparse
+from pathlib import Path
+
+from entlink.cli.options import add_directory, layout_of
+from entlink.runtime.export import export_host
+from entlink.runtime.network import load_network
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("host", help="as the network file writes it")
+    parser.add_argument("out", type=Path, help="the folder to write")
+    add_directory(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    """Prints the host's parts, one a line."""
+    exported = export_host(layout_of(args), args.host, args.out)
+    print(*load_network(exported).placed_on(args.host), sep="\n")
+    return 0

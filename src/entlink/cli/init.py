@@ -1,0 +1,136 @@
+"""Write a network's files from a links.csv: the network file, secrets and credentials.
+
+entlink init links.csv --app sensor --app n0001/key --weight key=3
+entlink init links.csv --hosts 10.0.0.1,10.0.0.2
+"""
+
+import argparse
+from pathlib import Path
+
+from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory
+from entlink.model.physics import Calibration
+from entlink.planner import policies
+from entlink.runtime import addresses, setup
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import Network, load_network
+from entlink.scenario import ScenarioError, read_links
+
+DEFAULT_APP = "app"
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("links", type=Path, metavar="LINKS_CSV")
+    add_directory(parser)
+    add_setup_options(parser)
+
+
+def add_setup_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("setting up")
+    group.add_argument(
+        "--app",
+        action="append",
+        metavar="[NODE/]NAME",
+        help=f"an application at one node or at all; repeatable (default: {DEFAULT_APP!r} at all)",
+    )
+    group.add_argument(
+        "--weight",
+        action="append",
+        type=_weight,
+        metavar="NAME=W",
+        help="an application's share of a contested link, relative to 1; repeatable",
+    )
+    group.add_argument(
+        "--hosts",
+        type=lambda text: text.replace(",", " ").split(),
+        metavar="HOST,...",
+        help="spread the nodes over these names or addresses (default: loopback)",
+    )
+    group.add_argument(
+        "--base-port",
+        type=int,
+        metavar="PORT",
+        help=f"each host's first port (default: free ones on loopback, else from "
+        f"{addresses.DEFAULT_BASE_PORT})",
+    )
+    group.add_argument(
+        "--tls", action="store_true", default=None, help="use TLS for clients on loopback too"
+    )
+    group.add_argument(
+        "--links-per-station",
+        type=int,
+        metavar="N",
+        help="links in one station process (default: {} to {}, by the network's size)".format(
+            *setup.LINKS_PER_STATION
+        ),
+    )
+    group.add_argument(
+        "--policy", choices=policies.NAMES, help=f"scheduling (default: {setup.DEFAULT_POLICY})"
+    )
+    group.add_argument(
+        "--retention",
+        type=float,
+        metavar="SECONDS",
+        help=f"how long a finished order can be looked up (default: {setup.DEFAULT_RETENTION_S})",
+    )
+
+
+def has_setup_options(args: argparse.Namespace) -> bool:
+    parser = argparse.ArgumentParser()
+    add_setup_options(parser)
+    return any(getattr(args, name) is not None for name in vars(parser.parse_args([])))
+
+
+def run(args: argparse.Namespace) -> int:
+    layout = create(args)
+    print(f"Wrote {args.dir}: {describe(load_network(layout))}.")
+    return 0
+
+
+def create(args: argparse.Namespace) -> Layout:
+    links = read_calibrations(args.links)
+    nodes = sorted({end for ends in links for end in ends})
+    applications: dict[str, list[str]] = {}
+    for text in args.app or [DEFAULT_APP]:
+        node, _, app = text.rpartition("/")
+        for name in [node] if node else nodes:
+            applications.setdefault(name, []).append(app)
+    weights = dict(args.weight or ())
+    if unknown := weights.keys() - {app for apps in applications.values() for app in apps}:
+        raise CommandError(f"--weight names {min(unknown)!r}, which no --app does")
+    return setup.create_network(
+        args.dir,
+        links,
+        applications,
+        weights=weights,
+        hosts=args.hosts or (),
+        base_port=args.base_port,
+        tls=bool(args.tls),
+        links_per_station=args.links_per_station,
+        policy=args.policy or setup.DEFAULT_POLICY,
+        retention_s=setup.DEFAULT_RETENTION_S if args.retention is None else args.retention,
+    )
+
+
+def read_calibrations(path: Path) -> dict[tuple[str, str], Calibration]:
+    try:
+        return {(link.a, link.b): link.calibration for link in read_links(path)}
+    except ScenarioError as error:
+        raise CommandError(str(error)) from error
+
+
+def describe(network: Network) -> str:
+    counts = {
+        "node": len(network.nodes),
+        "link": len(network.links),
+        "station": len(network.stations),
+    }
+    return ", ".join(f"{n} {kind}{'' if n == 1 else 's'}" for kind, n in counts.items())
+
+
+def _weight(text: str) -> tuple[str, float]:
+    name, _, weight = text.partition("=")
+    try:
+        return name, float(weight)
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text!r} is not NAME=NUMBER") from None

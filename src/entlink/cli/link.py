@@ -1,0 +1,32 @@
+"""Add links to a network's files, or remove one. `entlink reload` then applies the change.
+
+entlink link add more-links.csv
+entlink link remove n0001:n0002
+"""
+
+import argparse
+from pathlib import Path
+
+from entlink.cli.init import read_calibrations
+from entlink.cli.options import add_directory, layout_of
+from entlink.cli.reload import announce
+from entlink.runtime import changes
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", required=True)
+    add = actions.add_parser("add", help="add every link of a links.csv, and any new nodes")
+    add.add_argument("links", type=Path, metavar="LINKS_CSV")
+    add.add_argument("--host", help="where new nodes go (default: beside their neighbour)")
+    add_directory(add)
+    remove = actions.add_parser("remove", help="remove a link; its open orders fail")
+    remove.add_argument("link", metavar="A:B")
+    add_directory(remove)
+
+
+def run(args: argparse.Namespace) -> int:
+    if args.action == "add":
+        announce(changes.add_links(layout_of(args), read_calibrations(args.links), args.host))
+    else:
+        announce(changes.remove_link(layout_of(args), args.link))
+    return 0

@@ -1,0 +1,28 @@
+"""Run one station process, with the simulators of its links, in the foreground.
+
+It needs DIR/network.json and DIR/secrets/STATION.json, and logs to standard error. SIGTERM stops
+it, and SIGHUP reloads those files.
+"""
+
+import argparse
+
+from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory, add_simulator_options, layout_of
+from entlink.runtime.control import PartOptions
+from entlink.runtime.network import is_station, load_network
+from entlink.runtime.part import run_part
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("name", help="such as station.0, or one of its links, such as a:b")
+    add_directory(parser)
+    add_simulator_options(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    layout = layout_of(args)
+    name = load_network(layout).part_for(args.name)
+    if not is_station(name):
+        raise CommandError(f"{name} is a node")
+    run_part(layout, name, PartOptions(args.seed, args.truth))
+    return 0

@@ -1,0 +1,82 @@
+"""Start a network, one process for each node and station, and keep it running until Ctrl-C.
+
+entlink up links.csv          set it up in ./network if need be, and start it
+entlink up                    start the one in ./network
+entlink up --host 10.0.0.2    start only the parts placed on that host
+
+SIGHUP reloads the files. However this command ends, so do all its processes.
+"""
+
+import argparse
+import signal
+import sys
+import time
+from pathlib import Path
+
+from entlink.cli import init
+from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory, add_simulator_options, layout_of
+from entlink.model.names import link_name
+from entlink.runtime.errors import NotReady
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import load_network
+from entlink.runtime.supervisor import Supervisor
+
+PATIENCE_S = 15
+"""How often to say which links are not ready yet."""
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("links", type=Path, nargs="?", metavar="LINKS_CSV")
+    add_directory(parser)
+    parser.add_argument("--host", help="as the network file writes it")
+    add_simulator_options(parser)
+    init.add_setup_options(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, signal.default_int_handler)
+    started_s = time.monotonic()
+    layout = _find_or_create(args)
+    print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
+    try:
+        with Supervisor(layout, args.host, args.seed, record_truth=args.truth) as supervisor:
+            signal.signal(signal.SIGHUP, lambda *_: supervisor.reload_soon())
+            _await_links(supervisor)
+            print(
+                f"Ready in {time.monotonic() - started_s:.1f} s. Credentials are in "
+                f"{args.dir / 'credentials'}, logs in {args.dir / 'logs'}. Ctrl-C stops it.",
+                flush=True,
+            )
+            if status := supervisor.wait():
+                raise CommandError(f"the launcher process ended with status {status}")
+    except KeyboardInterrupt:
+        pass
+    print("Stopped.")
+    return 0
+
+
+def _await_links(supervisor: Supervisor) -> None:
+    while True:
+        try:
+            supervisor.wait_ready(PATIENCE_S)
+        except NotReady as waiting:
+            print(f"Still waiting; {waiting}", file=sys.stderr)
+        else:
+            return
+
+
+def _find_or_create(args: argparse.Namespace) -> Layout:
+    layout = layout_of(args)
+    if not layout.network_file.exists():
+        if args.links is None:
+            raise CommandError(f"{args.dir} holds no network: name a links.csv to make one from")
+        return init.create(args)
+    if init.has_setup_options(args):
+        raise CommandError(f"{args.dir} is already set up: drop the set-up options, or use --dir")
+    if args.links:
+        wanted = {link_name(*ends): c for ends, c in init.read_calibrations(args.links).items()}
+        if wanted != {name: link.calibration for name, link in load_network(layout).links.items()}:
+            raise CommandError(f"{args.dir} holds a network with other links: use another --dir")
+    return layout

@@ -1,0 +1,73 @@
+"""The Linux facilities that Python 3.11 does not wrap."""
+
+import ctypes
+import functools
+import os
+import resource
+import signal
+import time
+from pathlib import Path
+
+from entlink.model.time import NEVER, SECOND
+
+TFD_TIMER_ABSTIME = 1
+PR_SET_PDEATHSIG = 1
+PR_SET_NAME = 15
+CPUCLOCK_SCHED = 2
+
+now_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
+"""Monotonic, and counts suspension."""
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+class TimerFd:
+    """Becomes readable at a time on the clock of `now_ns`, without rounding or slack."""
+
+    def __init__(self) -> None:
+        self.fd = _checked(_libc.timerfd_create(time.CLOCK_BOOTTIME, os.O_CLOEXEC | os.O_NONBLOCK))
+        self._itimerspec = (ctypes.c_long * 4)()
+        self._settime = _libc.timerfd_settime
+
+    def set(self, at: int) -> None:
+        spec = self._itimerspec
+        # Zero disarms the timer, so the distant past is written as 1.
+        spec[2], spec[3] = divmod(max(at, 1) if at < NEVER else 0, SECOND)
+        _checked(self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None))
+
+
+def die_with_parent(parent: int) -> None:
+    """Have the kernel kill this process, even while it is stopped, when `parent` ends."""
+    _checked(_libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
+    if os.getppid() != parent:
+        signal.raise_signal(signal.SIGKILL)
+
+
+def set_process_name(name: str) -> None:
+    """What `top` and `ps -e` show: forked parts all have the same command line."""
+    _checked(_libc.prctl(PR_SET_NAME, name.encode(), 0, 0, 0))
+
+
+def raise_open_file_limit() -> None:
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+def cpu_s(pid: int) -> float:
+    """The CPU time of a process that has not been reaped, as by clock_getcpuclockid(3)."""
+    return time.clock_gettime(~pid << 3 | CPUCLOCK_SCHED)
+
+
+def pss_bytes(pid: int) -> int:
+    """Proportional set size; 0 for a process that is gone."""
+    try:
+        lines = Path(f"/proc/{pid}/smaps_rollup").read_bytes().splitlines()
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(b"Pss:"))

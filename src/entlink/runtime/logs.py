@@ -1,0 +1,81 @@
+"""Logs: one JSON object a line, bounded in rate and in size."""
+
+import datetime
+import logging
+import logging.handlers
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from entlink.model.time import SECOND
+from entlink.runtime.files import make_private_directory
+
+MAX_FILE_BYTES = 1 << 20
+"""One older file is kept beside the current one."""
+MAX_MESSAGE_CHARS = 2000
+LINES_PER_S = 20
+BURST_LINES = 500
+
+_STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
+
+
+class JsonFormatter(logging.Formatter):
+    """Fields given as `extra` are written too."""
+
+    def __init__(self, part: str, skew_ns: Callable[[], int]) -> None:
+        super().__init__()
+        self._part = part
+        self._skew_ns = skew_ns
+
+    def format(self, record: logging.LogRecord) -> str:
+        wall_s = record.created + self._skew_ns() / SECOND
+        line = {
+            "time": datetime.datetime.fromtimestamp(wall_s, datetime.UTC),
+            "level": record.levelname.lower(),
+            "part": self._part,
+            "logger": record.name,
+            "message": record.getMessage()[:MAX_MESSAGE_CHARS],
+            **{name: value for name, value in vars(record).items() if name not in _STANDARD_FIELDS},
+        }
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(line, enc_hook=str).decode()
+
+
+class RateLimit(logging.Filter):
+    """A token bucket. The next line that passes says how many were dropped."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        super().__init__()
+        self._clock = clock
+        self._allowance = float(BURST_LINES)
+        self._at = clock()
+        self._dropped = 0
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        now = self._clock()
+        self._allowance = min(self._allowance + (now - self._at) * LINES_PER_S, BURST_LINES)
+        self._at = now
+        if self._allowance < 1 and record.levelno < logging.CRITICAL:
+            self._dropped += 1
+            return False
+        self._allowance -= 1
+        if self._dropped:
+            record.dropped_lines, self._dropped = self._dropped, 0
+        return True
+
+
+def start_logging(part: str, path: Path | None, skew_ns: Callable[[], int] = lambda: 0) -> None:
+    """Send this process's log to `path`, or to standard error."""
+    handler: logging.Handler = logging.StreamHandler()
+    if path:
+        make_private_directory(path.parent)
+        handler = logging.handlers.RotatingFileHandler(
+            path, maxBytes=MAX_FILE_BYTES, backupCount=1, encoding="utf-8", delay=True
+        )
+    handler.setFormatter(JsonFormatter(part, skew_ns))
+    handler.addFilter(RateLimit())
+    logging.raiseExceptions = False  # A full disk must not fill standard error too.
+    logging.basicConfig(handlers=[handler], level=logging.INFO, force=True)

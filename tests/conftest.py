@@ -1,0 +1,38 @@
+"""Fixtures for tests on real processes."""
+
+import itertools
+from contextlib import ExitStack
+
+import pytest
+
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.support.cluster import APPS, CHAIN, Cluster
+
+
+@pytest.fixture
+def make_cluster(tmp_path):
+    """Starts networks, given `create_network`'s arguments. A part that crashes fails the test."""
+    numbers = itertools.count()
+    supervisors = []
+
+    def make(links=CHAIN, applications=None, *, seed=1, **settings) -> Cluster:
+        if applications is None:
+            applications = {node: APPS for ends in links for node in ends}
+        folder = tmp_path / f"network{next(numbers)}"
+        layout = create_network(folder, links, applications, **settings)
+        supervisor = stack.enter_context(Supervisor(layout, seed=seed))
+        supervisors.append(supervisor)
+        supervisor.wait_ready()
+        return Cluster(layout, supervisor)
+
+    with ExitStack() as stack:
+        yield make
+        crashes = [str(death) for s in supervisors for death in s.deaths() if death.status > 0]
+    assert not crashes
+
+
+@pytest.fixture
+def cluster(make_cluster) -> Cluster:
+    """Nodes a, b and c in a chain of fast links, each with the applications alice and bob."""
+    return make_cluster()

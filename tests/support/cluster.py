@@ -1,0 +1,36 @@
+"""A small network of real processes."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from entlink.model.physics import Calibration
+from entlink.runtime.layout import Layout
+from entlink.runtime.supervisor import Supervisor
+
+FAST = Calibration(
+    qubits=20,
+    emitters=20,
+    km=2,
+    attempt_hz=100_000,
+    success_prob=1e-3,
+    fidelity=0.98,
+    decay_ms=5000,
+)
+"""2,000 pairs a second that stay above 0.9 for over half a second, so a busy machine keeps up."""
+CHAIN = {("a", "b"): FAST, ("b", "c"): FAST}
+APPS = ("alice", "bob")
+
+
+@dataclass
+class Cluster:
+    layout: Layout
+    supervisor: Supervisor
+
+    def credential(self, node: str, app: str) -> Path:
+        return self.layout.credential(node, app)
+
+    def kill_and_restart(self, part: str) -> None:
+        """SIGKILL a node or a link's station, start it again, and wait until it serves."""
+        self.supervisor.kill(part)
+        self.supervisor.start(part)
+        self.supervisor.wait_ready()
