@@ -148,10 +148,12 @@ class Streams:
         if attempts_until is None:
             return soonest
         forecast = self._optics.forecast_measured
-        for member, progress in enumerate(self._served):
-            if progress.ripe_at == NEVER:
+        shortest_ns = NEVER
+        for member, progress in sorted(enumerate(self._served), key=lambda m: m[1].share.wait):
+            # A batch that opens later can ripen sooner only if it is shorter.
+            if progress.ripe_at == NEVER and progress.batch_ns < shortest_ns:
+                shortest_ns = progress.batch_ns
                 turns = turns_until_any(self._shares, [(member, 1)])
-                opens_at = forecast(turns, min(attempts_until, soonest))
-                soonest = min(soonest, opens_at + progress.batch_ns)
+                soonest = min(soonest, forecast(turns, min(attempts_until, soonest)) + shortest_ns)
         turns = turns_until_any(self._shares, enumerate(p.left_in_batch for p in self._served))
         return min(soonest, forecast(turns, min(attempts_until, soonest)))

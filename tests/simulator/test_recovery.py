@@ -1,0 +1,236 @@
+"""Nature outlives the simulator's process."""
+
+import math
+import multiprocessing
+import os
+import signal
+import time
+from random import Random
+from statistics import fmean
+
+import msgspec
+import pytest
+
+from entlink.audit.records import Born, Closed, Down, HalvesEnded, Header, TruthRecord
+from entlink.model.physics import Z
+from entlink.model.time import MS, SECOND
+from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.memory import Half, Pair
+from entlink.simulator.store import (
+    MAX_OPERATIONS,
+    MAX_RESULTS,
+    NatureStore,
+    Snapshot,
+    StoreError,
+)
+from entlink.simulator.truth import TruthFile
+from entlink.simulator.werner import UNROTATED
+from entlink.wire.device_messages import Measure, Rotate
+from tests.support.midpoint import FOLLOWER, HOST, LEAD, WALL_NS, Rig, link_config
+
+FAST = {"qubits": 3000, "emitters": 3000, "attempt_hz": 1e6, "success_prob": 1, "fidelity": 1}
+
+
+def test_halves_outlive_a_kill_with_their_rotations_and_go_on_decaying():
+    rig = Rig(**FAST, decay_ms=100)
+    heralds = rig.fill(3000)
+    first = rig.operate(LEAD, [Measure(herald.at, Z) for herald in heralds])
+    rig.operate(FOLLOWER, [Rotate(herald.at, "x", math.pi) for herald in heralds])
+    rig.now += 100 * MS
+    rig.start()
+    assert rig.midpoint.occupied() == (0, 3000)
+    second = rig.operate(FOLLOWER, [Measure(herald.at, Z) for herald in heralds])
+    flipped = [(h.bell >> 1) ^ a ^ b for h, a, b in zip(heralds, first, second, strict=True)]
+    assert 2 * fmean(flipped) - 1 == pytest.approx(math.exp(-0.5), abs=0.06)
+
+
+def test_a_repeated_operation_is_answered_and_not_done_again_even_after_a_kill():
+    rig = Rig(qubits=40, fidelity=1, decay_ms=1e12)
+    heralds = rig.fill(40)
+    flip = [Rotate(herald.at, "y", math.pi) for herald in heralds]
+    measure = [Measure(herald.at, Z) for herald in heralds]
+    rig.operate(LEAD, flip, operation=100)
+    bits = rig.operate(FOLLOWER, measure, operation=100)
+    rig.start()
+    assert rig.operate(LEAD, flip, operation=100) == [0] * 40
+    assert rig.operate(FOLLOWER, measure, operation=100) == bits
+    expected = [bit ^ (herald.bell >> 1) ^ 1 for bit, herald in zip(bits, heralds, strict=True)]
+    assert rig.operate(LEAD, measure) == expected
+
+
+def test_a_restarted_node_may_number_its_operations_afresh():
+    rig = Rig()
+    old, new = (herald.at for herald in rig.fill(2))
+    rig.operate(LEAD, [Rotate(old, "x", 1), Measure(old, Z)], operation=1)
+    assert len(rig.operate(LEAD, [Measure(new, Z)], operation=1)) == 1
+    assert rig.midpoint.occupied() == (0, 2)
+
+
+@pytest.mark.parametrize("actions", [1, 256])
+def test_the_memory_of_operations_is_bounded(actions):
+    rig = Rig()
+    half = rig.fill(1)[0].at
+    remembered = min(MAX_OPERATIONS, MAX_RESULTS // actions)
+    for _ in range(remembered + 10):
+        rig.operate(LEAD, [Rotate(half, "z", 1)] * actions)
+    assert [number for number, _ in rig.store.load().operations[LEAD]] == [
+        *range(11, remembered + 11)
+    ]
+
+
+def test_a_restarted_station_is_dark_until_both_devices_begin_again():
+    rig = Rig()
+    rig.fill(3)
+    rig.now += SECOND
+    rig.start()
+    rig.arm(rig.plan(8))
+    rig.run(SECOND)
+    assert len(rig.heralds()) == 3
+    rig.new_epoch()
+    assert rig.midpoint.occupied() == (0, 0)
+    assert len(rig.fill(8)) == 8
+    assert [record.born for record in rig.records(HalvesEnded)] == [
+        [born.t for born in rig.records(Born)[:3]]
+    ] * 2
+
+
+def link_time(rig):
+    return rig.channels["station", LEAD].clock.at_least(rig.now)
+
+
+def test_the_clock_runs_on_through_a_kill_whatever_the_wall_clock_does():
+    rig = Rig()
+    rig.now += 5 * SECOND
+    rig.start(Host(HOST.boot_id, WALL_NS + 3600 * SECOND))
+    assert link_time(rig) == pytest.approx(rig.link_now, abs=MS)
+    assert rig.records(Down) == [Down(SECOND, 6 * SECOND, "a:b")]
+
+
+@pytest.mark.parametrize("wall_error_s", [-3600, 3600])
+def test_after_a_reboot_the_clock_follows_the_wall_but_never_goes_back(wall_error_s):
+    rig = Rig()
+    rig.run(2500 * MS, poll_ns=100 * MS)
+    before = rig.link_now
+    rig.now = 10 * MS
+    rig.start(Host("second boot", before + wall_error_s * SECOND))
+    assert 0 < link_time(rig) - before + MS < max(wall_error_s, 0) * SECOND + 2 * SECOND
+    assert link_time(rig) + MS > before + wall_error_s * SECOND
+    assert rig.records(Down)[0].truth_lost
+
+
+def test_a_clean_stop_loses_no_truth_even_across_a_reboot():
+    rig = Rig()
+    rig.midpoint.close()
+    rig.start(Host("second boot", WALL_NS))
+    assert rig.records(Closed) == [Closed(SECOND, "a:b")]
+    assert not rig.records(Down)[0].truth_lost
+
+
+@pytest.mark.parametrize("drift_ppm", [-200, 0, 37.5, 200])
+def test_a_drifting_clock_converts_back_exactly(drift_ppm):
+    clock = LinkClock.start(Host("boot", WALL_NS, drift_ppm), 0, None, 0)
+    assert clock.read(SECOND) - WALL_NS == SECOND + drift_ppm * 1000
+    random = Random(1)
+    for reading in (WALL_NS + random.randrange(10**15) for _ in range(20_000)):
+        assert clock.read(clock.host_time(reading) - 1) < reading
+        assert clock.read(clock.host_time(reading)) >= reading
+
+
+def snapshot(number, qubits=8):
+    """As large as any can be, with `number` throughout."""
+    big = 2**62
+    half = Half(big, UNROTATED, (0.1, 0.2, 0.3))
+    pairs = {big + n: Pair(big + number, 3, (half, half)) for n in range(2 * qubits)}
+    results = [None] * (MAX_RESULTS // MAX_OPERATIONS)
+    operations = {(big + n, big): results for n in range(MAX_OPERATIONS)}
+    return Snapshot(LinkClock("b" * 64, big, big), big, number, True, pairs, (operations,) * 2)
+
+
+@pytest.mark.parametrize("saves", [1, 2])
+def test_a_store_keeps_its_newest_snapshot_when_the_memory_is_enlarged(tmp_path, saves):
+    store = NatureStore.open(tmp_path, link_config())
+    assert store.load() is None
+    for number in range(saves):
+        store.save(snapshot(number))
+    store.close()
+    store = NatureStore.open(tmp_path, link_config(qubits=500))
+    assert store.load() == snapshot(saves - 1)
+    store.save(snapshot(7, qubits=500))
+    assert store.load() == snapshot(7, qubits=500)
+
+
+def test_a_torn_snapshot_gives_way_to_the_one_before(tmp_path):
+    store, path = NatureStore.open(tmp_path, link_config()), tmp_path / "a:b.nature"
+    for number in (1, 2):
+        store.save(snapshot(number))
+    before = path.read_bytes()
+    store.save(snapshot(3))
+    after = path.read_bytes()
+    store.close()
+    for cut in range(0, len(after), 211):
+        torn = after[:cut] + before[cut:]
+        path.write_bytes(torn)
+        store = NatureStore.open(tmp_path, link_config())
+        assert store.load() == snapshot(3 if torn == after else 2)
+        store.close()
+
+
+def save_for_ever(directory, saved):
+    store = NatureStore.open(directory, link_config())
+    store.load()
+    while True:
+        store.save(snapshot(saved.value + 1))
+        saved.value += 1
+
+
+def test_sigkill_leaves_the_last_snapshot_or_the_one_in_progress(tmp_path):
+    context = multiprocessing.get_context("fork")
+    saved = context.Value("q", 0, lock=False)
+    for _ in range(10):
+        target = saved.value + 5
+        writer = context.Process(target=save_for_ever, args=(tmp_path, saved), daemon=True)
+        writer.start()
+        while saved.value < target and writer.is_alive():
+            time.sleep(0.001)
+        os.kill(writer.pid, signal.SIGKILL)
+        writer.join()
+        store = NatureStore.open(tmp_path, link_config())
+        assert store.load() in (snapshot(saved.value), snapshot(saved.value + 1))
+        store.close()
+
+
+def test_a_file_in_use_or_of_another_version_is_refused(tmp_path):
+    store = NatureStore.open(tmp_path, link_config())
+    assert (tmp_path / "a:b.nature").stat().st_mode & 0o777 == 0o600
+    with pytest.raises(StoreError, match="in use"):
+        NatureStore.open(tmp_path, link_config())
+    store.close()
+    (tmp_path / "a:b.nature").write_bytes(b"entlink nature 2")
+    with pytest.raises(StoreError, match="version"):
+        NatureStore.open(tmp_path, link_config())
+
+
+def test_a_truth_file_starts_a_new_part_after_a_torn_line(tmp_path):
+    path = tmp_path / "truth.jsonl"
+    path.write_bytes(b'{"type":"bo')
+    file = TruthFile(path)
+    file.write([Born(1, "a:b/", 1, 0), Closed(2, "a:b")])
+    _, header, *rest = path.read_bytes().splitlines()
+    file.close()
+    decode = msgspec.json.Decoder(TruthRecord).decode
+    assert isinstance(decode(header), Header)
+    assert [*map(decode, rest)] == [Born(1, "a:b/", 1, 0), Closed(2, "a:b")]
+
+
+def test_new_secrets_and_addresses_apply_but_new_hardware_does_not():
+    rig = Rig()
+    rig.config = msgspec.structs.replace(
+        rig.config, secrets=((b"c" * 32,), (b"d" * 32,)), addresses=(("127.0.0.1", 9),) * 2
+    )
+    rig.midpoint.reconfigure(rig.config)
+    rig.redial("station", LEAD)
+    rig.arm(rig.plan(1))
+    datagrams, _ = rig.midpoint.advance(rig.now + SECOND)
+    assert {route.address for route, _ in datagrams} == {("127.0.0.1", 9)}
+    with pytest.raises(ValueError, match="cannot change"):
+        rig.midpoint.reconfigure(link_config(qubits=9))
