@@ -1,0 +1,54 @@
+"""Promise 5: the chances stated at admission are true."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from entlink.audit.disruptions import Disruptions, applications
+from entlink.audit.report import Findings, Kind
+from entlink.audit.stories import Story
+
+SIGNIFICANCE = 1e-6
+
+
+def check_chances(
+    link: str, admitted: Sequence[Story], disruptions: Disruptions, findings: Findings
+) -> None:
+    risks, failures = [], 0
+    for story in admitted:
+        assert story.terms is not None and story.chance is not None
+        if not story.terms.confidence <= story.chance <= 1:
+            detail = f"admitted at chance {story.chance}, with confidence {story.terms.confidence}"
+            findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
+        elif (verdict := story.verdict) and _is_fair_trial(story, verdict.at, disruptions):
+            risks.append(1 - story.chance)
+            failures += verdict.state != "fulfilled"
+    expected = sum(risks)
+    # The median is within one of the mean, so a smaller count is likelier than not.
+    if failures and failures >= expected and (p := tail(risks, failures)) < SIGNIFICANCE:
+        detail = (
+            f"{failures} of {len(risks)} undisturbed orders failed; "
+            f"their chances predict {expected:.3g} (p = {p:.1e})"
+        )
+        findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link)
+
+
+def tail(probabilities: Sequence[float], at_least: int) -> float:
+    """The exact chance that `at_least` of some independent events happen (Poisson-binomial)."""
+    counts = np.zeros(at_least + 1)  # the last entry gathers every higher count too
+    counts[0] = 1
+    for probability in probabilities:
+        moved = counts[:-1] * probability
+        counts[:-1] -= moved
+        counts[1:] += moved
+    return float(counts[-1])
+
+
+def _is_fair_trial(story: Story, ended: int, disruptions: Disruptions) -> bool:
+    clocks = disruptions.clocks
+    if story.cancelled_at is not None and clocks.elapsed(story.cancelled_at, ended)[1] >= 0:
+        return False
+    if any(disruptions.killed(who, story.submitted, ended) for who in applications(story)):
+        return False
+    start, end = clocks.earliest(story.submitted), clocks.latest(ended)
+    return not any(spells.touch(start, end) for spells in disruptions.trouble(story))

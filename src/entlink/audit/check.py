@@ -1,0 +1,101 @@
+"""The audit itself: records in, report out."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+from entlink.audit.agreement import check_agreement
+from entlink.audit.chances import check_chances
+from entlink.audit.clocks import Clocks
+from entlink.audit.disruptions import Disruptions
+from entlink.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
+from entlink.audit.files import read_history, read_truth
+from entlink.audit.history import History
+from entlink.audit.links import LinkPhysics
+from entlink.audit.outcomes import check_outcome, check_unsubmitted
+from entlink.audit.pairs import PairChecker, check_minimum_fidelity
+from entlink.audit.progress import ProgressChecker
+from entlink.audit.records import Fault, HistoryRecord, TruthRecord
+from entlink.audit.report import Findings, Report
+from entlink.audit.script import compare_with_order_book, links_of, schedule_of
+from entlink.audit.stories import Story
+from entlink.audit.truth import Truth
+from entlink.scenario import Scenario, read_scenario
+
+
+def audit(
+    history: Iterable[HistoryRecord],
+    truth: Iterable[TruthRecord],
+    links: Mapping[str, LinkPhysics],
+    faults: Sequence[Fault] = (),
+) -> Report:
+    """Check all five promises. Each iterable is read once, and no record is changed.
+
+    `faults` is the scenario's schedule, with times from the run's start.
+    Raises `RecordError` if the records are unusable.
+    """
+    clocks, findings = Clocks(), Findings()
+    nature = Truth(links, clocks, findings)
+    nature.read(truth)
+    pairs = PairChecker(nature, clocks, findings)
+    seen = History(pairs, clocks, findings)
+    seen.read(history)
+    clocks.relate_to(seen.reference)
+    pairs.finish()
+    disruptions = Disruptions(seen, nature, faults, clocks)
+
+    orders = []
+    admitted: defaultdict[str, list[Story]] = defaultdict(list)
+    for story in seen.stories.values():
+        if story.terms is None:
+            check_unsubmitted(story, disruptions, findings)
+            continue
+        check_agreement(story, disruptions, findings)
+        check_minimum_fidelity(story, findings)
+        check_outcome(story, disruptions, findings)
+        orders.append(order_facts(story, clocks))
+        if story.acknowledged_at is not None:
+            admitted[story.link].append(story)
+
+    last_order_at = max((order.submitted for order in orders), default=disruptions.started)
+    heralds = 0
+    for name, link in nature.links.items():
+        check_chances(name, admitted[name], disruptions, findings)
+        ProgressChecker(link.physics, admitted[name], disruptions).check(findings)
+        heralds += heralds_for_orders(
+            link, admitted[name], disruptions.started, last_order_at, clocks
+        )
+    return Report(
+        violations=findings.violations(),
+        unverified=dict(findings.unverified),
+        late_while_frozen=findings.late_while_frozen,
+        orders=orders,
+        started=disruptions.started,
+        ended=disruptions.ended,
+        last_order_at=last_order_at,
+        pairs_delivered=sum(order.pairs for order in orders),
+        pairs_one_sided=sum(order.one_sided for order in orders),
+        heralds_for_orders=heralds,
+        simulator_late_ns=nature.late_ns,
+        deliveries={name: delivery_times(admitted[name], clocks) for name in links},
+        faults=injected_faults(seen, clocks),
+        frozen_ns=sum(end - start for spells in seen.freezes.values() for start, end in spells),
+        clock_error_ns=clocks.worst_error_ns,
+    )
+
+
+def audit_scenario(
+    history: Iterable[HistoryRecord], truth: Iterable[TruthRecord], scenario: Scenario
+) -> Report:
+    """`audit`, and also check that the orders on record are the scenario's."""
+    report = audit(history, truth, links_of(scenario), schedule_of(scenario))
+    compare_with_order_book(report, scenario)
+    return report
+
+
+def audit_folder(folder: Path, scenario: Path | Scenario | None = None) -> Report:
+    """Audit a replay's folder. By default the scenario is the copy in its `scenario` subfolder."""
+    if not isinstance(scenario, Scenario):
+        scenario = read_scenario(scenario or folder / "scenario", virtual=True)
+    history, truth = read_history(folder / "history.jsonl"), read_truth(folder / "truth.jsonl")
+    return audit_scenario(history, truth, scenario)

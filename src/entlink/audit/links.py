@@ -1,0 +1,34 @@
+"""The physics of a link, written from the contract and not from the service's own model."""
+
+import math
+
+from msgspec import Struct
+
+MS = 1_000_000
+SECOND = 1_000_000_000
+MIXED = 0.25
+"""The fidelity of a pair that has fully decayed, or lost a half."""
+
+
+class LinkPhysics(Struct, frozen=True):
+    qubits: int
+    emitters: int
+    attempt_hz: float
+    success_prob: float
+    fidelity: float
+    decay_ms: float
+
+    @property
+    def emitter_pairs_per_s(self) -> float:
+        return self.attempt_hz * self.success_prob
+
+    @property
+    def pairs_per_s(self) -> float:
+        return min(self.qubits, self.emitters) * self.emitter_pairs_per_s
+
+    def fidelity_at(self, age_ns: int) -> float:
+        return MIXED + (self.fidelity - MIXED) * math.exp(-max(age_ns, 0) / (self.decay_ms * MS))
+
+
+def link_between(a: str, b: str) -> str:
+    return f"{a}:{b}" if a < b else f"{b}:{a}"

@@ -1,0 +1,200 @@
+"""Promise 3: one outcome, by the deadline, that nothing contradicts."""
+
+from itertools import pairwise
+
+from entlink.audit.disruptions import Disruptions, applications
+from entlink.audit.links import MS, SECOND
+from entlink.audit.report import Doubt, Findings, Kind
+from entlink.audit.stories import Story, Told
+
+THAW_NS = 5 * MS
+"""The running time that a process gets, after a freeze, to tell an overdue outcome."""
+RECORDING_LAG_NS = 2 * SECOND
+"""A killed application may take this much of its latest records with it."""
+
+
+def check_outcome(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """Needs `story.shared`, so it runs after the comparison of the ends."""
+    reports = [told for end in story.ends for told in end.outcomes]
+    reports += (lookup.answer for lookup in story.lookups)
+    _check_punctual(story, disruptions, findings)
+    _check_single(story, reports, disruptions, findings)
+    _check_handovers(story, disruptions, findings)
+    _check_fulfilment(story, reports, disruptions, findings)
+    _check_remembered(story, disruptions, findings)
+    _check_receiver_told(story, disruptions, findings)
+
+
+def check_unsubmitted(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """An order that was spoken of, but whose submission is not on record."""
+    seen = any(end.reported or end.outcomes or end.incoming for end in story.ends)
+    if not seen and all(lookup.answer.state != "fulfilled" for lookup in story.lookups):
+        return
+    if disruptions.ever_killed((story.requester.node, story.requester.app)):
+        findings.doubt(Doubt.ORDER_RECORDS)
+    else:
+        findings.violation(Kind.UNKNOWN_ORDER, "nobody submitted it", story.name)
+
+
+def _check_punctual(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    verdict, end, clocks = story.verdict, story.requester, disruptions.clocks
+    if verdict is not None and clocks.elapsed(story.deadline, verdict.at)[1] <= 0:
+        return
+    who = end.node, end.app
+    held_since = story.submitted if end.resumed_at is None else end.resumed_at
+    if clocks.elapsed(story.deadline, held_since)[0] > 0:
+        return  # no client held the order at its deadline
+    if disruptions.killed(who, held_since, story.deadline):
+        return
+    if verdict is None and end.resumed_at is not None and _looked_up_ending(story):
+        return  # it had ended before the new client could take it over
+    if verdict is None:
+        watched_until = disruptions.ended
+        if (killed_at := disruptions.first_kill(who, held_since)) is not None:
+            watched_until = min(watched_until, killed_at - RECORDING_LAG_NS)
+        overdue_ns = watched_until - clocks.latest(story.deadline)
+        if overdue_ns <= 0 or _was_frozen(story, story.deadline + overdue_ns, disruptions):
+            findings.doubt(Doubt.OUTCOME)
+        else:
+            findings.violation(Kind.NO_OUTCOME, "the requester learnt no outcome", story.name)
+        return
+    late_ns = clocks.elapsed(story.deadline, verdict.at)[0]
+    if late_ns <= 0:
+        findings.doubt(Doubt.TIMING)
+    elif _was_frozen(story, story.deadline + late_ns, disruptions):
+        findings.late_while_frozen += 1
+    else:
+        detail = f"{verdict.state} came {late_ns / MS:.3f} ms after the deadline"
+        findings.violation(Kind.LATE_OUTCOME, detail, story.name)
+
+
+def _looked_up_ending(story: Story) -> bool:
+    return any(
+        (lookup.node, lookup.app) == applications(story)[0]
+        and lookup.answer.state in ("fulfilled", "failed", "unconfirmed")
+        for lookup in story.lookups
+    )
+
+
+def _was_frozen(story: Story, until: int, disruptions: Disruptions) -> bool:
+    """Whether a freeze accounts for the time from the deadline to `until`."""
+    start = story.deadline - THAW_NS
+    freezes = disruptions.freezes(story.requester, start, until)
+    running_ns = until - story.deadline - freezes.length_within(story.deadline, until)
+    return freezes.touch(start, until) and running_ns <= THAW_NS
+
+
+def _check_single(
+    story: Story, reports: list[Told], disruptions: Disruptions, findings: Findings
+) -> None:
+    who, outcomes = applications(story)[0], story.requester.outcomes
+    for earlier, later in pairwise(outcomes):
+        if not disruptions.killed(who, earlier.at, later.at):
+            detail = f"the requester learnt {earlier.state}, then {later.state}"
+            findings.violation(Kind.TWO_OUTCOMES, detail, story.name)
+    states = {told.state for told in reports}
+    if "fulfilled" in states and "failed" in states:
+        findings.violation(Kind.CONTRADICTION, "reported both fulfilled and failed", story.name)
+    if story.refusal and (story.acknowledged_at is not None or "fulfilled" in states):
+        findings.violation(Kind.CONTRADICTION, "refused, but admitted too", story.name)
+    for told in reports:
+        if told.state == "failed" and not told.reason:
+            findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
+        elif told.state == "unconfirmed" and not disruptions.killed(who, story.submitted, told.at):
+            detail = "reported unconfirmed, though the requesting client was not lost"
+            findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
+
+
+def _check_handovers(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    assert story.terms is not None
+    requester = story.requester
+    if story.refusal and any(end.modes for end in story.ends):
+        detail = "it was refused, but pairs were handed over"
+        findings.violation(Kind.UNACKNOWLEDGED_HANDOVER, detail, story.name)
+    elif requester.first_handed_at is not None:
+        # Taking an order over is an acknowledgement too: the node says that it is running.
+        held_at = requester.resumed_at if story.acknowledged_at is None else story.acknowledged_at
+        if held_at is None or disruptions.clocks.elapsed(held_at, requester.first_handed_at)[1] < 0:
+            detail = "the requester got pairs before any acknowledgement"
+            findings.violation(Kind.UNACKNOWLEDGED_HANDOVER, detail, story.name)
+    if story.shared > story.terms.pairs:
+        detail = f"both ends got {story.shared} pairs, not {story.terms.pairs}"
+        findings.violation(Kind.TOO_MANY_PAIRS, detail, story.name)
+    if story.terms.together and story.terms.mode == "keep":
+        for end in story.ends:
+            count = len(end.reported) - len(end.lost or ())
+            if end.first_handed_at != end.last_handed_at or 0 < count < story.terms.pairs:
+                detail = f"{end.node} did not get the whole set at once"
+                findings.violation(Kind.NOT_TOGETHER, detail, story.name)
+
+
+def _check_fulfilment(
+    story: Story, reports: list[Told], disruptions: Disruptions, findings: Findings
+) -> None:
+    assert story.terms is not None
+    told = next((told for told in reports if told.state == "fulfilled"), None)
+    if told is None:
+        return
+    if story.shared < story.terms.pairs:
+        if _records_may_be_missing(story, told.at, disruptions):
+            findings.doubt(Doubt.ORDER_RECORDS)
+        else:
+            detail = f"fulfilled, but both ends got only {story.shared} of {story.terms.pairs}"
+            findings.violation(Kind.FALSE_FULFILMENT, detail, story.name)
+        return
+    elapsed = disruptions.clocks.elapsed
+    for end in story.ends:
+        if end.last_handed_at is None or end.unsaved:
+            continue  # what was handed over again has no one time of delivery
+        if elapsed(told.at, end.last_handed_at)[0] > 0:
+            detail = f"fulfilled before {end.node} had its last pair"
+            findings.violation(Kind.FALSE_FULFILMENT, detail, story.name)
+        soonest, latest = elapsed(story.deadline, end.last_handed_at)
+        if soonest > 0:
+            detail = f"fulfilled, but {end.node} got its last pair after the deadline"
+            findings.violation(Kind.FALSE_FULFILMENT, detail, story.name)
+        elif latest > 0:
+            findings.doubt(Doubt.TIMING)
+
+
+def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) -> bool:
+    """Whether an application may have got pairs by `until`, and been killed before recording it."""
+    for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
+        # A later client's cursor says how many of the earlier records are missing.
+        since = story.submitted if end is None or end.resumed_at is None else end.resumed_at
+        if (end and end.unrecorded) or disruptions.killed(who, since, until + RECORDING_LAG_NS):
+            return True
+    return False
+
+
+def _check_remembered(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """An acknowledged order is on both disks, so only the loss of both can erase it."""
+    if story.acknowledged_at is None:
+        return
+    elapsed, verdict = disruptions.clocks.elapsed, story.verdict
+    forgotten = verdict is not None and verdict.reason == "history_lost"
+    for lookup in story.lookups:
+        forgotten |= (
+            lookup.answer.state == "unknown"
+            and (lookup.node, lookup.app) in applications(story)
+            and elapsed(story.acknowledged_at, lookup.asked)[0] > 0
+            and elapsed(lookup.answer.at, story.open_until)[0] >= 0
+        )
+    if forgotten and not disruptions.history_lost(story):
+        detail = "acknowledged, then unknown, though one end kept its disk"
+        findings.violation(Kind.ORDER_FORGOTTEN, detail, story.name)
+
+
+def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    receiver = story.receiver
+    if receiver is None or receiver.outcomes or story.acknowledged_at is None:
+        return
+    requester, who = applications(story)
+    if disruptions.killed(who, story.submitted):
+        return
+    # A lost client may not have passed its verdict on; then the deadline ends the order.
+    due = story.deadline if disruptions.killed(requester, story.submitted) else story.open_until
+    if disruptions.unsettled(story, due) or disruptions.history_lost(story):
+        findings.doubt(Doubt.RECEIVER_OUTCOME)
+    else:
+        findings.violation(Kind.RECEIVER_NOT_TOLD, "the receiver learnt no outcome", story.name)

@@ -1,0 +1,204 @@
+"""Checks each batch of reported pairs against those before it and against the truth."""
+
+from operator import itemgetter, lt
+
+from entlink.audit.clocks import Clocks
+from entlink.audit.links import MIXED
+from entlink.audit.records import Lost, Measured, Stored
+from entlink.audit.report import Doubt, Findings, Kind, RecordError
+from entlink.audit.stories import End, Story
+from entlink.audit.truth import BOTH_HALVES, MEASURED, SEQ_BITS, STORED, Epoch, Truth
+
+ROUNDING = 1e-9
+"""Two correct ways to compute one fidelity can differ by this much."""
+
+Batch = Stored | Measured | Lost
+
+
+class PairChecker:
+    def __init__(self, truth: Truth, clocks: Clocks, findings: Findings) -> None:
+        self._truth = truth
+        self._clocks = clocks
+        self._findings = findings
+        self._owners_without_truth: dict[str, int] = {}
+        self._waiting_for_clocks: list[tuple[Story, End, Batch, int, Epoch]] = []
+
+    def add(self, story: Story, end: End, batch: Batch, origin: int) -> None:
+        seqs = batch.seqs
+        if not seqs:
+            return
+        _validate(batch)
+        epoch = self._truth.epoch(batch.prefix)
+        if epoch is None or end.node not in epoch.link.nodes or end.link not in (None, epoch.link):
+            detail = f"{end.node} reported pairs {batch.prefix}..."
+            self._findings.violation(Kind.WRONG_LINK, detail, story.name)
+            return
+        if end.last_reported >= (epoch.prefix, seqs[0]) or not all(map(lt, seqs, seqs[1:])):
+            detail = f"{end.node} repeated or went back, in a batch from {epoch.pair_id(seqs[0])}"
+            self._findings.violation(Kind.OUT_OF_ORDER, detail, story.name)
+        at = origin + batch.t
+        _note(end, batch, at, epoch)
+        if epoch.origin == origin:
+            self._compare(story, end, batch, at, epoch)
+        else:
+            self._waiting_for_clocks.append((story, end, batch, at, epoch))
+
+    def finish(self) -> None:
+        """Check what was recorded on another clock than its truth, once the clocks are related."""
+        for waiting in self._waiting_for_clocks:
+            self._compare(*waiting)
+        self._waiting_for_clocks.clear()
+
+    def _compare(self, story: Story, end: End, batch: Batch, at: int, epoch: Epoch) -> None:
+        if isinstance(batch, Measured) and _matches_in_bulk(story, end, batch, epoch):
+            return
+        modes, owners = epoch.modes, epoch.owners
+        for i, seq in enumerate(batch.seqs):
+            if seq >= len(modes) or not modes[seq]:
+                self._without_truth(story, end, epoch, seq, batch.bells[i], at)
+                continue
+            if not owners[seq]:
+                owners[seq] = story.number
+            elif owners[seq] != story.number:
+                self._report(Kind.PAIR_IN_TWO_ORDERS, story, epoch, seq, "is in another order too")
+            if batch.bells[i] != epoch.bells[seq]:
+                detail = f"has label {epoch.bells[seq]}, but {end.node} got {batch.bells[i]}"
+                self._report(Kind.WRONG_LABEL, story, epoch, seq, detail)
+            if isinstance(batch, Lost):
+                continue
+            if modes[seq] != (STORED if isinstance(batch, Stored) else MEASURED):
+                self._report(Kind.WRONG_MODE, story, epoch, seq, "was made in the other mode")
+            elif isinstance(batch, Stored):
+                self._check_fidelity(story, end, epoch, seq, batch.bounds[i], at)
+            else:
+                side = epoch.link.nodes.index(end.node)
+                true = epoch.bases[side][seq], epoch.bits[side][seq]
+                if (batch.bases[i], batch.bits[i]) != true:
+                    detail = f"has another basis or outcome than {end.node} got"
+                    self._report(Kind.WRONG_MEASUREMENT, story, epoch, seq, detail)
+
+    def _check_fidelity(
+        self, story: Story, end: End, epoch: Epoch, seq: int, claimed: float, at: int
+    ) -> None:
+        assert epoch.origin is not None
+        born, physics = epoch.born[seq], epoch.link.physics
+        end.last_born = epoch.origin + born
+        youngest, oldest = self._clocks.elapsed(end.last_born, at)
+        if oldest < 0:
+            self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was delivered before its birth")
+        intact_for = epoch.discarded[seq] - born
+        at_least = at_most = physics.fidelity_at(youngest) if youngest < intact_for else MIXED
+        if oldest != youngest:
+            at_least = physics.fidelity_at(oldest) if oldest < intact_for else MIXED
+        if epoch.halves_ended[seq] != BOTH_HALVES and not epoch.link.complete_until(
+            at, self._clocks
+        ):
+            at_least = MIXED  # the record of a discard may be missing
+        if at_most < end.fidelity_at_most:
+            end.fidelity_at_most, end.worst_pair = at_most, epoch.key_base + seq
+        if at_least < end.fidelity_at_least:
+            end.fidelity_at_least = at_least
+        if claimed <= at_least + ROUNDING:
+            return
+        if claimed <= at_most + ROUNDING:
+            self._findings.doubt(Doubt.CLAIMED_BOUND)
+        else:
+            detail = f"had fidelity {at_most:.6f} at {end.node}, which claimed {claimed:.6f}"
+            self._report(Kind.BELOW_CLAIMED_BOUND, story, epoch, seq, detail)
+
+    def _without_truth(
+        self, story: Story, end: End, epoch: Epoch, seq: int, bell: int, at: int
+    ) -> None:
+        if epoch.link.complete_until(at, self._clocks):
+            self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was never heralded")
+            return
+        pair = epoch.pair_id(seq)
+        if pair not in self._owners_without_truth:
+            self._findings.doubt(Doubt.PAIR_TRUTH)
+        if self._owners_without_truth.setdefault(pair, story.number) != story.number:
+            self._report(Kind.PAIR_IN_TWO_ORDERS, story, epoch, seq, "is in another order too")
+        if end.labels_without_truth is None:
+            end.labels_without_truth = {}
+        end.labels_without_truth[epoch.key_base + seq] = bell
+
+    def _report(self, kind: Kind, story: Story, epoch: Epoch, seq: int, detail: str) -> None:
+        self._findings.violation(kind, f"{epoch.pair_id(seq)} {detail}", story.name)
+
+
+def check_minimum_fidelity(story: Story, findings: Findings) -> None:
+    """Promise 2. It waits for the end, since a receiver's records may precede the order's terms."""
+    assert story.terms is not None
+    minimum = story.terms.min_fidelity - ROUNDING
+    for end in story.ends:
+        if end.link is None or not end.modes:
+            continue
+        if end.modes & MEASURED and end.link.physics.fidelity < minimum:
+            detail = f"measured at {end.link.physics.fidelity}, below {story.terms.min_fidelity}"
+            findings.violation(Kind.BELOW_MINIMUM, detail, story.name)
+        elif end.fidelity_at_most < minimum:
+            detail = (
+                f"{end.link.pair_id(end.worst_pair)} had fidelity {end.fidelity_at_most:.6f} "
+                f"at {end.node}, below {story.terms.min_fidelity}"
+            )
+            findings.violation(Kind.BELOW_MINIMUM, detail, story.name)
+        elif end.fidelity_at_least < minimum:
+            findings.doubt(Doubt.FIDELITY)
+
+
+def _validate(batch: Batch) -> None:
+    count = len(batch.seqs)
+    if (
+        len(batch.bells) != count
+        or (isinstance(batch, Stored) and len(batch.bounds) != count)
+        or (isinstance(batch, Measured) and not len(batch.bases) == len(batch.bits) == count)
+    ):
+        raise RecordError(f"a batch of {batch.order} has columns of different lengths")
+    if min(batch.seqs) < 0 or max(batch.seqs) >> SEQ_BITS:
+        raise RecordError(f"a batch of {batch.order} has a pair number out of range")
+
+
+def _note(end: End, batch: Batch, at: int, epoch: Epoch) -> None:
+    keys = [epoch.key_base + seq for seq in batch.seqs] if epoch.key_base else batch.seqs
+    end.link = epoch.link
+    end.reported.fromlist(keys)
+    end.last_reported = epoch.prefix, batch.seqs[-1]
+    if isinstance(batch, Lost):
+        if end.lost is None:
+            end.lost = set()
+        end.lost.update(keys)
+        end.last_lost_at = at
+        return
+    if end.first_handed_at is None:
+        end.first_handed_at = at
+    end.last_handed_at = at
+    if isinstance(batch, Stored):
+        end.modes |= STORED
+        return
+    end.modes |= MEASURED
+    if end.progress is None:
+        end.progress = []
+    end.progress.append((at, len(keys)))
+
+
+def _matches_in_bulk(story: Story, end: End, batch: Measured, epoch: Epoch) -> bool:
+    """The usual case, at C speed: a faultless batch. Any other is then checked pair by pair."""
+    seqs = batch.seqs
+    if len(seqs) < 2 or max(seqs) >= len(epoch.modes):
+        return False
+    take, side = itemgetter(*seqs), epoch.link.nodes.index(end.node)
+    if not (
+        take(epoch.modes).count(MEASURED) == len(seqs)
+        and bytes(take(epoch.bells)) == batch.bells
+        and bytes(take(epoch.bases[side])) == batch.bases
+        and bytes(take(epoch.bits[side])) == batch.bits
+    ):
+        return False
+    owners, number = epoch.owners, story.number
+    claimed_by = set(take(owners))
+    if claimed_by == {number}:
+        return True
+    if not claimed_by <= {0, number}:
+        return False
+    for seq in seqs:
+        owners[seq] = number
+    return True

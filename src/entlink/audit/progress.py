@@ -1,0 +1,133 @@
+"""Promise 5: a measured order moves whenever its link can serve it, and is not given up early."""
+
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import pairwise
+
+from entlink.audit.clocks import Clocks
+from entlink.audit.disruptions import Disruptions
+from entlink.audit.links import MS, SECOND, LinkPhysics
+from entlink.audit.report import Findings, Kind
+from entlink.audit.spells import Interval, Spells
+from entlink.audit.stories import Story
+
+BATCH_GAP_NS = 6 * SECOND
+"""Measured pairs come in batches, which may be 5 s apart, and then take time to commit."""
+BRIEF_STALL_NS = 100 * MS
+"""A shorter stall of an application does not interrupt a standstill."""
+MISSED_PAIRS = 30
+"""Where this many pairs are expected, the chance of none is 1e-13."""
+AMPLE = 4
+"""An order was given up needlessly if the link had this many times the time that it needed."""
+
+
+def stored_order_spells(admitted: Sequence[Story], clocks: Clocks, *, held: bool) -> Spells:
+    """When a link had a stored order open, or with `held`, also its qubits still held."""
+    return Spells(
+        (
+            clocks.earliest(story.submitted),
+            clocks.latest(story.open_until) + round(held * story.terms.hold_ms * MS),
+        )
+        for story in admitted
+        if story.terms is not None and story.terms.mode == "keep"
+    )
+
+
+class ProgressChecker:
+    """Judges the measured orders of one link. Its own times are on the reference clock."""
+
+    def __init__(
+        self, physics: LinkPhysics, admitted: Sequence[Story], disruptions: Disruptions
+    ) -> None:
+        self._physics = physics
+        self._admitted = admitted
+        self._disruptions = disruptions
+        self._clocks = disruptions.clocks
+        self._measured = [s for s in admitted if s.terms and s.terms.mode == "measure"]
+
+    def check(self, findings: Findings) -> None:
+        for story in self._measured:
+            for start, end in self._standstills(story):
+                if self._link_was_idle(story, start, end) or self._was_starved(story, start, end):
+                    detail = (
+                        f"no pair for {(end - start) / SECOND:.1f} s, from "
+                        f"{(start - self._disruptions.started) / SECOND:.1f} s into the run"
+                    )
+                    findings.violation(Kind.STANDSTILL, detail, story.name)
+            if self._was_abandoned(story):
+                assert story.verdict is not None
+                detail = f"failed ({story.verdict.reason}) with ample time left"
+                findings.violation(Kind.ABANDONED, detail, story.name)
+
+    @cached_property
+    def _busy_storing(self) -> Spells:
+        return stored_order_spells(self._admitted, self._clocks, held=True)
+
+    def _standstills(self, story: Story) -> Iterator[Interval]:
+        """The long spells in which an end got nothing, and nothing was wrong."""
+        assert story.acknowledged_at is not None
+        clocks, disruptions = self._clocks, self._disruptions
+        over = [story.open_until, *filter(None, [story.cancelled_at])]
+        last = min(disruptions.ended, *map(clocks.earliest, over))
+        if last - clocks.latest(story.acknowledged_at) <= BATCH_GAP_NS:
+            return
+        absences = disruptions.absences(story)
+        for end in (story.requester, story.receiver):
+            batches = end.progress if end and end.progress else ()
+            moments = [clocks.span(at) for at in (story.acknowledged_at, *(t for t, _ in batches))]
+            for (_, start), (until, _) in pairwise([*moments, (last, last)]):
+                until = min(until, last)
+                if until - start > BATCH_GAP_NS:
+                    trouble = [absences, *disruptions.trouble(story)]
+                    stops = Spells(
+                        (a, b)
+                        for spells in trouble
+                        for a, b in spells.within(start, until)
+                        if b - a > BRIEF_STALL_NS
+                    )
+                    yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
+
+    def _link_was_idle(self, story: Story, start: int, end: int) -> bool:
+        """Whether the other orders left most of the link's time unused."""
+        window_ns = end - start - BATCH_GAP_NS
+        served = sum(
+            size
+            for other in self._measured
+            if other is not story
+            for at, size in other.requester.progress or ()
+            if self._clocks.latest(at) >= start and self._clocks.earliest(at) <= end
+        )
+        idle_ns = window_ns - self._busy_storing.length_within(start, start + window_ns)
+        idle_s = idle_ns / SECOND - served / self._physics.pairs_per_s
+        enough = idle_s * self._physics.emitter_pairs_per_s >= MISSED_PAIRS
+        return enough and idle_s >= window_ns / SECOND / 2
+
+    def _was_starved(self, story: Story, start: int, end: int) -> bool:
+        """Whether it fell behind its pace while others were served, and then failed."""
+        assert story.terms is not None
+        verdict = story.verdict
+        if verdict is None or verdict.state != "failed" or story.cancelled_at is not None:
+            return False
+        share_of_deadline = (end - start - BATCH_GAP_NS) / (story.terms.deadline_ms * MS)
+        return share_of_deadline * story.terms.pairs >= MISSED_PAIRS
+
+    def _was_abandoned(self, story: Story) -> bool:
+        verdict, clocks = story.verdict, self._clocks
+        if verdict is None or verdict.state != "failed" or story.cancelled_at is not None:
+            return False
+        start, deadline = clocks.latest(verdict.at), clocks.earliest(story.deadline)
+        if deadline - start <= BATCH_GAP_NS:
+            return False
+        if self._disruptions.either_killed(story) or self._disruptions.history_lost(story):
+            return False
+        trouble = [self._busy_storing, *self._disruptions.trouble(story)]
+        taken = Spells(part for spells in trouble for part in spells.within(start, deadline))
+        free_ns = deadline - start - BATCH_GAP_NS - taken.length_within(start, deadline)
+        owed = sum(
+            other.terms.pairs - (story.shared if other is story else 0)
+            for other in self._measured
+            if other.terms is not None
+            and clocks.earliest(other.submitted) <= start
+            and (other is story or clocks.latest(other.open_until) >= start)
+        )
+        return free_ns / SECOND * self._physics.pairs_per_s >= AMPLE * owed + MISSED_PAIRS

@@ -1,0 +1,166 @@
+"""What an audit finds."""
+
+from array import array
+from collections import Counter
+from enum import StrEnum
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.audit.records import Asked, Fault, Offer
+
+
+class RecordError(ValueError):
+    """The records cannot be audited at all."""
+
+
+class Kind(StrEnum):
+    """The ways to break a promise. docs/audit.md defines each."""
+
+    PAIR_ID_REUSED = "pair_id_reused"
+    PAIR_IN_TWO_ORDERS = "pair_in_two_orders"
+    PAIR_NEVER_MADE = "pair_never_made"
+    WRONG_LINK = "wrong_link"
+    WRONG_MODE = "wrong_mode"
+    WRONG_LABEL = "wrong_label"
+    WRONG_MEASUREMENT = "wrong_measurement"
+    WRONG_APPLICATION = "wrong_application"
+    WRONG_TERMS = "wrong_terms"
+    UNREPORTED_PAIR = "unreported_pair"
+    VOID_NOT_TOLD = "void_not_told"
+    FALSE_VOID = "false_void"
+
+    BELOW_MINIMUM = "below_minimum"
+    BELOW_CLAIMED_BOUND = "below_claimed_bound"
+
+    NO_OUTCOME = "no_outcome"
+    LATE_OUTCOME = "late_outcome"
+    TWO_OUTCOMES = "two_outcomes"
+    NO_REASON = "no_reason"
+    CONTRADICTION = "contradiction"
+    FALSE_FULFILMENT = "false_fulfilment"
+    TOO_MANY_PAIRS = "too_many_pairs"
+    NOT_TOGETHER = "not_together"
+    NEEDLESS_UNCONFIRMED = "needless_unconfirmed"
+    UNACKNOWLEDGED_HANDOVER = "unacknowledged_handover"
+    RECEIVER_NOT_TOLD = "receiver_not_told"
+    ORDER_FORGOTTEN = "order_forgotten"
+    UNKNOWN_ORDER = "unknown_order"
+
+    OUT_OF_ORDER = "out_of_order"
+
+    CHANCE_BELOW_CONFIDENCE = "chance_below_confidence"
+    CHANCES_OVERSTATED = "chances_overstated"
+    STANDSTILL = "standstill"
+    ABANDONED = "abandoned"
+
+    @property
+    def promise(self) -> int:
+        """Its number in the contract: the kinds are listed promise by promise."""
+        firsts = (
+            Kind.PAIR_ID_REUSED,
+            Kind.BELOW_MINIMUM,
+            Kind.NO_OUTCOME,
+            Kind.OUT_OF_ORDER,
+            Kind.CHANCE_BELOW_CONFIDENCE,
+        )
+        kinds = list(Kind)
+        return sum(kinds.index(first) <= kinds.index(self) for first in firsts)
+
+
+class Doubt(StrEnum):
+    """What the records leave undecided. None of it counts as passed."""
+
+    PAIR_TRUTH = "pairs_without_truth"
+    FIDELITY = "fidelities_undecided"
+    CLAIMED_BOUND = "claimed_bounds_undecided"
+    PAIR_REPORT = "pair_reports_outstanding"
+    VOID = "voids_outstanding"
+    OUTCOME = "outcomes_outstanding"
+    RECEIVER_OUTCOME = "receiver_outcomes_outstanding"
+    TIMING = "timings_undecided"
+    ORDER_RECORDS = "orders_with_lost_records"
+    SUBMISSION = "orders_not_submitted"
+
+
+class Violation(Struct, frozen=True):
+    promise: int
+    kind: Kind
+    detail: str
+    order: str | None = None
+    link: str | None = None
+
+    def __str__(self) -> str:
+        return f"promise {self.promise}, {self.kind}: {self.order or self.link}: {self.detail}"
+
+
+class Findings:
+    """Collects what the checks find, keeping the first violation of each kind for each order."""
+
+    def __init__(self) -> None:
+        self._violations: dict[tuple[Kind, str | None], Violation] = {}
+        self.unverified: Counter[str] = Counter()
+        self.late_while_frozen = 0
+
+    def violation(
+        self, kind: Kind, detail: str, order: str | None = None, link: str | None = None
+    ) -> None:
+        key = kind, order or link
+        if key not in self._violations:
+            self._violations[key] = Violation(kind.promise, kind, detail, order, link)
+
+    def doubt(self, doubt: Doubt, count: int = 1) -> None:
+        self.unverified[doubt.value] += count
+
+    def violations(self) -> list[Violation]:
+        return sorted(self._violations.values(), key=lambda violation: violation.promise)
+
+
+class OrderFacts(Struct, gc=False):
+    """One order, as its requester saw it. Times are on the reference clock."""
+
+    name: str
+    row: int | None
+    link: str
+    app: str
+    terms: Asked
+    submitted: int
+    outcome: Literal["fulfilled", "failed", "refused", "unanswered", "open"]
+    reason: str | None
+    chance: float | None
+    answered: int | None
+    ended: int | None
+    pairs: int
+    """Received by both applications."""
+    one_sided: int
+    """Received by only one."""
+    handover_ns: int | None
+    """For a fulfilled stored order: from its last pair's attempt, or from its acknowledgement if
+    that is later, until both applications had the pair."""
+    counter_offers: tuple[Offer, ...]
+    last_delivery: int | None
+
+
+class Report(Struct):
+    violations: list[Violation]
+    unverified: dict[str, int]
+    late_while_frozen: int
+    """Outcomes that came late only because the application's process was not running."""
+    orders: list[OrderFacts]
+    started: int
+    ended: int
+    last_order_at: int
+    pairs_delivered: int
+    pairs_one_sided: int
+    heralds_for_orders: int
+    """Heralds made while an order of their mode was open on their link, up to the last order."""
+    simulator_late_ns: "array[int]"
+    """One figure for each stored pair and each measured batch."""
+    deliveries: "dict[str, array[int]]"
+    """For each link, sorted: when a requester got a measured batch or its first stored pairs."""
+    faults: list[Fault]
+    """As they were injected, on the reference clock."""
+    frozen_ns: int
+    """The sum of the applications' recorded freezes."""
+    clock_error_ns: int
+    """The widest interval that a comparison of two clocks gave; 0 on one machine."""

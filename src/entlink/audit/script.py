@@ -1,0 +1,47 @@
+"""What the audit takes from a scenario: the hardware, the faults and the orders to expect."""
+
+from entlink.audit.clocks import FOREVER
+from entlink.audit.links import SECOND, LinkPhysics, link_between
+from entlink.audit.records import Fault
+from entlink.audit.report import Doubt, RecordError, Report
+from entlink.scenario import Scenario
+
+_LONGEST_S = FOREVER / SECOND / 4
+
+
+def links_of(scenario: Scenario) -> dict[str, LinkPhysics]:
+    return {
+        link_between(row.a, row.b): LinkPhysics(
+            row.qubits, row.emitters, row.attempt_hz, row.success_prob, row.fidelity, row.decay_ms
+        )
+        for row in scenario.links
+    }
+
+
+def schedule_of(scenario: Scenario) -> list[Fault]:
+    return [
+        Fault(_ns(row.at_s), _ns(row.at_s + row.for_s), row.action, row.target, row.value)
+        for row in scenario.faults
+    ]
+
+
+def compare_with_order_book(report: Report, scenario: Scenario) -> None:
+    """A verdict on other orders than the scenario's would mean nothing."""
+    rows = set()
+    for order in report.orders:
+        if order.row is None:
+            continue
+        row = scenario.orders[order.row] if 0 <= order.row < len(scenario.orders) else None
+        terms = order.terms
+        if row is None or (
+            (order.link, order.app, terms.mode, terms.pairs, terms.min_fidelity, terms.deadline_ms)
+            != (row.link, row.app, row.mode, row.pairs, row.min_fidelity, row.deadline_ms)
+        ):
+            raise RecordError(f"{order.name} is not order {order.row} of this scenario")
+        rows.add(order.row)
+    if missing := len(scenario.orders) - len(rows):
+        report.unverified[Doubt.SUBMISSION.value] = missing
+
+
+def _ns(seconds: float) -> int:
+    return round(min(seconds, _LONGEST_S) * SECOND)

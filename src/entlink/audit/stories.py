@@ -1,0 +1,110 @@
+"""Each order's story, condensed from its records. All times are stamps (see clocks.py)."""
+
+from array import array
+
+from msgspec import Struct, field
+
+from entlink.audit.records import Asked, Offer
+from entlink.audit.truth import LinkTruth
+
+
+class Told(Struct, gc=False):
+    """An application was told an order's state."""
+
+    at: int
+    state: str
+    reason: str | None
+
+
+class Lookup(Struct, gc=False):
+    node: str
+    app: str
+    asked: int
+    answer: Told
+
+
+class End(Struct, gc=False):
+    """What one application saw of an order. A pair is known by its key (see `Epoch.key_base`)."""
+
+    node: str
+    app: str
+    part: int
+    """The part of the history that it last wrote to, which stands for its process."""
+    incoming: Asked | None = None
+    outcomes: tuple[Told, ...] = ()
+
+    link: LinkTruth | None = None
+    reported: "array[int]" = field(default_factory=lambda: array("q"))
+    """In order, the lost ones included."""
+    last_reported: tuple[str, int] = ("", -1)
+    lost: set[int] | None = None
+    last_lost_at: int | None = None
+    voids: tuple[tuple[str, str], ...] = ()
+    labels_without_truth: dict[int, int] | None = None
+
+    resumed_at: int | None = None
+    unsaved: set[int] | None = None
+    """Handed to an earlier client, and beyond the cursor that a later one resumed from."""
+    unrecorded: int = 0
+    """How many pairs a killed client saved without recording them."""
+
+    modes: int = 0
+    first_handed_at: int | None = None
+    last_handed_at: int | None = None
+    progress: list[tuple[int, int]] | None = None
+    """The time and size of each measured batch."""
+    last_born: int | None = None
+    fidelity_at_most: float = 1.0
+    """The worst stored pair's true fidelity, on the kindest reading of the records."""
+    worst_pair: int = 0
+    fidelity_at_least: float = 1.0
+    """The same on the harshest."""
+
+    def kept(self) -> set[int]:
+        """The pairs that the application has."""
+        return set(self.reported).difference(self.lost or ())
+
+    def handed(self) -> set[int]:
+        """The pairs that it ever had."""
+        return self.kept().union(self.unsaved or ())
+
+
+class Story(Struct, gc=False):
+    name: str
+    number: int
+    requester: End
+    receiver: End | None = None
+
+    terms: Asked | None = None
+    """None if the submission is not on record; the fields of this group are then unset."""
+    link: str = ""
+    peer: str = ""
+    receiver_app: str = ""
+    row: int | None = None
+    submitted: int = 0
+    deadline: int = 0
+
+    acknowledged_at: int | None = None
+    refusal: Told | None = None
+    chance: float | None = None
+    counter_offers: tuple[Offer, ...] = ()
+    cancelled_at: int | None = None
+    lookups: tuple[Lookup, ...] = ()
+
+    shared: int = 0
+    """How many pairs both applications have. Set by the comparison of the two ends."""
+    one_sided: int = 0
+
+    @property
+    def verdict(self) -> Told | None:
+        """How the order ended, as the requester first learnt it."""
+        return self.requester.outcomes[0] if self.requester.outcomes else self.refusal
+
+    @property
+    def ends(self) -> tuple[End, ...]:
+        return (self.requester,) if self.receiver is None else (self.requester, self.receiver)
+
+    @property
+    def open_until(self) -> int:
+        verdict = self.verdict
+        return self.deadline if verdict is None else verdict.at

@@ -1,0 +1,8 @@
+import pytest
+
+from tests.support.histories import Run
+
+
+@pytest.fixture
+def run():
+    return Run()

@@ -1,0 +1,130 @@
+"""Promise 2, on one clock and on several."""
+
+import math
+import random
+
+import pytest
+from msgspec import structs
+
+from entlink.audit import records as r
+from entlink.audit.clocks import Clocks
+from entlink.audit.links import MS, SECOND
+from tests.support.histories import KEY, LINK
+
+BORN = SECOND + 40 * MS
+DELIVERED = SECOND + 50 * MS
+LIFE = round(500 * MS * math.log(0.73 / 0.65))
+
+
+def deliver_at(run, t, bound=0.9):
+    run.sensing_order()
+    run.change(r.Stored, "b", t=t, bounds=[bound] * 2)
+    for node in "ab":
+        run.change(r.Outcome, node, t=t + 20 * MS)
+
+
+@pytest.mark.parametrize(("excess", "found"), [(-100, set()), (100, {"below_minimum"})])
+def test_the_minimum_is_judged_to_a_tenth_of_a_microsecond(run, excess, found):
+    deliver_at(run, BORN + LIFE + excess, bound=0.25)
+    assert run.found() == found
+
+
+def test_a_claimed_bound_above_the_truth(run):
+    deliver_at(run, DELIVERED, bound=LINK.fidelity_at(10 * MS) + 1e-6)
+    assert run.found() == {"below_claimed_bound"}
+
+
+@pytest.mark.parametrize(
+    ("t", "by_application", "found"),
+    [
+        (DELIVERED - 1, False, {"below_minimum", "below_claimed_bound"}),
+        (DELIVERED + 1, False, set()),
+        (DELIVERED - 1, True, set()),
+    ],
+)
+def test_only_the_service_s_discard_spoils_a_pair(run, t, by_application, found):
+    run.sensing_order()
+    run.change(r.HalvesEnded, "a", t=t, by_application=by_application)
+    assert run.found() == found
+
+
+def test_a_missing_end_of_a_half_is_trusted_only_if_the_truth_is_whole(run):
+    run.sensing_order()
+    run.drop(r.HalvesEnded, "a")
+    assert run.found() == set()
+    run.truth.append(r.Down(BORN, 2 * SECOND, "a:b", truth_lost=True))
+    assert run.found() == {"fidelities_undecided?", "claimed_bounds_undecided?"}
+
+
+def test_a_pair_delivered_before_its_birth(run):
+    deliver_at(run, BORN - MS)
+    run.change(r.Outcome, "a", t=DELIVERED)
+    run.change(r.Outcome, "b", t=DELIVERED)
+    assert run.found() == {"pair_never_made"}
+
+
+def test_measured_pairs_from_a_link_below_the_minimum(run):
+    name = run.submit(SECOND, structs.replace(KEY, min_fidelity=0.99))
+    run.measure(2 * SECOND, name, 40)
+    run.end(3 * SECOND, name)
+    assert run.found() == {"below_minimum"}
+
+
+def move_receiver_to_another_machine(run, round_trip_ns):
+    offset = 777 * SECOND
+    moved = [record for record in run.history if record.node == "b"]
+    run.history = [record for record in run.history if record.node != "b"]
+    if round_trip_ns is not None:
+        half = round_trip_ns // 2
+        run.history.append(r.ClockSample(SECOND - half, SECOND + half, "far", SECOND + offset))
+    run.history.append(r.Header(r.VERSION, "far"))
+    run.history += [structs.replace(record, t=record.t + offset) for record in moved]
+
+
+@pytest.mark.parametrize(
+    ("excess_ms", "found"),
+    [
+        (-2, set()),
+        (-0.5, {"fidelities_undecided?"}),
+        (0.5, {"fidelities_undecided?"}),
+        (2, {"below_minimum"}),
+    ],
+)
+def test_clock_error_makes_a_close_call_unverified(run, excess_ms, found):
+    deliver_at(run, BORN + LIFE + int(excess_ms * MS), bound=0.25)
+    move_receiver_to_another_machine(run, round_trip_ns=2 * MS)
+    assert run.found() == found
+    assert 2 * MS < run.audit().clock_error_ns < 2.2 * MS
+
+
+def test_a_clock_that_nobody_sampled_passes_nothing(run):
+    run.sensing_order()
+    move_receiver_to_another_machine(run, round_trip_ns=None)
+    assert run.found() == {
+        "fidelities_undecided?",
+        "claimed_bounds_undecided?",
+        "timings_undecided?",
+    }
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_intervals_hold_the_truth_for_drifting_clocks_related_through_a_third(seed):
+    rng, clocks = random.Random(seed), Clocks()
+    origins = {name: clocks.origin(r.Header(r.VERSION, name)) for name in "pqr"}
+    laws = {name: (rng.randrange(10**15), rng.choice((-2e-4, 2e-4))) for name in origins}
+
+    def read(name, t):
+        return laws[name][0] + t + round(t * laws[name][1])
+
+    for _ in range(100):
+        here, there = rng.choice(["pq", "qp", "qr"])
+        t, out, back = rng.randrange(60 * SECOND), rng.randrange(5 * MS), rng.randrange(5 * MS)
+        trip = read(here, t), read(here, t + out + back), there, read(there, t + out)
+        clocks.add_sample(origins[here], r.ClockSample(*trip))
+    clocks.relate_to(origins["p"])
+    for _ in range(100):
+        t, name = rng.randrange(70 * SECOND), rng.choice("qr")
+        earliest, latest = clocks.span(origins[name] + read(name, t))
+        assert earliest <= read("p", t) <= latest < earliest + 50 * MS
+        least, most = clocks.elapsed(*(origins[n] + read(n, t) for n in rng.sample("pqr", 2)))
+        assert least <= 0 <= most

@@ -1,0 +1,139 @@
+"""Promise 5."""
+
+import math
+import random
+from itertools import product
+
+import pytest
+from msgspec import structs
+
+from entlink.audit import records as r
+from entlink.audit.chances import tail
+from entlink.audit.links import MS, SECOND
+from tests.support.histories import KEY, LINK, SENSING
+
+
+def test_admission_below_the_confidence(run):
+    run.sensing_order(chance=0.949)
+    assert run.found() == {"chance_below_confidence"}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_tail_agrees_with_enumeration(seed):
+    rng = random.Random(seed)
+    chances = [rng.random() ** 3 for _ in range(9)]
+    for at_least in range(1, 10):
+        exact = sum(
+            math.prod(p if hit else 1 - p for p, hit in zip(chances, hits, strict=True))
+            for hits in product((0, 1), repeat=9)
+            if sum(hits) >= at_least
+        )
+        assert tail(chances, at_least) == pytest.approx(exact, rel=1e-9)
+
+
+def hundred_orders(run, failures):
+    """At a chance of 0.99, eight failures have p = 8.2e-6 and nine have p = 8.4e-7."""
+    for i in range(100):
+        (run.failed_order if i < failures else run.sensing_order)(SECOND + i * 300 * MS)
+
+
+@pytest.mark.parametrize(("failures", "found"), [(8, set()), (9, {"chances_overstated"})])
+def test_failures_against_the_stated_chances(run, failures, found):
+    hundred_orders(run, failures)
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("fault", "found"),
+    [
+        (("loss", "*", 0, 100, 0.01), {"chances_overstated"}),
+        (("loss", "*", 0, 100, 0.02), set()),
+        (("dark", "a:b", 1, 1.1), set()),
+        (("kill", "c", 0, 100), {"chances_overstated"}),
+    ],
+)
+def test_orders_that_a_fault_touched_are_left_out(run, fault, found):
+    hundred_orders(run, 9)
+    run.fault(*fault)
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    "excuse",
+    [
+        r.Cancelled(SECOND + 100 * MS, "b", "x", "a/x/1"),
+        r.Frozen(SECOND + 100 * MS, "b", "x", SECOND + 150 * MS),
+        r.Killed(SECOND + 100 * MS, "b", "x"),
+        r.Fault(SECOND, SECOND + MS, "disk_full", "a"),
+    ],
+)
+def test_an_order_that_was_cancelled_or_disturbed_is_left_out(run, excuse):
+    hundred_orders(run, 9)
+    run.history.append(excuse)
+    assert run.found() == set()
+
+
+def key_order_with_a_gap(run, gap_s):
+    name = run.submit(SECOND, KEY)
+    run.measure(2 * SECOND, name, 20)
+    run.measure((2 + gap_s) * SECOND, name, 20)
+    run.end((2 + gap_s) * SECOND + MS, name)
+
+
+@pytest.mark.parametrize(("gap_s", "found"), [(6, set()), (10, {"standstill"})])
+def test_a_measured_order_on_an_idle_link(run, gap_s, found):
+    key_order_with_a_gap(run, gap_s)
+    assert run.found() == found
+
+
+def test_a_slow_link_may_be_silent_for_longer(run):
+    run.links["a:b"] = structs.replace(LINK, success_prob=1e-6)
+    key_order_with_a_gap(run, 40)
+    assert run.found() == set()
+
+
+@pytest.mark.parametrize(("dark_until_s", "found"), [(20, set()), (5, {"standstill"})])
+def test_a_fault_excuses_a_standstill_only_while_it_lasts(run, dark_until_s, found):
+    key_order_with_a_gap(run, 20)
+    run.fault("dark", "a:b", 2, dark_until_s)
+    assert run.found() == found
+
+
+def test_a_slow_reader_slows_its_own_order(run):
+    key_order_with_a_gap(run, 20)
+    run.history.append(r.NotReading(2 * SECOND, "b", "x", 22 * SECOND))
+    assert run.found() == set()
+
+
+def test_brief_stalls_do_not_hide_a_standstill(run):
+    key_order_with_a_gap(run, 20)
+    run.history += [r.Frozen(s * SECOND, "*", "*", s * SECOND + 2 * MS) for s in range(30)]
+    assert run.found() == {"standstill"}
+
+
+def keep_the_link_busy(run, seconds):
+    for i in range(5 * seconds):
+        name = run.submit(t := SECOND + i * 200 * MS, SENSING)
+        run.store(t + 190 * MS, name, 2)
+        run.end(t + 191 * MS, name)
+
+
+def test_a_measured_order_may_wait_for_stored_ones(run):
+    key_order_with_a_gap(run, 20)
+    keep_the_link_busy(run, 22)
+    assert run.found() == set()
+
+
+def test_but_not_until_it_fails(run):
+    name = run.submit(SECOND, structs.replace(KEY, pairs=1000, deadline_ms=20_000))
+    run.end(21 * SECOND - MS, name, "failed", "deadline")
+    keep_the_link_busy(run, 22)
+    assert run.found() == {"standstill"}
+
+
+@pytest.mark.parametrize(("pairs", "found"), [(40, {"abandoned"}), (11_000, set())])
+def test_a_measured_order_survives_a_restart_if_its_deadline_allows(run, pairs, found):
+    name = run.submit(SECOND, structs.replace(KEY, pairs=pairs))
+    run.fault("kill", "a", 2, 8)
+    run.end(8 * SECOND, name, "failed", "link_down")
+    assert run.found() == found

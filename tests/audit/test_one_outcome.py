@@ -1,0 +1,217 @@
+"""Promise 3."""
+
+import pytest
+from msgspec import structs
+
+from entlink.audit import records as r
+from entlink.audit.links import MS, SECOND
+from tests.support.histories import END, KEY, SENSING
+
+DEADLINE = SECOND + 200 * MS
+
+
+@pytest.mark.parametrize(("t", "found"), [(DEADLINE, set()), (DEADLINE + 1, {"late_outcome"})])
+def test_the_deadline_is_exact(run, t, found):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=t)
+    assert run.found() == found
+
+
+def test_the_deadline_runs_on_the_requester_s_clock(run):
+    run.failed_order()
+    run.change(r.Submitted, deadline_at=DEADLINE - 40_000)
+    run.change(r.Outcome, "a", t=DEADLINE - 1)
+    assert run.found() == {"late_outcome"}
+
+
+@pytest.mark.parametrize(
+    ("who", "from_ms", "until_ms", "found"),
+    [
+        (("a", "x"), -10, 99, set()),
+        (("*", "*"), -10, 99, set()),
+        (("a", "x"), -10, 50, {"late_outcome"}),
+        (("a", "x"), 50, 100, {"late_outcome"}),
+        (("b", "x"), -10, 99, {"late_outcome"}),
+    ],
+)
+def test_only_the_requester_s_own_freeze_excuses_lateness(run, who, from_ms, until_ms, found):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + 100 * MS)
+    run.history.append(r.Frozen(DEADLINE + from_ms * MS, *who, DEADLINE + until_ms * MS))
+    assert run.found() == found
+    assert run.audit().late_while_frozen == (not found)
+
+
+def test_another_process_s_freeze_excuses_nothing(run):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + 100 * MS)
+    run.history += [r.Header(r.VERSION, "host"), r.Frozen(0, "*", "*", END)]
+    assert run.found() == {"late_outcome"}
+
+
+def test_a_dead_node_does_not_excuse_a_missing_outcome(run):
+    run.failed_order()
+    run.drop(r.Outcome, "a")
+    run.fault("kill", "a", 1, 200)
+    assert run.found() == {"no_outcome"}
+
+
+@pytest.mark.parametrize(
+    ("killed_at", "found"),
+    [
+        (SECOND - 1, {"no_outcome"}),
+        (DEADLINE - 1, set()),
+        (DEADLINE + 10 * MS, {"outcomes_outstanding?"}),
+        (DEADLINE + 10 * SECOND, {"no_outcome"}),
+    ],
+)
+def test_a_killed_client_learns_no_outcome(run, killed_at, found):
+    run.failed_order()
+    run.drop(r.Outcome, "a")
+    run.history.append(r.Killed(killed_at, "a", "x"))
+    assert run.found() == found
+
+
+def test_a_client_that_takes_an_order_over_is_owed_its_outcome(run):
+    name = run.submit(SECOND, structs.replace(KEY, deadline_ms=5000))
+    run.history += [r.Killed(2 * SECOND, "a", "x"), r.Resumed(3 * SECOND, "a", "x", name, 0)]
+    run.history.append(r.Outcome(6 * SECOND, "b", "x", name, "failed", "deadline"))
+    assert run.found() == {"no_outcome"}
+
+
+def test_an_order_that_outlasts_the_run_is_open(run):
+    run.submit(END - SECOND, KEY)
+    assert run.found() == {"outcomes_outstanding?", "receiver_outcomes_outstanding?"}
+    assert run.audit().orders[0].outcome == "open"
+
+
+def test_an_unanswered_order_must_fail_by_its_deadline(run):
+    name = run.submit(SECOND, SENSING, chance=None)
+    assert run.found() == {"no_outcome"}
+    run.history.append(r.Outcome(DEADLINE, "a", "x", name, "failed", "node_unreachable"))
+    assert run.found() == set()
+    assert run.audit().orders[0].outcome == "unanswered"
+
+
+def test_the_same_outcome_twice(run):
+    run.sensing_order()
+    run.history.append(run.find(r.Outcome, "a"))
+    assert run.found() == {"two_outcomes"}
+
+
+def test_a_failure_needs_a_reason(run):
+    run.failed_order(reason=None)
+    assert run.found() == {"no_reason"}
+
+
+def test_the_receiver_is_told_the_opposite(run):
+    run.sensing_order()
+    run.change(r.Outcome, "b", state="failed", reason="deadline")
+    assert run.found() == {"contradiction"}
+
+
+@pytest.mark.parametrize(
+    ("state", "found"),
+    [
+        ("fulfilled", set()),
+        ("running", set()),
+        ("unknown", set()),
+        ("failed", {"contradiction"}),
+        ("unconfirmed", {"needless_unconfirmed"}),
+    ],
+)
+def test_a_later_look_up(run, state, found):
+    name = run.sensing_order()
+    run.history.append(r.LookedUp(9 * SECOND, "b", "x", name, 9 * SECOND, state, "deadline"))
+    assert run.found() == found
+
+
+def test_unconfirmed_follows_the_loss_of_the_requesting_client(run):
+    run.sensing_order()
+    run.swap(run.find(r.Outcome, "a"), r.Killed(SECOND + 51 * MS, "a", "x"))
+    run.change(r.Outcome, "b", t=2 * SECOND, state="unconfirmed")
+    assert run.found() == set()
+
+
+def test_fulfilled_with_too_few_pairs(run):
+    name = run.submit(SECOND, KEY)
+    run.measure(2 * SECOND, name, 39)
+    run.end(3 * SECOND, name)
+    assert run.found() == {"false_fulfilment"}
+
+
+def test_fulfilled_with_too_many_pairs(run):
+    name = run.submit(SECOND, KEY)
+    run.measure(2 * SECOND, name, 41)
+    run.end(3 * SECOND, name)
+    assert run.found() == {"too_many_pairs"}
+
+
+def test_fulfilled_before_the_receiver_had_its_pairs(run):
+    run.sensing_order()
+    run.change(r.Stored, "b", t=SECOND + 52 * MS)
+    assert run.found() == {"false_fulfilment"}
+
+
+def test_pairs_that_a_killed_client_saved_without_recording_are_unverified(run):
+    name = run.key_order()
+    t = 3 * SECOND
+    run.swap(run.find(r.Measured, "b"), r.Killed(t, "b", "x"), r.Resumed(t, "b", "x", name, 40))
+    assert run.found() == {"orders_with_lost_records?", "pair_reports_outstanding?"}
+
+
+def test_a_set_that_comes_in_two_parts(run):
+    name = run.submit(SECOND, SENSING)
+    run.store(SECOND + 50 * MS, name, 1)
+    run.store(SECOND + 60 * MS, name, 1)
+    run.end(SECOND + 61 * MS, name)
+    assert run.found() == {"not_together"}
+
+
+def test_pairs_without_an_acknowledgement(run):
+    run.sensing_order()
+    run.drop(r.Acknowledged)
+    assert run.found() == {"unacknowledged_handover"}
+
+
+def test_pairs_before_the_acknowledgement(run):
+    run.sensing_order()
+    run.change(r.Acknowledged, t=SECOND + 51 * MS)
+    assert run.found() == {"unacknowledged_handover"}
+
+
+def test_a_refusal_is_final(run):
+    name = run.submit(SECOND, SENSING, chance=None)
+    run.history.append(r.Refused(SECOND + MS, "a", "x", name, "hopeless", 0.01))
+    assert run.found() == set()
+    run.store(SECOND + 50 * MS, name, 2)
+    assert run.found() == {"unacknowledged_handover"}
+
+
+def test_a_receiver_learns_the_outcome_unless_it_is_cut_off(run):
+    run.sensing_order()
+    run.drop(r.Outcome, "b")
+    assert run.found() == {"receiver_not_told"}
+    run.fault("pause", "b", 1, 200)
+    assert run.found() == {"receiver_outcomes_outstanding?"}
+
+
+def test_only_the_loss_of_both_disks_erases_an_order(run):
+    run.failed_order(reason="history_lost")
+    run.fault("wipe", "a", 1.05, 1.1)
+    run.fault("kill", "b", 1.05, 1.1)
+    assert run.found() == {"order_forgotten"}
+    run.fault("wipe", "b", 1.11, 1.12)
+    assert run.found() == set()
+
+
+def test_a_running_order_that_a_look_up_does_not_know(run):
+    name = run.key_order()
+    run.history.append(r.LookedUp(2 * SECOND, "a", "x", name, 2 * SECOND, "unknown"))
+    assert run.found() == {"order_forgotten"}
+
+
+def test_an_order_that_nobody_submitted(run):
+    run.sensing_order()
+    run.drop(r.Submitted)
+    assert run.found() == {"unknown_order"}
