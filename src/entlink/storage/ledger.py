@@ -16,7 +16,7 @@ from entlink.storage.log import Log
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
-CHECKPOINT_ENTRIES = 128
+CHECKPOINT_ENTRIES = 32
 """Or once this many entries wait to be archived, which keeps each checkpoint short."""
 
 _log = logging.getLogger("entlink.storage")
