@@ -155,6 +155,7 @@ class Session:
         submitted: int | None = None,
     ) -> Order:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now."""
+        self.ensure_open()
         if id is None:
             self._last_order += 1
             id = f"{self.client_id}-{self._last_order}"
@@ -171,6 +172,7 @@ class Session:
 
     def resume(self, cursor: Cursor, now: int) -> Order:
         """Carry on with a measured order where an earlier client, now gone, left off."""
+        self.ensure_open()
         check(wire.Resume(cursor.order, cursor.peer, cursor.through, cursor.lost, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
@@ -325,7 +327,6 @@ class Session:
     # Shared steps
 
     def _open(self, name: str, peer: str) -> Order:
-        self.ensure_open()
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
         own = name.startswith(self.name_of(""))

@@ -1,0 +1,56 @@
+"""Order entangled pairs from an application at a neighbouring node, and print them.
+
+Exits with 0 if the order is fulfilled, and 1 if it is refused or fails.
+"""
+
+import argparse
+
+from entlink.cli import pairs
+from entlink.client.blocking import Client
+from entlink.client.errors import HeldElsewhere, Refused, Unanswered
+from entlink.model.orders import Terms
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    pairs.add_arguments(parser)
+    parser.add_argument("to", metavar="PEER[/APP]", help="the receiver; by default our namesake")
+    add = parser.add_argument
+    add("--measure", action="store_true", help="measure each pair at once, instead of storing it")
+    add("-n", "--pairs", type=int, default=1, help="how many (default: 1)")
+    add("--min-fidelity", type=float, default=0.8, metavar="F", help="default: 0.8")
+    add("--deadline-ms", type=float, default=10_000, metavar="MS", help="default: 10000")
+    add("--together", action="store_true", help="hand over all the stored pairs at once")
+    add("--confidence", type=float, default=0.95, metavar="P", help="the least chance to admit")
+    add("--id", help="makes it safe to repeat the command (default: random)")
+    add("--quote", action="store_true", help="only ask what the link would answer")
+
+
+def run(args: argparse.Namespace) -> int:
+    asked = args.pairs, args.min_fidelity, args.deadline_ms, args.together
+    terms = Terms("measure" if args.measure else "keep", *asked, confidence=args.confidence)
+    with pairs.connected(args) as client:
+        return _order(client, terms, args)
+
+
+def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
+    printer = pairs.Printer(as_json=args.json)
+    peer, _, receiver = args.to.partition("/")
+    if args.quote:
+        quote = client.quote(peer, terms)
+        printer.quote(quote)
+        return int(quote.reason is not None)
+    receiver = receiver or client.credential.app
+    try:
+        order = client.create(peer, receiver, terms, bases=args.bases, id=args.id)
+    except Refused as refusal:
+        printer.quote(refusal.quote)
+        return 1
+    except HeldElsewhere as known:
+        printer.say("known", str(known), order=known.status.order, state=known.status.state)
+        return int(known.status.state != "fulfilled")
+    except Unanswered as failure:
+        printer.say("unanswered", str(failure), order=failure.order, reason=failure.reason)
+        return 1
+    text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
+    printer.say("acknowledged", text, order=order.name, chance=order.chance)
+    return int(not printer.follow(client, order).fulfilled)

@@ -1,0 +1,49 @@
+"""Accept orders from applications at neighbouring nodes, and print their pairs."""
+
+import argparse
+import itertools
+import threading
+from contextlib import suppress
+from typing import Any
+
+from entlink.cli import pairs
+from entlink.client.blocking import BlockingOrder, Client
+from entlink.client.errors import ClientClosed
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    pairs.add_arguments(parser)
+    parser.add_argument(
+        "--from",
+        dest="senders",
+        action="append",
+        metavar="NODE/APP",
+        help="who may order, as a shell pattern; may be repeated (default: anyone)",
+    )
+    parser.add_argument("--orders", type=int, metavar="N", help="exit after this many orders")
+
+
+def run(args: argparse.Namespace) -> int:
+    printer = pairs.Printer(as_json=args.json)
+    senders = args.senders or ["*/*"]
+    with pairs.connected(args) as client:
+        client.accept(*senders, bases=args.bases)
+        who = f"{client.credential.node}/{client.credential.app}"
+        printer.say("accepting", f"{who} accepts orders from {', '.join(senders)}", senders=senders)
+        readers: list[threading.Thread] = []
+        for _ in itertools.islice(itertools.count(), args.orders):
+            order = client.receive()
+            text = f"{order.name} orders {pairs.describe(order.terms)}"
+            printer.say("incoming", text, order=order.name, terms=order.terms)
+            reader = threading.Thread(target=_read, args=[printer, client, order], daemon=True)
+            reader.start()
+            readers = [*filter(threading.Thread.is_alive, readers), reader]
+        client.accept()
+        for reader in readers:
+            reader.join()
+    return 0
+
+
+def _read(printer: pairs.Printer, client: Client, order: BlockingOrder[Any]) -> None:
+    with suppress(ClientClosed):  # by Ctrl-C
+        printer.follow(client, order)
