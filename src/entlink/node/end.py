@@ -1,0 +1,76 @@
+"""The parts of one end of a link that its lead and its service both work with."""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from entlink.model.config import LinkEnd
+from entlink.model.names import link_name
+from entlink.model.orders import Reason
+from entlink.node.hardware.hardware import Hardware
+from entlink.node.hardware.memory import Memory
+from entlink.node.hardware.readout import Readout
+from entlink.node.history.book import Book
+from entlink.node.history.log import Log
+from entlink.node.history.order import Order
+from entlink.node.history.replica import Replica
+from entlink.wire.channel import Channel, peer_channel_name
+from entlink.wire.datagram import Route
+from entlink.wire.peer_messages import Cancel, PeerMessage, ToLead
+from entlink.wire.records import Commit
+
+_FROM_PEER = msgpack.Decoder(PeerMessage)
+
+
+class End:
+    def __init__(
+        self,
+        node: str,
+        config: LinkEnd,
+        log: Log,
+        index: dict[str, str],
+        random_bytes: Callable[[int], bytes],
+        now: int,
+    ) -> None:
+        self.config = config
+        self.link = link_name(node, config.peer)
+        self.leads = node < config.peer
+        self.peer = Channel(
+            peer_channel_name(self.link),
+            Route(config.peer_address, self.link, (node, config.peer), classical=True),
+            config.peer_secrets,
+            dials=self.leads,
+            decoder=_FROM_PEER,
+            random_bytes=random_bytes,
+        )
+        self.book = Book(self.link, node, log.ledger, index)
+        self.replica = Replica(self.book, self.peer, log)
+        self.hardware = Hardware(self.link, node, config, random_bytes, now)
+        self.clock = self.hardware.clock
+        self.memory = Memory(self.link, self.hardware, int.from_bytes(random_bytes(7)))
+        self.readout = Readout(self.hardware.device, self.replica)
+        self.to_lead: list[ToLead] = []
+        """Requests from this end. The link passes them on, within the process if it leads."""
+        self.begun: int | None = None
+        """The nonce of the last epoch that the device was told to begin."""
+
+    def begin(self, nonce: int) -> None:
+        """Only once for each epoch: a second reset would take halves that the lead counts on."""
+        if nonce != self.begun:
+            self.begun = nonce
+            self.memory.begin(nonce)
+            self.readout.begin(nonce)
+
+    def cancel(self, order: Order, reason: Reason) -> None:
+        """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""
+        if order.cancelled is None:
+            order.cancelled = reason
+            self.to_lead.append(Cancel(order.name, reason))
+            self.replica.touched[order] = None
+
+    def take(self, order: Order, commit: Commit, now: int) -> None:
+        """A commit has just been made: look after this end's part of its pairs."""
+        if order.stored:
+            self.memory.hold(order, commit, now)
+        else:
+            self.readout.committed(order, commit)

@@ -1,0 +1,1 @@
+"""One end's quantum hardware: its station, its device and the qubits that it holds."""

@@ -1,0 +1,71 @@
+"""One end's channels to its link's station and to its own device, and the link's clock."""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from entlink.model.config import LinkEnd
+from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.node.limits import HANDOVER_LIMIT_NS, SILENCE_NS
+from entlink.wire.channel import Channel, device_channel_name, station_channel_name
+from entlink.wire.clock import RemoteClock
+from entlink.wire.datagram import Route
+from entlink.wire.device_messages import FromDevice
+from entlink.wire.station_messages import FromStation
+
+_FROM_STATION = msgpack.Decoder(FromStation)
+_FROM_DEVICE = msgpack.Decoder(FromDevice)
+
+LONGEST_HANDOVER_NS = int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT))
+"""The limit on T, on a clock other than the link's."""
+
+
+def is_silent(channel: Channel, now: int) -> bool:
+    return not channel.session or channel.waiting_ns(now) > max(SILENCE_NS, 4 * channel.rtt_ns)
+
+
+class Hardware:
+    def __init__(
+        self, link: str, node: str, end: LinkEnd, random_bytes: Callable[[int], bytes], now: int
+    ) -> None:
+        self.clock = RemoteClock()
+        self.station = Channel(
+            station_channel_name(link, node),
+            Route(end.station_address, link, (node,), classical=True),
+            end.station_secrets,
+            dials=True,
+            decoder=_FROM_STATION,
+            random_bytes=random_bytes,
+            clock=self.clock,
+        )
+        self.device = Channel(
+            device_channel_name(link, node),
+            Route(end.station_address, link, (node,), classical=False),
+            end.station_secrets,
+            dials=True,
+            decoder=_FROM_DEVICE,
+            random_bytes=random_bytes,
+            clock=self.clock,
+            keepalive_ns=NEVER,
+        )
+        # The peer may still be handing over pairs whose halves a previous process left here.
+        self._quiet_until = now + LONGEST_HANDOVER_NS
+        self._quiet_spells = 0
+
+    def generation(self, now: int) -> int:
+        """A number that grows whenever either channel starts afresh; 0 while one is not ready."""
+        station, device = self.station.session, self.device.session
+        ready = station and device and self.clock.known and now >= self._quiet_until
+        return station + device + self._quiet_spells if ready else 0
+
+    def keep_quiet(self, now: int) -> None:
+        """The peer has only now stopped listening to an earlier process that was still running."""
+        self._quiet_until = now + LONGEST_HANDOVER_NS
+        self._quiet_spells += 1
+
+    def is_silent(self, now: int) -> bool:
+        return is_silent(self.station, now) or is_silent(self.device, now)
+
+    def wake_at(self, now: int) -> int:
+        quiet_until = self._quiet_until if now < self._quiet_until else NEVER
+        return min(self.station.wake_at, self.device.wake_at, quiet_until)

@@ -1,0 +1,161 @@
+"""The qubits that one end holds for committed pairs, and what applications do to them."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from entlink.model.names import pair_id, pair_prefix
+from entlink.model.time import NEVER
+from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
+from entlink.node.history.order import Order
+from entlink.wire import client_messages as client
+from entlink.wire.device_messages import Begin, Done, Measure, Operate, Release, Rotate
+from entlink.wire.records import Commit
+
+_NO_HALF = -1
+_MAX_PENDING_OPERATIONS = 32
+"""The device remembers the results of at least this many, whatever their size."""
+_REMEMBERED_OPERATIONS = 1024
+
+Results = list[int | None]
+
+
+@dataclass(slots=True, eq=False)
+class Hold:
+    """This end's halves of one commit."""
+
+    order: Order
+    stamp: int
+    halves: dict[str, int]
+    """By pair ID, those that the application has not released or measured."""
+    untouchable_until: int
+    reclaim_at: int
+
+
+@dataclass(slots=True, eq=False)
+class _Operation:
+    command: Operate
+    measured: list[str]
+    answer: Callable[[Results], None]
+    results: Results | None = None
+
+
+class Memory:
+    def __init__(self, link: str, hardware: Hardware, first_operation: int) -> None:
+        self.holds: dict[int, Hold] = {}
+        """By commit stamp."""
+        self.freed: list[Hold] = []
+        """Holds that have just emptied. The link passes them on and clears this."""
+        self._link = link
+        self._hardware = hardware
+        self._device = hardware.device
+        self._by_pair: dict[str, Hold] = {}
+        self._released: deque[tuple[int, list[int]]] = deque()  # (when, halves), until T is past
+        self._last_operation = first_operation
+        self._pending: dict[int, _Operation] = {}
+        self._recent: dict[tuple[str, str, int], _Operation] = {}
+
+    @property
+    def qubits(self) -> int:
+        return len(self._by_pair)
+
+    @property
+    def wake_at(self) -> int:
+        return min([hold.reclaim_at for hold in self.holds.values()]) if self.holds else NEVER
+
+    def begin(self, nonce: int) -> None:
+        """Start an epoch: reset every qubit that is not held for a commit."""
+        held = [half for hold in self.holds.values() for half in hold.halves.values()]
+        self._device.send(Begin(nonce, held))
+
+    def repeat_commands(self) -> None:
+        """The device has a new session, and may have missed the end of the old one."""
+        for _, halves in self._released:
+            self._device.send(Release(halves, by_application=True))
+        for operation in self._pending.values():
+            self._device.send(operation.command)
+
+    def hold(self, order: Order, commit: Commit, now: int) -> None:
+        clock, untouchable_until = self._hardware.clock, now + LONGEST_HANDOVER_NS
+        if clock.known:
+            untouchable_until = min(untouchable_until, clock.local_after(commit.limit))
+        prefix = pair_prefix(self._link, commit.epoch, commit.nonce)
+        pairs = [pair_id(prefix, seq) for seq in commit.seqs]
+        reclaim_at = untouchable_until + order.record.ticket.terms.hold_ns
+        halves = dict(zip(pairs, commit.attempts, strict=True))
+        hold = Hold(order, commit.stamp, halves, untouchable_until, reclaim_at)
+        self.holds[commit.stamp] = hold
+        self._by_pair.update(dict.fromkeys(pairs, hold))
+
+    def abandon(self, commit: Commit) -> None:
+        """The application never got these pairs, so they need not be held past T."""
+        if hold := self.holds.get(commit.stamp):
+            hold.reclaim_at = hold.untouchable_until
+
+    def drop(self, halves: list[int]) -> None:
+        """Free halves that no commit has."""
+        self._device.send(Release(halves, by_application=False))
+
+    def reclaim(self, now: int) -> None:
+        for hold in [hold for hold in self.holds.values() if hold.reclaim_at <= now]:
+            self.drop(self._forget(list(hold.halves)))
+
+    def release(self, app: str, pairs: Iterable[str], now: int) -> None:
+        if halves := self._forget(pair for pair in pairs if self._half(app, pair) != _NO_HALF):
+            self._device.send(Release(halves, by_application=True))
+            while self._released and self._released[0][0] < now - LONGEST_HANDOVER_NS:
+                self._released.popleft()
+            self._released.append((now, halves))
+
+    def operate(
+        self,
+        key: tuple[str, str, int],
+        actions: Sequence[client.Rotation | client.Measurement],
+        answer: Callable[[Results], None],
+    ) -> bool:
+        """`key` is (application, client, ref): a repeat is answered, not done again.
+
+        Returns False if too many operations are waiting for the device.
+        """
+        if earlier := self._recent.get(key):
+            earlier.answer = answer
+            if earlier.results is not None:
+                answer(earlier.results)
+            return True
+        if len(self._pending) >= _MAX_PENDING_OPERATIONS:
+            return False
+        commands: list[Rotate | Measure] = []
+        measured = []
+        for action in actions:
+            half = self._half(key[0], action.pair)
+            if isinstance(action, client.Rotation):
+                commands.append(Rotate(half, action.axis, action.angle))
+            else:
+                commands.append(Measure(half, action.basis))
+                measured += [action.pair] if half != _NO_HALF else []
+        self._last_operation += 1
+        operation = _Operation(Operate(self._last_operation, commands), measured, answer)
+        self._pending[self._last_operation] = self._recent[key] = operation
+        if len(self._recent) > _REMEMBERED_OPERATIONS:
+            del self._recent[next(iter(self._recent))]
+        self._device.send(operation.command)
+        return True
+
+    def done(self, done: Done) -> None:
+        if operation := self._pending.pop(done.operation, None):
+            self._forget(operation.measured)
+            operation.results = done.results
+            operation.answer(done.results)
+
+    def _half(self, app: str, pair: str) -> int:
+        hold = self._by_pair.get(pair)
+        return hold.halves[pair] if hold and hold.order.app == app else _NO_HALF
+
+    def _forget(self, pairs: Iterable[str]) -> list[int]:
+        halves = []
+        for pair in pairs:
+            if hold := self._by_pair.pop(pair, None):
+                halves.append(hold.halves.pop(pair))
+                if not hold.halves:
+                    self.freed.append(self.holds.pop(hold.stamp))
+        return halves

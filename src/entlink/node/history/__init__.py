@@ -1,0 +1,1 @@
+"""A link's replicated orders: their records, the log, catching up and replication."""

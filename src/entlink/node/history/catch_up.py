@@ -1,0 +1,80 @@
+"""The start of a session: both ends merge what they have, as neither can trust its own disk.
+
+    Summary   how far my history reaches
+    Backlog   the archive entries that you lack, then all my open orders
+    Merged    I have all of yours, and these of them are finished
+
+Each end runs the same steps, and answers even while it is catching up itself.
+"""
+
+from collections.abc import Callable
+
+from entlink.node.history.book import Book
+from entlink.wire.channel import Channel
+from entlink.wire.peer_messages import Backlog, Merged, Summary
+from entlink.wire.records import Entry, Filed, Forgotten, Known, Marks
+
+_ENTRIES_A_MESSAGE = 256
+_MAX_BYTES_IN_FLIGHT = 1 << 20
+
+
+class CatchUp:
+    def __init__(
+        self, book: Book, channel: Channel, save: Callable[[Entry], object], *, restarted: bool
+    ) -> None:
+        self.sent_all = False
+        """From here on, facts go to the peer as they happen."""
+        self.cold = restarted
+        self._book = book
+        self._channel = channel
+        self._save = save
+        self._theirs: Marks | None = None
+        self._sent_through = 0
+        self._merged_here = self._merged_there = False
+        channel.send(Summary(book.marks, restarted))
+
+    @property
+    def done(self) -> bool:
+        return self._merged_here and self._merged_there
+
+    def receive(self, message: Summary | Backlog | Merged) -> None:
+        match message:
+            case Summary(marks, restarted):
+                self._theirs, self._sent_through = marks, marks.filed_through
+                self.cold &= restarted
+            case Backlog(filed, known):
+                for entry in filed:
+                    self._save(entry)
+                if known is not None:
+                    self._merge(known)
+            case Merged(corrections):
+                for correction in corrections:
+                    self._save(correction)
+                self._merged_there = True
+
+    def send_more(self) -> None:
+        while self._theirs and not self.sent_all and self._channel.backlog < _MAX_BYTES_IN_FLIGHT:
+            filed = self._book.filed_after(self._sent_through, _ENTRIES_A_MESSAGE)
+            if len(filed) == _ENTRIES_A_MESSAGE:
+                self._sent_through = filed[-1].position
+                self._channel.send(Backlog(filed))
+            else:
+                known = [Known(order.record) for order in self._book.open.values()]
+                self._channel.send(Backlog(filed, known))
+                self.sent_all = True
+
+    def _merge(self, known: list[Known]) -> None:
+        assert self._theirs is not None
+        book, corrections = self._book, list[Filed | Forgotten]()
+        forgotten_through = book.marks.forgotten_through
+        for entry in known:
+            name = entry.record.ticket.name
+            if entry.record.opened <= forgotten_through and book.find(name) is None:
+                corrections.append(Forgotten(name))
+                continue
+            self._save(entry)
+            if name not in book.open and (filed := book.filed(name)):
+                corrections.append(filed)
+        self._save(Marks(self._theirs.epoch, 0, self._theirs.forgotten_through))
+        self._merged_here = True
+        self._channel.send(Merged(corrections))

@@ -1,0 +1,61 @@
+"""An order at one end of its link: the replicated record, and what only this process knows."""
+
+from entlink.model.orders import Reason
+from entlink.model.physics import Basis
+from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
+
+
+class Order:
+    __slots__ = (
+        "app",
+        "cancelled",
+        "flow",
+        "left_at",
+        "limits",
+        "name",
+        "outcomes",
+        "quiet_since",
+        "record",
+        "side",
+        "stored",
+    )
+
+    def __init__(self, record: Record, node: str) -> None:
+        ticket = record.ticket
+        requesting_node, requester, _ = ticket.name.split("/")
+        self.record = record
+        self.name = ticket.name
+        self.flow = f"{requesting_node}/{requester}"
+        self.side = REQUESTER if requesting_node == node else RECEIVER
+        self.app = requester if requesting_node == node else ticket.receiver
+        """The application at this end."""
+        self.stored = ticket.terms.mode == "keep"
+        self.outcomes: dict[int, Outcomes] = {}
+        """By commit stamp: this end's measurement results, until they are acknowledged."""
+        self.limits: dict[int, int] = {}
+        """By commit stamp: the local time before which stored pairs may be handed over."""
+        self.cancelled: Reason | None = None
+        """Why this end has asked the lead to fail the order."""
+        self.left_at = 0
+        """When a client of this end last stopped reading the order."""
+        self.quiet_since: int | None = None
+        """When housekeeping first found that the order had ended."""
+
+    @property
+    def cursor(self) -> Cursor:
+        return self.record.cursors[self.side]
+
+    @property
+    def far_cursor(self) -> Cursor:
+        return self.record.cursors[1 - self.side]
+
+    @property
+    def bases(self) -> tuple[Basis, ...]:
+        """How this end measures."""
+        record = self.record
+        return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
+
+    def erase_acknowledged_outcomes(self) -> None:
+        through = self.cursor.through
+        wanted = {commit.stamp for commit in self.record.commits if commit.end > through}
+        self.outcomes = {stamp: kept for stamp, kept in self.outcomes.items() if stamp in wanted}

@@ -1,0 +1,116 @@
+"""How facts change an order's record, and how two copies of a record become one.
+
+Everything here is a pure function of its arguments, and applying a fact twice changes nothing.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Lost
+from entlink.model.physics import Basis
+from entlink.wire.records import (
+    Accepted,
+    Acked,
+    Change,
+    Committed,
+    Cursor,
+    Decided,
+    Ended,
+    Held,
+    Record,
+    Verdict,
+)
+
+_VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
+
+
+def apply(record: Record, change: Change) -> None:
+    match change:
+        case Acked(_, side, cursor):
+            requester, receiver = record.cursors
+            if side:
+                record.cursors = (requester, _join_cursors(receiver, cursor))
+            else:
+                record.cursors = (_join_cursors(requester, cursor), receiver)
+            _trim(record)
+        case Committed(_, commit) if commit.stamp > record.revision:
+            record.revision = commit.stamp
+            record.commits += (commit,)
+            record.committed = commit.end
+            terms = record.ticket.terms
+            record.ended = terms.mode == "keep" and commit.end >= terms.pairs
+        case Accepted(_, bases) if record.receiver_bases is None:
+            record.receiver_bases = bases
+        case Decided(_, verdict):
+            record.verdict = _join_verdicts(record.verdict, verdict)
+        case Ended(_, stamp, failure) if stamp > record.revision:
+            record.revision, record.ended, record.failure = stamp, True, failure
+        case Held(_, stamp, holder) if stamp > record.revision:
+            record.revision, record.holder = stamp, holder
+
+
+def merge(one: Record, other: Record) -> Record:
+    """The same answer whichever copy comes first.
+
+    A decision that only the lower revision has was never on both disks, so nobody was told of it.
+    """
+    older, newer = (one, other) if one.revision < other.revision else (other, one)
+    merged = replace(
+        newer,
+        receiver_bases=_join_bases(newer, older),
+        cursors=(
+            _join_cursors(one.cursors[0], other.cursors[0]),
+            _join_cursors(one.cursors[1], other.cursors[1]),
+        ),
+        verdict=_join_verdicts(one.verdict, other.verdict),
+        doubted=one.doubted or other.doubted,
+    )
+    _trim(merged)
+    return merged
+
+
+def acknowledged(record: Record) -> int:
+    """The position before which both applications have acknowledged every pair."""
+    requester, receiver = record.cursors
+    return min(requester.through, receiver.through)
+
+
+def missing(record: Record) -> int:
+    """How many more pairs must be committed for both applications to get the full number."""
+    requester, receiver = record.cursors
+    void = _covered(requester.lost + receiver.lost) if requester.lost or receiver.lost else 0
+    return record.ticket.terms.pairs - record.committed + void
+
+
+def _covered(runs: Iterable[Lost]) -> int:
+    total = reach = 0
+    for run in sorted(runs):
+        end = run.position + run.count
+        total += max(0, end - max(reach, run.position))
+        reach = max(reach, end)
+    return total
+
+
+def _trim(record: Record) -> None:
+    done = acknowledged(record)
+    if record.commits and record.commits[0].end <= done:
+        record.commits = tuple(commit for commit in record.commits if commit.end > done)
+
+
+def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
+    if not one.lost and not other.lost:
+        return one if one.through >= other.through else other
+    longest = {run.position: run for run in sorted(one.lost + other.lost)}
+    return Cursor(max(one.through, other.through), tuple(longest.values()))
+
+
+def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
+    if one is None or other is None:
+        return one or other
+    return max(one, other, key=lambda verdict: (_VERDICT_RANK[verdict.state], verdict.reason or ""))
+
+
+def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:
+    copies = [r.receiver_bases for r in (newer, older) if r.receiver_bases is not None]
+    return max(copies, key=repr, default=None)

@@ -1,0 +1,95 @@
+"""One epoch's attempts: the heralds that have come, and the plan that both ends have armed.
+
+Plans count from the start of the epoch, so a herald or a commit seldom changes one: the hardware
+stops storing by itself when it has made what was asked for.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from entlink.model.time import NEVER, SECOND
+from entlink.node.end import End
+from entlink.planner.interface import Decision, Share
+from entlink.wire.peer_messages import Attempt
+from entlink.wire.records import Epoch
+from entlink.wire.station_messages import Arm, Herald, Plan, Stored, Stream
+
+_LEASE_NS = 30 * SECOND
+_RENEW_WITHIN_NS = 10 * SECOND
+
+
+class Attempts:
+    def __init__(self, end: End, epoch: Epoch) -> None:
+        self.epoch = epoch
+        self.spare: dict[int, Herald] = {}
+        """By attempt time, oldest first: stored pairs that no order has yet."""
+        self.measured: Counter[int] = Counter()
+        """Successes heard of, by stream."""
+        self.renew_at = NEVER
+        self._end = end
+        self._stored = 0
+        self._heard_until = 0
+        self._arm = Arm(Plan(epoch.number, epoch.nonce, 0, 0, 0, ()))
+        end.begin(epoch.nonce)
+
+    def heralded(self, stored: Stored) -> None:
+        self._stored += len(stored.heralds)
+        self._heard_until = stored.as_of
+        for herald in stored.heralds:
+            self.spare[herald.at] = herald
+
+    def heard_until(self, now: int) -> int:
+        """The time up to which every stored success has been heralded, or is about to be."""
+        arm = self._arm
+        storing = arm.plan.keep_until > self._stored
+        held_back = storing and arm.report_within_ns and arm.report_at > self._stored + 1
+        return min(self._heard_until, now) if held_back else now
+
+    def take(self, halves: Iterable[int]) -> list[Herald]:
+        return [self.spare.pop(half) for half in halves]
+
+    def arm(self, decision: Decision, now: int) -> None:
+        """Arm both ends, if the decision asks for anything that the present plan does not do."""
+        old, plan = self._arm, self._arm.plan
+        self._heard_until = self.heard_until(now)
+        keep_until = self._keep_until(decision.stock)
+        earlier = {stream.stream: stream for stream in plan.streams}
+        streams = tuple([self._stream(share, earlier) for share in decision.shares])
+        storing = keep_until > self._stored
+        working = storing or bool(streams)
+        lapsing = working and now >= plan.expires - _RENEW_WITHIN_NS
+        if lapsing or keep_until != plan.keep_until or streams != plan.streams:
+            expires = now + _LEASE_NS
+            plan = Plan(plan.epoch, plan.nonce, plan.version + 1, expires, keep_until, streams)
+            self._end.peer.send(Attempt(plan))
+        self.renew_at = plan.expires - _RENEW_WITHIN_NS if working else NEVER
+
+        report_at, within_ns = old.report_at, old.report_within_ns
+        if storing:
+            awaited = decision.report_at - len(self.spare)
+            if awaited > 1 and decision.report_within_ns:
+                report_at, within_ns = self._stored + awaited, decision.report_within_ns
+            elif within_ns and report_at > self._stored + 1:
+                report_at = within_ns = 0
+        arm = Arm(plan, report_at, within_ns)
+        if arm != old:
+            self._arm = arm
+            self._end.hardware.station.send(arm)
+
+    def _keep_until(self, stock: int) -> int:
+        if stock >= self._end.config.calibration.qubits:
+            return NEVER
+        wanted = self._stored + stock - len(self.spare)
+        return wanted if wanted > self._stored else min(self._arm.plan.keep_until, self._stored)
+
+    def _stream(self, share: Share, earlier: dict[int, Stream]) -> Stream:
+        job = share.job
+        stream = self._end.book.open[job.name].record.opened
+        count = self.measured[stream]
+        until, first_until = count + job.credit, count + share.first if share.first else 0
+        if old := earlier.get(stream):
+            if job.credit < job.remaining and count + job.credit // 2 < old.until <= until:
+                until = old.until  # top up a reader's window in few, large steps
+            if not share.first and old.first_until <= count:
+                first_until = old.first_until
+        return Stream(stream, until, first_until, share.weight, share.batch_ns)

@@ -1,0 +1,59 @@
+"""When the lead opens an epoch, and the stamps that it gives its decisions.
+
+Every new session, with the follower or between either end and the hardware, starts an epoch. So
+within one, the station's numbering is unbroken and neither end has reset its memory.
+"""
+
+from collections.abc import Callable
+
+from entlink.node.end import End
+from entlink.wire.peer_messages import Condition
+from entlink.wire.records import STAMP_BITS, Epoch
+
+_LAST_COUNT = 1 << (STAMP_BITS - 1)
+
+
+class Epochs:
+    def __init__(self, end: End, random_bytes: Callable[[int], bytes]) -> None:
+        self.follower = Condition(0, None)
+        self.active = False
+        """The lead decides only in an epoch that is safe, so a stamp is never used twice."""
+        self._end = end
+        self._random_bytes = random_bytes
+        self._current: Epoch | None = None
+        self._hardware = (0, 0)  # each end's generation when the epoch was opened
+        self._stamp = 0
+
+    def restart(self) -> None:
+        """The session with the follower has changed."""
+        self.follower, self.active, self._current = Condition(0, None), False, None
+
+    def open_if_due(self, now: int) -> bool:
+        end = self._end
+        catch_up = end.replica.catch_up
+        if catch_up is None or not catch_up.done:
+            return False
+        hardware = self._generations(now)
+        if self._current is not None:
+            renewed = hardware != self._hardware and all(hardware)
+            used_up = self._stamp - (self._current.number << STAMP_BITS) > _LAST_COUNT
+            if not (self.active and (renewed or used_up)):
+                return False
+        cold = catch_up.cold and not end.replica.in_step
+        self._current = Epoch(end.book.epoch + 1, int.from_bytes(self._random_bytes(8)), cold)
+        self._hardware, self._stamp = hardware, self._current.number << STAMP_BITS
+        self.active = False
+        end.replica.publish(self._current)
+        return True
+
+    def is_equipped(self, now: int) -> bool:
+        """Whether both ends still have the hardware sessions that the epoch was opened with."""
+        return self._hardware == self._generations(now) and all(self._hardware)
+
+    def stamp(self) -> int:
+        assert self.active
+        self._stamp += 1
+        return self._stamp
+
+    def _generations(self, now: int) -> tuple[int, int]:
+        return self._end.hardware.generation(now), self.follower.hardware

@@ -1,0 +1,186 @@
+"""The lead's queue: it admits orders, carries out the policy's decisions, and ends orders.
+
+A herald only names a pair. A commit made here is the one thing that gives a pair to an order, so
+the ends cannot file it differently, whatever is lost on the way.
+"""
+
+from entlink.model.orders import Quote, Reason
+from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.node.end import End
+from entlink.node.history import rules
+from entlink.node.history.order import Order
+from entlink.node.lead.attempts import Attempts
+from entlink.node.lead.delays import Delays
+from entlink.node.lead.epochs import Epochs
+from entlink.node.lead.occupancy import Occupancy
+from entlink.node.limits import HANDOVER_LIMIT_NS, MAX_LOST_RUNS, WINDOW
+from entlink.planner.interface import Job, Policy, View
+from entlink.wire.peer_messages import Drop, Request
+from entlink.wire.records import Commit, Committed, Ended, Known, Record, Ticket
+from entlink.wire.station_messages import Measured, Stored
+
+
+class Queue:
+    def __init__(self, end: End, epochs: Epochs, policy: Policy) -> None:
+        self.attempts: Attempts | None = None
+        self.occupancy = Occupancy()
+        self.delays = Delays()
+        self.stale = False
+        """Something has changed since the policy last decided."""
+        self.wake_at = NEVER
+        self._end = end
+        self._epochs = epochs
+        self._policy = policy
+        self._running: dict[str, Order] = {}
+        self._jobs: dict[str, Job] = {}  # those of the running orders that need pairs
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._running
+
+    def answer(self, request: Request, now: int) -> Quote:
+        """Quote the request or, if it has a holder, try to admit it."""
+        ticket = request.ticket
+        job = _job(ticket, request.deadline)
+        if request.holder is None:
+            return self._policy.quote(job, self._view(now))
+        quote = self._policy.admit(job, self._view(now))
+        self.stale = True  # even a refusal says something about demand
+        if quote.reason is None:
+            stamp = self._epochs.stamp()
+            record = Record(ticket, quote.chance, stamp, request.deadline, stamp, request.holder)
+            self._jobs[ticket.name] = job
+            self.delays.decided(stamp, now)
+            self._end.replica.publish(Known(record))
+        return quote
+
+    def review(self, order: Order, now: int, *, attended: bool) -> None:
+        """End the order if it is over, and otherwise tell the policy what it now needs."""
+        record = order.record
+        if not record.ended and order.name in self._end.book.open:
+            self._end_if_over(order)
+        if record.ended or order.name not in self._end.book.open:
+            self._running.pop(order.name, None)
+            self._unschedule(order)
+            if self.attempts:
+                self.attempts.measured.pop(record.opened, None)
+            return
+        self.stale |= order.name not in self._running
+        self._running[order.name] = order
+        remaining = rules.missing(record)
+        if remaining <= 0 or (order.stored and not attended):
+            self._unschedule(order)
+            return
+        room = WINDOW[record.ticket.terms.mode] - (record.committed - rules.acknowledged(record))
+        credit = min(remaining, max(room, 0)) if attended else 0
+        ready = record.opened <= self._end.replica.safe_stamp and record.receiver_bases is not None
+        known = self._jobs.get(order.name)
+        job = known or _job(record.ticket, record.deadline)
+        if not known or (job.remaining, job.credit, job.ready) != (remaining, credit, ready):
+            job.remaining, job.credit, job.ready = remaining, credit, ready
+            self.stale = True
+        if not known and self._end.clock.known:
+            self._jobs[order.name] = job
+            self._policy.restore(job, self._view(now))
+
+    def end(self, order: Order, failure: Reason | None) -> None:
+        if not order.record.ended:
+            self._end.replica.publish(Ended(order.name, self._epochs.stamp(), failure))
+            self._unschedule(order)
+
+    def heralded(self, message: Stored | Measured, now: int) -> None:
+        attempts = self.attempts
+        if attempts is None or message.nonce != attempts.epoch.nonce:
+            return
+        self.stale = True
+        if isinstance(message, Stored):
+            attempts.heralded(message)
+            return
+        for order in self._running.values():
+            record = order.record
+            if record.opened == message.stream and not record.ended:
+                attempts.measured[message.stream] += len(message.seqs)
+                if (count := rules.missing(record)) > 0:
+                    seqs, bells = message.seqs[:count], message.bells[:count]
+                    self._commit(order, seqs, bells, [message.first_at], 0, now)
+
+    def decide(self, now: int) -> None:
+        self.stale = False
+        view = self._view(now)
+        wake_at = NEVER
+        for order in self._running.values():
+            if order.record.deadline <= view.now:
+                self.end(order, Reason.DEADLINE)
+            else:
+                wake_at = min(wake_at, order.record.deadline)
+        if attempts := self.attempts:
+            decision = self._policy.decide(view)
+            for job, halves in decision.assign:
+                self._commit_stored(attempts, self._running[job.name], halves, view, now)
+            if decision.drop:
+                attempts.take(decision.drop)
+                self._end.memory.drop(decision.drop)
+                self._end.peer.send(Drop(decision.drop))
+            for job, reason in decision.fail:
+                self.end(self._running[job.name], reason)
+            decision.shares = [share for share in decision.shares if share.job.ready]
+            attempts.arm(decision, view.now)
+            wake_at = min(wake_at, decision.wake_at, attempts.renew_at)
+        self.wake_at = NEVER if wake_at == NEVER else self._end.clock.local_after(wake_at) + 1
+
+    def _end_if_over(self, order: Order) -> None:
+        record = order.record
+        lost_runs = max(len(cursor.lost) for cursor in record.cursors)
+        if record.verdict:
+            self.end(order, record.verdict.reason or Reason.HISTORY_LOST)
+        elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
+            self.end(order, Reason.HANDOVER_MISSED)
+        elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
+            self.end(order, None)
+
+    def _unschedule(self, order: Order) -> None:
+        if job := self._jobs.pop(order.name, None):
+            self._policy.remove(job)
+            # A decision already allows for the orders that it completes.
+            self.stale |= not order.stored or rules.missing(order.record) > 0
+
+    def _commit_stored(
+        self, attempts: Attempts, order: Order, halves: list[int], view: View, now: int
+    ) -> None:
+        terms = order.record.ticket.terms
+        life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
+        limit = min(view.now + HANDOVER_LIMIT_NS, halves[0] + int(life_ns * (1 - MAX_DRIFT)))
+        heralds = attempts.take(halves)
+        seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
+        stamp = self._commit(order, seqs, bells, halves, limit, now)
+        self.occupancy.committed(stamp, len(halves), view.now + view.handover_ns + terms.hold_ns)
+
+    def _commit(
+        self, order: Order, seqs: list[int], bells: bytes, attempts: list[int], limit: int, now: int
+    ) -> int:
+        assert self.attempts is not None
+        epoch, stamp = self.attempts.epoch, self._epochs.stamp()
+        position = order.record.committed
+        commit = Commit(stamp, position, epoch.number, epoch.nonce, seqs, bells, attempts, limit)
+        self._end.replica.publish(Committed(order.name, commit))
+        self._end.take(order, commit, now)
+        self.delays.decided(stamp, now)
+        return stamp
+
+    def _view(self, now: int) -> View:
+        end, attempts = self._end, self.attempts
+        link_now = end.clock.at_least(now)
+        return View(
+            link_now,
+            list(attempts.spare) if attempts else [],
+            attempts.heard_until(link_now) if attempts else link_now,
+            self.occupancy.forecast(link_now),
+            *self.delays.estimate(end.peer.rtt_ns, now),
+        )
+
+
+def _job(ticket: Ticket, deadline: int) -> Job:
+    terms = ticket.terms
+    flow = ticket.name.rpartition("/")[0]
+    credit = min(terms.pairs, WINDOW[terms.mode])
+    return Job(ticket.name, flow, ticket.weight, terms, deadline, terms.pairs, credit)

@@ -1,0 +1,41 @@
+"""The protocol's constants, and the bound on everything that a node keeps."""
+
+from entlink.model.time import MS, SECOND
+
+HANDOVER_LIMIT_NS = 200 * MS
+"""T is at most this long after its commit, and a starting node leaves its memory alone as long."""
+
+SILENCE_NS = 50 * MS
+"""A channel that owes an answer for this long, and for four round trips, counts as down."""
+
+ANSWER_PATIENCE_NS = SECOND
+"""An order that the other end has not stored by then, or by half its deadline, is refused."""
+
+VERDICT_GRACE_NS = 3 * SECOND
+"""Past its deadline, an order whose holder has been away this long is `unconfirmed`."""
+
+LINGER_NS = 30 * SECOND
+"""How long an ended order stays open for its applications' last acknowledgements."""
+
+HOUSEKEEPING_NS = SECOND
+"""How often a node syncs what nobody is waiting for."""
+
+CHECKPOINT_NS = 60 * SECOND
+"""How long acknowledged outcomes can stay in the log before they are erased."""
+
+DISK_RETRY_NS = 200 * MS
+
+WINDOW = {"measure": 65_536, "keep": 256}
+"""How many of an order's pairs can be committed ahead of its slower reader."""
+
+MAX_OPEN_PER_LINK = 4096
+MAX_OPEN_PER_APPLICATION = 1024
+"""On one link."""
+MAX_LOST_RUNS = 128
+"""An order fails once an application has lost this many separate runs of pairs."""
+
+HELLO_WITHIN_NS = 5 * SECOND
+REQUESTS_PER_S = 10_000
+"""For one connection, on average over a second."""
+MAX_PARKED = 4096
+"""Requests of one connection that wait for their links."""

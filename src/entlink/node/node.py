@@ -1,0 +1,224 @@
+"""A node's protocol core. Bytes and the time go in; bytes, a sync and a wake-up come out.
+
+A host feeds it input, then runs
+
+    while True:
+        output = node.advance(clock())
+        send(output)
+        if not output.sync:
+            break
+        node.sync()
+
+and sleeps until more input comes, or until `output.wake_at`.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from entlink.model.config import NodeConfig
+from entlink.model.time import NEVER, SECOND
+from entlink.node import reports
+from entlink.node.desk import Desk
+from entlink.node.history.log import Log
+from entlink.node.limits import HOUSEKEEPING_NS
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.node.service.clients import Clients
+from entlink.node.service.connection import Connection
+from entlink.storage.interface import DiskError, Ledger
+from entlink.wire import client_messages as client
+from entlink.wire.channel import channel_id
+from entlink.wire.datagram import Datagram
+
+
+@dataclass(slots=True)
+class Output:
+    datagrams: list[Datagram] = field(default_factory=list)
+    writes: list[tuple[int, bytes]] = field(default_factory=list)
+    closes: list[int] = field(default_factory=list)
+    """Connections to close, after the writes."""
+    sync: bool = False
+    wake_at: int = NEVER
+
+
+class Node:
+    def __init__(
+        self, config: NodeConfig, ledger: Ledger, random_bytes: Callable[[int], bytes], now: int
+    ) -> None:
+        self._log = Log(ledger, now)
+        self._clients = Clients(config)
+        self._links = Links(self._clients, self._log, random_bytes)
+        self._desk = Desk(config.name, self._links, self._clients)
+        self._started_at = self._now = now
+        self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
+        self._tidying = False  # the next sync is one that nobody is waiting for
+        self._unsynced: dict[Link, None] = {}
+        self._draining = False
+        self._links.configure(config, now)
+        self._links.recover()
+
+    def datagram_received(self, data: bytes, now: int) -> None:
+        if found := self._links.by_channel.get(channel_id(data)):
+            link, channel = found
+            self._links.stirred[link] = None
+            try:
+                link.receive(channel, data, now)
+            except DiskError as error:
+                self._lose_step(link, error, now)
+
+    def client_connected(self, connection: int, now: int) -> None:
+        self._clients.open(connection, now)
+
+    def client_data(self, connection: int, data: bytes, now: int) -> None:
+        if sender := self._clients.connections.get(connection):
+            try:
+                for request in sender.requests(data, now):
+                    self._handle(sender, request, now)
+            except DiskError as error:
+                self._log.report(error, now)
+                sender.reject(client.Error("busy", str(error)))
+
+    def client_closed(self, connection: int, now: int) -> None:
+        if closed := self._clients.connections.get(connection):
+            self._hang_up(closed, now)
+
+    def advance(self, now: int) -> Output:
+        self._now = now
+        links, log, output = self._links, self._log, Output()
+        for link, wake_at in links.wake_at.items():
+            if wake_at <= now:
+                links.stirred[link] = None
+        if now >= self._housekeeping_at:
+            self._keep_house(now)
+        if now >= self._clients.wake_at:
+            self._clients.dismiss_strangers(now)
+        settled = self._settle(output, now)
+
+        output.sync = (log.urgent or self._tidying) and now >= log.retry_at
+        for link in settled:
+            links.wake_at[link] = link.transmit(output.datagrams, now, syncing=output.sync)
+            if link.end.replica.unsynced:
+                self._unsynced[link] = None
+        output.wake_at = min(
+            self._housekeeping_at,
+            self._clients.wake_at,
+            log.retry_at if log.trouble else NEVER,
+            *links.wake_at.values(),
+        )
+        return output
+
+    def sync(self) -> None:
+        log, now = self._log, self._now
+        had_trouble = log.trouble
+        if log.sync(now):
+            for link in self._unsynced:
+                link.synced()
+            if self._tidying and log.wants_checkpoint(now):
+                log.checkpoint(self._links.snapshot(), now)
+        for link in self._unsynced:
+            self._links.use(link.end.link)
+        if not log.unsynced:
+            self._unsynced.clear()
+        if log.trouble != had_trouble:
+            self._links.stir_all()
+        self._tidying = False
+
+    def reconfigure(self, config: NodeConfig, now: int) -> None:
+        self._clients.reconfigure(config)
+        self._links.configure(config, now)
+        self._drain(self._draining)
+
+    def stop(self, now: int) -> None:
+        """Before a planned exit: the next output asks for a last sync."""
+        self._log.urgent = True
+
+    def link_states(self) -> dict[str, client.LinkState]:
+        return {link.end.config.peer: link.state(self._now) for link in self._links}
+
+    def _settle(self, output: Output, now: int) -> dict[Link, None]:
+        stirred, settled = self._links.stirred, dict[Link, None]()
+        while True:
+            while stirred:
+                link = next(iter(stirred))
+                settled[link] = None
+                try:
+                    self._settle_link(link, now)
+                except DiskError as error:
+                    self._lose_step(link, error, now)
+                    stirred.pop(link, None)
+            for connection, data in self._clients.flush():
+                output.writes.append((connection.number, data))
+                if connection.closed and connection.number in self._clients.connections:
+                    output.closes.append(connection.number)
+                    self._hang_up(connection, now)
+            if not stirred:
+                return settled
+
+    def _settle_link(self, link: Link, now: int) -> None:
+        link.take_safe_facts(now)
+        if link.just_caught_up:
+            # Clients that are resuming their orders come before those that would adopt them.
+            self._desk.unpark(link, now)
+            link.receiving.adopt_orphans()
+            link.just_caught_up = False
+        del self._links.stirred[link]
+        link.settle(now)
+        self._desk.unpark(link, now)
+
+    def _lose_step(self, link: Link, error: DiskError, now: int) -> None:
+        """The archive could not be read, so a fact may be half applied: catch up afresh."""
+        self._log.report(error, now)
+        link.end.peer.reset()
+
+    def _keep_house(self, now: int) -> None:
+        self._housekeeping_at += (
+            (now - self._housekeeping_at) // HOUSEKEEPING_NS + 1
+        ) * HOUSEKEEPING_NS
+        retention_ns = int(self._clients.config.retention_s * SECOND)
+        for link in self._links:
+            if link.end.book.open:
+                link.keep_house(retention_ns, now)
+                if link.end.replica.touched:
+                    self._links.stirred[link] = None
+        self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
+
+    def _hang_up(self, connection: Connection, now: int) -> None:
+        self._clients.forget(connection)
+        self._desk.hang_up(connection, now)
+
+    def _handle(self, connection: Connection, request: client.Request, now: int) -> None:
+        if not connection.app:
+            self._clients.greet(connection, request)
+        elif isinstance(request, client.GetLinks):
+            neighbours = [reports.neighbour(link, now) for link in self._links]
+            connection.send(client.Links(request.ref, neighbours))
+        elif not isinstance(request, client.Inspect | client.Drain):
+            self._desk.handle(connection, request, now)
+        elif not self._clients.is_operator(connection):
+            connection.send(client.Error("denied", "only an operator may ask this", request.ref))
+        elif isinstance(request, client.Drain):
+            self._drain(request.draining)
+            connection.send(client.Ok(request.ref))
+        else:
+            connection.send(self._report(request, now))
+
+    def _drain(self, draining: bool) -> None:
+        self._draining = draining
+        for link in self._links:
+            link.draining = draining
+        self._links.stir_all()
+
+    def _report(self, request: client.Inspect, now: int) -> client.Report:
+        return client.Report(
+            request.ref,
+            self._clients.config.name,
+            (now - self._started_at) / SECOND,
+            len(self._clients.connections),
+            self._draining,
+            self._log.trouble,
+            {"syncs": self._log.syncs},
+            [
+                reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
+                for link in self._links
+            ],
+        )

@@ -1,0 +1,34 @@
+"""A node's account of its links, for applications and operators."""
+
+from entlink.model.time import MS
+from entlink.node.link import Link
+from entlink.node.service.status import status
+from entlink.wire.client_messages import LinkReport, Neighbour
+
+_MAX_QUEUE_SHOWN = 200
+
+
+def neighbour(link: Link, now: int) -> Neighbour:
+    return Neighbour(link.end.config.peer, link.end.config.calibration, link.state(now))
+
+
+def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
+    end = link.end
+    running = [order for order in end.book.open.values() if not order.record.ended]
+    rejected = sum(channel.rejected for channel in link.channels)
+    report = LinkReport(
+        end.config.peer,
+        link.state(now),
+        end.leads,
+        end.book.epoch,
+        len(running),
+        {**link.tally.counters, "datagrams_rejected": rejected},
+        link.tally.wait_ms_buckets,
+        held_qubits=end.memory.qubits,
+    )
+    if detailed:
+        report.queue = [status(end, order, now) for order in running[:_MAX_QUEUE_SHOWN]]
+        if link.lead and link.lead.queue.attempts:
+            link_now = end.clock.at_least(now)
+            report.spare_ages_ms = [(link_now - at) / MS for at in link.lead.queue.attempts.spare]
+    return report

@@ -1,0 +1,1 @@
+"""What applications see: connections, requests, hand-over and reports."""

@@ -1,0 +1,106 @@
+"""Who is connected to a node, and which of them will receive an order."""
+
+from fnmatch import fnmatchcase
+from hashlib import sha256
+from hmac import compare_digest
+
+import msgspec
+
+from entlink.model.config import NodeConfig
+from entlink.model.orders import Reason, Terms
+from entlink.model.time import NEVER
+from entlink.node.limits import HELLO_WITHIN_NS
+from entlink.node.service.connection import Connection
+from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
+
+_encode_lines = msgspec.json.Encoder().encode_lines
+
+
+class Clients:
+    def __init__(self, config: NodeConfig) -> None:
+        self.config = config
+        self.connections: dict[int, Connection] = {}
+        self._strangers: dict[Connection, int] = {}  # and when they must have said hello
+        self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self._outbox: dict[Connection, list[Event]] = {}
+
+    @property
+    def wake_at(self) -> int:
+        return next(iter(self._strangers.values())) if self._strangers else NEVER
+
+    def open(self, number: int, now: int) -> None:
+        connection = self.connections[number] = Connection(number, self._outbox, now)
+        self._strangers[connection] = now + HELLO_WITHIN_NS
+
+    def forget(self, connection: Connection) -> None:
+        connection.closed = True
+        self.connections.pop(connection.number, None)
+        self._strangers.pop(connection, None)
+        clients = self._by_app.get(connection.app, {})
+        if clients.get(connection.client) is connection:
+            del clients[connection.client]
+
+    def greet(self, connection: Connection, hello: Request) -> None:
+        if not isinstance(hello, Hello):
+            return connection.reject(Error("denied", "the first request must be `hello`"))
+        if hello.version != VERSION:
+            return connection.reject(Error("version", f"this node speaks version {VERSION}"))
+        digest = sha256(hello.token.encode()).digest()
+        if not self._admits(hello.app, digest):
+            return connection.reject(Error("denied", "wrong application or token for this node"))
+        connection.app, connection.client = hello.app, hello.client
+        connection.token_digest, connection.greeted_at = digest, hello.now
+        del self._strangers[connection]
+        clients = self._by_app.setdefault(hello.app, {})
+        if stale := clients.get(hello.client):
+            stale.reject(Error("busy", "this client has connected again"))
+        clients[hello.client] = connection
+        return connection.send(Welcome(self.config.name, VERSION))
+
+    def reconfigure(self, config: NodeConfig) -> None:
+        self.config = config
+        for connection in self.connections.values():
+            if connection.app and not self._admits(connection.app, connection.token_digest):
+                connection.reject(Error("busy", "this token has been withdrawn"))
+
+    def dismiss_strangers(self, now: int) -> None:
+        for connection, limit in self._strangers.items():
+            if limit <= now:
+                connection.reject(Error("busy", "no `hello` came in time"))
+
+    def is_operator(self, connection: Connection) -> bool:
+        return self.config.applications[connection.app].operator
+
+    def accepting(self, app: str, flow: str) -> list[Connection]:
+        return [
+            connection
+            for connection in self._by_app.get(app, {}).values()
+            if connection.acceptance
+            and not connection.closed
+            and any(fnmatchcase(flow, pattern) for pattern in connection.acceptance.senders)
+        ]
+
+    def receiver(self, app: str, flow: str, terms: Terms) -> Connection | Reason:
+        """The connection that would take a new order, or why none would."""
+        candidates = self.accepting(app, flow)
+        for connection in candidates:
+            limits = connection.acceptance
+            if (
+                limits
+                and terms.pairs <= limits.max_pairs
+                and terms.hold_ms <= limits.max_hold_ms
+                and len(connection.incoming) < limits.max_open
+            ):
+                return connection
+        return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING
+
+    def flush(self) -> list[tuple[Connection, bytes]]:
+        writes = [
+            (connection, _encode_lines(events)) for connection, events in self._outbox.items()
+        ]
+        self._outbox.clear()
+        return writes
+
+    def _admits(self, app: str, digest: bytes) -> bool:
+        known = self.config.applications.get(app)
+        return known is not None and any(compare_digest(digest, d) for d in known.token_digests)

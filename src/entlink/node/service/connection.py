@@ -1,0 +1,78 @@
+"""One client's connection: its lines, its limits, and what this node knows of its clock."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from entlink.model.time import SECOND
+from entlink.node.limits import REQUESTS_PER_S
+from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event, Ping, Request
+from entlink.wire.clock import RemoteClock
+
+_decode = msgspec.json.Decoder(Request).decode
+_COST_NS = SECOND // REQUESTS_PER_S
+
+
+class Connection:
+    def __init__(self, number: int, outbox: "dict[Connection, list[Event]]", now: int) -> None:
+        self.number = number
+        self.app = ""
+        """Empty until the client has proved who it is."""
+        self.client = ""
+        self.token_digest = b""
+        self.greeted_at = 0
+        """On the client's clock."""
+        self.clock = RemoteClock()
+        self.heard_at = now
+        self.pinged = False
+        self.closed = False
+        self.acceptance: Accept | None = None
+        self.reading: dict[str, str] = {}
+        """The link of each order whose pairs go to this connection."""
+        self.incoming: set[str] = set()
+        """Those of them that it receives, and that have not ended."""
+        self.parked = 0
+        self._outbox = outbox
+        self._partial = b""
+        self._paid_until = now
+
+    def send(self, event: Event) -> None:
+        if not self.closed:
+            self._outbox.setdefault(self, []).append(event)
+
+    def reject(self, error: Error) -> None:
+        """Say why, and close."""
+        self.send(error)
+        self.closed = True
+
+    def ping(self) -> None:
+        if not self.pinged:
+            self.pinged = True
+            self.send(Ping())
+
+    def requests(self, data: bytes, now: int) -> Iterator[Request]:
+        """The requests that `data` completes, up to the first bad one."""
+        *lines, self._partial = (self._partial + data).split(b"\n")
+        for line in lines:
+            if self.closed or not self._within_limits(line, now):
+                return
+            try:
+                request: Request = _decode(line)
+            except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as cause:
+                if line.strip():
+                    self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
+                continue
+            self.clock.sent_at(request.now, now)
+            self.heard_at, self.pinged = now, False
+            yield request
+        if len(self._partial) > MAX_REQUEST_BYTES:
+            self._within_limits(self._partial, now)
+            self._partial = b""
+
+    def _within_limits(self, line: bytes, now: int) -> bool:
+        self._paid_until = max(self._paid_until, now) + _COST_NS
+        if len(line) > MAX_REQUEST_BYTES:
+            self.reject(Error("too_large", f"a request is at most {MAX_REQUEST_BYTES} bytes"))
+        elif self._paid_until > now + SECOND:
+            self.reject(Error("too_fast", f"the limit is {REQUESTS_PER_S} requests a second"))
+        return not self.closed

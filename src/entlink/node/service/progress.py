@@ -1,0 +1,140 @@
+"""What applications report about one link's orders: cursors, resumptions and verdicts."""
+
+from entlink.model.orders import Lost, Reason
+from entlink.node.end import End
+from entlink.node.history.order import Order
+from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS, WINDOW
+from entlink.node.service.connection import Connection
+from entlink.node.service.readers import Readers
+from entlink.node.service.status import remaining_ns, status
+from entlink.node.service.tally import Tally
+from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import TakeOver
+from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor, Decided, Verdict
+
+_MAX_PAIR_ID_LENGTH = 200
+
+
+class Progress:
+    def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
+        self.caught_up_at = 0
+        self._end = end
+        self._readers = readers
+        self._tally = tally
+        self._claims: dict[str, tuple[Connection, client.Resume]] = {}  # take-overs under way
+        self._unrecorded: dict[str, tuple[Connection, Decided]] = {}
+
+    def acknowledge(self, order: Order, through: int, lost: tuple[Lost, ...]) -> None:
+        end, record, old = self._end, order.record, order.cursor
+        through = min(through, record.committed)
+        if through <= old.through:
+            return
+        lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
+        for commit in record.commits if lost else ():
+            if any(run.position <= commit.position < run.position + run.count for run in lost):
+                end.memory.abandon(commit)
+        pace = Pace.URGENT if lost else self._pace(order, through)
+        end.replica.publish(Acked(order.name, order.side, Cursor(through, lost)), pace)
+
+    def resume(
+        self, order: Order, connection: Connection, request: client.Resume, now: int
+    ) -> None:
+        record = order.record
+        if max(request.through, request.send_from) > record.committed:
+            # The client has seen pairs that neither disk has: both are old.
+            self._end.cancel(order, Reason.HISTORY_LOST)
+            connection.send(client.Status(order.name, "unknown"))
+            return
+        stranger = order.side == REQUESTER and record.holder != connection.client
+        if stranger and (order.stored or not request.take_over):
+            connection.send(status(self._end, order, now))
+            return
+        self.acknowledge(order, request.through, request.lost)
+        order = self._end.book.open.get(order.name, order)
+        self._claims[order.name] = (connection, request)
+        if stranger and not record.ended:
+            self._end.to_lead.append(TakeOver(order.name, connection.client))
+        self.review(order, now)
+
+    def review(self, order: Order, now: int) -> None:
+        """Answer a resumption, once it is sure who holds the order."""
+        if order.name not in self._claims:
+            return
+        connection, request = self._claims[order.name]
+        record = order.record
+        holding = order.side == RECEIVER or record.holder == connection.client
+        if request.take_over and order.side == REQUESTER:
+            if not (holding or record.ended) or not self._end.replica.is_safe(order):
+                return
+            if holding and not self._end.clock.known:
+                return  # the new holder needs the time to its deadline
+        del self._claims[order.name]
+        if not connection.closed:
+            connection.send(status(self._end, order, now, holding=holding))
+            self._readers.attach(order, connection, resume_from=request.send_from)
+
+    def decide(
+        self, order: Order, connection: Connection, request: client.Verdict, now: int
+    ) -> None:
+        end, record = self._end, order.record
+        sealed = record.ended and record.failure is None
+        if request.outcome == "fulfilled" and not (sealed or record.doubted):
+            connection.reject(client.Error("invalid", "`fulfilled` needs a `complete` order"))
+            return
+        verdict = Verdict(request.outcome, request.reason)
+        if record.verdict is None or record.verdict.state == "unconfirmed":
+            terms = record.ticket.terms
+            allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
+            wait_ns = allowed_ns - remaining_ns(end, order, now)
+            self._tally.decided(verdict, wait_ns if order.stored else None)
+        else:
+            verdict = record.verdict
+        decided = Decided(order.name, verdict, request.hurry)
+        self._unrecorded[order.name] = (connection, decided)
+        end.replica.publish(decided, Pace.URGENT if request.hurry else Pace.ONCE)
+
+    def recorded(self, decided: Decided) -> None:
+        if decided.verdict.state != "unconfirmed" and decided.name in self._unrecorded:
+            connection, _ = self._unrecorded.pop(decided.name)
+            connection.send(client.Recorded(decided.name))
+
+    def ask_again(self, *, new_session: bool) -> None:
+        end = self._end
+        for name, (connection, _) in self._claims.items():
+            end.to_lead.append(TakeOver(name, connection.client))
+        for _, decided in self._unrecorded.values() if new_session else ():
+            end.replica.publish(decided)
+
+    def note_missing_verdicts(self, now: int) -> None:
+        """Where only a holder that is gone could know the outcome, say that nobody does."""
+        end = self._end
+        link_now = end.clock.at_least(now)
+        for order in list(end.book.open.values()):
+            record = order.record
+            unknowable = record.ended and (record.failure is None or record.doubted)
+            if order.side == REQUESTER and unknowable and record.verdict is None:
+                overdue_ns = link_now - record.deadline - record.ticket.terms.verdict_margin_ns
+                away_ns = now - max(order.left_at, self.caught_up_at)
+                gone = order not in self._readers and away_ns > VERDICT_GRACE_NS
+                if overdue_ns > (0 if gone else 2 * LINGER_NS):
+                    end.replica.publish(Decided(order.name, Verdict("unconfirmed")), Pace.ONCE)
+
+    def _pace(self, order: Order, through: int) -> Pace:
+        """How soon the other end needs to hear of an acknowledgement."""
+        record, terms = order.record, order.record.ticket.terms
+        if order.stored:
+            completes = order.side == RECEIVER and through >= terms.pairs
+        else:
+            completes = not self._end.leads and through >= terms.pairs
+        if completes:
+            return Pace.URGENT
+        unheard = record.committed - order.cursor.through
+        return Pace.ONCE if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
+
+
+def _is_new(run: Lost, acknowledged: int, through: int, committed: int) -> bool:
+    """Pairs that have been acknowledged as received cannot be called lost afterwards."""
+    well_formed = max(len(run.first_pair), len(run.last_pair)) <= _MAX_PAIR_ID_LENGTH
+    end = run.position + run.count
+    return well_formed and 0 <= run.position < min(through, end) and acknowledged < end <= committed

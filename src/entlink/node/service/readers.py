@@ -1,0 +1,153 @@
+"""The connections that read one link's orders, and what each has been told so far."""
+
+from dataclasses import dataclass
+
+from entlink.model.orders import Lost, Reason
+from entlink.model.time import SECOND
+from entlink.node.end import End
+from entlink.node.history.order import Order
+from entlink.node.refusals import refusal
+from entlink.node.service import handover
+from entlink.node.service.connection import Connection
+from entlink.node.service.status import outcome
+from entlink.node.service.tally import Tally
+from entlink.wire import client_messages as client
+from entlink.wire.peer_messages import Attendance
+from entlink.wire.records import RECEIVER, REQUESTER
+
+_STALE_CLOCK_NS = 2 * SECOND
+
+
+@dataclass(slots=True)
+class _Reader:
+    connection: Connection
+    sent: int
+    announced: bool
+    void: tuple[Lost, ...] = ()
+    concluded: bool = False
+
+
+class Readers:
+    def __init__(self, end: End, tally: Tally) -> None:
+        self._end = end
+        self._tally = tally
+        self._readers: dict[str, _Reader] = {}
+
+    def __contains__(self, order: Order) -> bool:
+        return order.name in self._readers
+
+    def connections(self) -> list[Connection]:
+        return [reader.connection for reader in self._readers.values()]
+
+    def attach(
+        self, order: Order, connection: Connection, *, resume_from: int | None = None
+    ) -> None:
+        """Send the order to this connection, in place of any other."""
+        self._unlink(order.name)
+        sent = max(order.cursor.through, resume_from or 0)
+        self._readers[order.name] = _Reader(connection, sent, announced=resume_from is not None)
+        connection.reading[order.name] = self._end.link
+        if order.side == RECEIVER:
+            connection.incoming.add(order.name)
+        self._end.replica.touched[order] = None
+        if order.record.opened <= self._end.replica.safe_stamp:  # a new one counts as attended
+            self.report_attendance(order)
+
+    def detach(self, order: Order, now: int) -> None:
+        self._unlink(order.name)
+        order.left_at = now
+        self._end.replica.touched[order] = None
+        self.report_attendance(order)
+
+    def report_attendance(self, *orders: Order) -> None:
+        """The lead makes no pairs for an application that is not there to get them."""
+        for present in (True, False) if not self._end.leads else ():
+            names = [o.name for o in orders if (o in self) == present and not o.record.ended]
+            if names:
+                self._end.to_lead.append(Attendance(names, present))
+
+    def update(self, order: Order, now: int) -> None:
+        """Tell the order's reader whatever is safe and new to it."""
+        reader = self._readers.get(order.name)
+        if reader is None:
+            return
+        if (reader.announced or self._announce(order, reader, now)) and self._send_pairs(
+            order, reader, now
+        ):
+            if (void := order.far_cursor.lost) != reader.void:
+                reader.void = void
+                reader.connection.send(client.Void(order.name, void))
+            if order.record.ended and not reader.concluded and self._end.replica.is_safe(order):
+                self._conclude(order, reader)
+        if order.name not in self._end.book.open:
+            self._unlink(order.name)
+
+    def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
+        record, replica, connection = order.record, self._end.replica, reader.connection
+        if record.opened > replica.safe_stamp:
+            return False
+        if record.receiver_bases is None:
+            if record.failure and replica.is_safe(order):
+                self._tally.refuse(connection, record.ticket, refusal(record.failure), now)
+                self._unlink(order.name)
+            return False
+        if order.side == REQUESTER:
+            self._tally.counters["acknowledged"] += 1
+            connection.send(client.Acknowledged(order.name, record.chance))
+        else:
+            peer, terms, lost = self._end.config.peer, record.ticket.terms, order.cursor.lost
+            connection.send(
+                client.Incoming(order.name, peer, terms, order.bases, reader.sent, lost)
+            )
+            if order.stored and now - connection.heard_at > _STALE_CLOCK_NS:
+                connection.ping()
+        reader.announced = True
+        return True
+
+    def _send_pairs(self, order: Order, reader: _Reader, now: int) -> bool:
+        """Returns whether all that are safe have now been sent."""
+        end = self._end
+        reader.sent = max(reader.sent, order.cursor.through)
+        for commit in order.record.commits if reader.sent < order.record.committed else ():
+            if commit.stamp > end.replica.safe_stamp:
+                break
+            if commit.end > reader.sent:
+                pairs = handover.pairs_for(end, order, commit, reader.sent, reader.connection, now)
+                if pairs is None:
+                    return False
+                reader.connection.send(pairs)
+                reader.sent = commit.end
+                self._tally.counters["pairs"] += len(pairs.seqs) * (order.side == REQUESTER)
+        return True
+
+    def _conclude(self, order: Order, reader: _Reader) -> None:
+        record, connection = order.record, reader.connection
+        event: client.Complete | client.Ended
+        if order.side == RECEIVER or record.holder != connection.client:
+            state, reason = outcome(self._end, order)
+            if state == "running":
+                return
+            event = client.Ended(order.name, state, reason, record.committed)
+        elif record.verdict and record.verdict.state != "unconfirmed":
+            return  # the holder has spoken
+        elif reason := record.failure or self._advice(order):
+            event = client.Ended(order.name, "failed", reason, record.committed)
+        elif order.far_cursor.through >= record.committed:
+            event = client.Complete(order.name, record.committed)
+        else:
+            return
+        reader.concluded = True
+        connection.incoming.discard(order.name)
+        connection.send(event)
+
+    @staticmethod
+    def _advice(order: Order) -> Reason | None:
+        """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
+        if order.stored and (order.cursor.lost or order.far_cursor.lost):
+            return Reason.HANDOVER_MISSED
+        return order.cancelled if order.far_cursor.through < order.record.committed else None
+
+    def _unlink(self, name: str) -> None:
+        if reader := self._readers.pop(name, None):
+            reader.connection.reading.pop(name, None)
+            reader.connection.incoming.discard(name)

@@ -1,0 +1,50 @@
+"""Finding a receiving application for the orders that come over one link."""
+
+from entlink.model.orders import Reason
+from entlink.node.end import End
+from entlink.node.history.order import Order
+from entlink.node.service.clients import Clients
+from entlink.node.service.readers import Readers
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Request
+from entlink.wire.records import RECEIVER, Accepted
+
+
+class Receiving:
+    def __init__(self, end: End, readers: Readers, clients: Clients) -> None:
+        self._end = end
+        self._readers = readers
+        self._clients = clients
+
+    def objection(self, request: Request) -> Reason | None:
+        """Why this end's receiver would not take the order. It saves admitting one in vain."""
+        ticket = request.ticket
+        flow = ticket.name.rpartition("/")[0]
+        if request.holder is None or not flow.startswith(f"{self._end.config.peer}/"):
+            return None
+        receiver = self._clients.receiver(ticket.receiver, flow, ticket.terms)
+        return receiver if isinstance(receiver, Reason) else None
+
+    def review(self, order: Order) -> None:
+        """Accept a new order for its receiver, or have it failed."""
+        record, end = order.record, self._end
+        if order.side != RECEIVER or record.receiver_bases or record.ended or order.cancelled:
+            return
+        receiver = self._clients.receiver(order.app, order.flow, record.ticket.terms)
+        if isinstance(receiver, Reason):
+            end.cancel(order, receiver)
+        elif receiver.acceptance:
+            rides_on_sync = record.opened > end.replica.safe_stamp
+            accepted = Accepted(order.name, receiver.acceptance.bases)
+            end.replica.publish(accepted, Pace.LATER if rides_on_sync else Pace.URGENT)
+            self._readers.attach(order, receiver)
+
+    def adopt_orphans(self) -> None:
+        """Give the orders that nobody is reading to a client of their receiver."""
+        for order in self._end.book.open.values():
+            record = order.record
+            unfinished = not record.ended or order.cursor.through < record.committed
+            orphan = order.side == RECEIVER and record.receiver_bases and order not in self._readers
+            if orphan and unfinished:
+                for connection in self._clients.accepting(order.app, order.flow)[-1:]:
+                    self._readers.attach(order, connection)

@@ -1,0 +1,100 @@
+"""What the two ends of a link tell each other, besides the facts of `records`."""
+
+from msgspec import Struct
+
+from entlink.model.orders import Quote, Reason
+from entlink.wire.records import Fact, Filed, Forgotten, Known, Marks, Ticket
+from entlink.wire.station_messages import Plan
+
+# Catching up, at the start of each session
+
+
+class Summary(Struct, frozen=True, array_like=True, tag=30):
+    marks: Marks
+    restarted: bool
+    """This end has not caught up since it started."""
+
+
+class Backlog(Struct, frozen=True, array_like=True, tag=31):
+    """Archive entries that the other end lacks. The last one has every open order too."""
+
+    filed: list[Filed]
+    open: list[Known] | None = None
+
+
+class Merged(Struct, frozen=True, array_like=True, tag=32):
+    """This end has taken in the whole backlog, whose open orders these are no longer."""
+
+    corrections: list[Filed | Forgotten]
+
+
+class Synced(Struct, frozen=True, array_like=True, tag=33):
+    """How many of this session's facts are on the sender's disk: its own, and those received."""
+
+    own: int
+    received: int
+
+
+# To the lead
+
+
+class Request(Struct, frozen=True, array_like=True, tag=40):
+    """Answered by the order's first fact or by `Answer`. With no holder it asks for a quote."""
+
+    ticket: Ticket
+    deadline: int
+    holder: str | None
+
+
+class Cancel(Struct, frozen=True, array_like=True, tag=41):
+    name: str
+    reason: Reason
+
+
+class TakeOver(Struct, frozen=True, array_like=True, tag=42):
+    name: str
+    client: str
+
+
+class Attendance(Struct, frozen=True, array_like=True, tag=43):
+    """Whether the follower's application is reading these orders."""
+
+    names: list[str]
+    present: bool
+
+
+class Freed(Struct, frozen=True, array_like=True, tag=44):
+    """The sender's qubits of a commit are all free again."""
+
+    stamp: int
+
+
+class Condition(Struct, frozen=True, array_like=True, tag=45):
+    hardware: int
+    """Grows each time that the station or the device is reached anew; 0 while one is not."""
+    trouble: Reason | None
+
+
+# From the lead
+
+
+class Answer(Struct, frozen=True, array_like=True, tag=50):
+    name: str
+    quote: Quote
+
+
+class Attempt(Struct, frozen=True, array_like=True, tag=51):
+    """Arm the station with this plan."""
+
+    plan: Plan
+
+
+class Drop(Struct, frozen=True, array_like=True, tag=52):
+    """Free these uncommitted halves."""
+
+    halves: list[int]
+
+
+ToLead = Request | Cancel | TakeOver | Attendance | Freed | Condition
+FromLead = Answer | Attempt | Drop
+PeerMessage = Fact | Summary | Backlog | Merged | Synced | ToLead | FromLead

@@ -1,0 +1,173 @@
+"""An order as both ends of its link record it, and the facts that change it.
+
+The same structures go over the wire and onto the disk. Fields may be added at the end, with
+defaults; any other change needs a new version of both formats.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.model.orders import Lost, Reason, Terms
+from entlink.model.physics import Basis
+
+REQUESTER, RECEIVER = 0, 1
+
+STAMP_BITS = 32
+"""The lead stamps each of its decisions: the epoch's number above this many bits of count."""
+
+
+class Ticket(Struct, frozen=True, array_like=True):
+    """What was ordered. It never changes."""
+
+    name: str
+    receiver: str
+    terms: Terms
+    bases: tuple[Basis, ...]
+    weight: float
+
+
+class Commit(Struct, frozen=True, array_like=True):
+    """Heralded pairs, assigned to consecutive positions of an order."""
+
+    stamp: int
+    position: int
+    epoch: int
+    nonce: int
+    seqs: list[int]
+    bells: bytes
+    attempts: list[int]
+    """Each stored pair's attempt time; for a measured batch, only its first."""
+    limit: int = 0
+    """T: stored pairs are handed over before this link time, and no service touches them first."""
+
+    @property
+    def end(self) -> int:
+        return self.position + len(self.seqs)
+
+
+class Cursor(Struct, frozen=True, array_like=True):
+    """How far one application has acknowledged, and what it did not get."""
+
+    through: int = 0
+    lost: tuple[Lost, ...] = ()
+
+
+class Verdict(Struct, frozen=True, array_like=True):
+    """The requesting client's last word, or its node's note that none came."""
+
+    state: Literal["unconfirmed", "failed", "fulfilled"]
+    reason: Reason | None = None
+
+
+class Record(Struct, array_like=True):
+    ticket: Ticket
+    chance: float
+    opened: int
+    deadline: int
+    """On the link's clock, less the client's margin."""
+
+    # Only the lead changes these. Of two copies, the higher revision is right.
+    revision: int
+    holder: str
+    committed: int = 0
+    commits: tuple[Commit, ...] = ()
+    """Those that an application has yet to acknowledge."""
+    ended: bool = False
+    failure: Reason | None = None
+    """An order that ended with none is sealed: only its holder can decide the outcome."""
+
+    # Either end adds to these, and they only grow.
+    receiver_bases: tuple[Basis, ...] | None = None
+    """None until the receiver's node has accepted the order."""
+    cursors: tuple[Cursor, Cursor] = (Cursor(), Cursor())
+    verdict: Verdict | None = None
+    doubted: bool = False
+    """Both ends restarted while it was open, so both disks may be old."""
+
+
+class Known(Struct, frozen=True, array_like=True, tag=1):
+    """An open order, whole: newly admitted, or as a checkpoint or a catch-up has it."""
+
+    record: Record
+
+
+class Filed(Struct, frozen=True, array_like=True, tag=2):
+    """A finished order goes into the archive at this position."""
+
+    position: int
+    record: Record
+
+
+class Forgotten(Struct, frozen=True, array_like=True, tag=3):
+    """An order from an old disk had finished, and has since passed out of the archive."""
+
+    name: str
+
+
+class Epoch(Struct, frozen=True, array_like=True, tag=4):
+    number: int
+    nonce: int
+    cold: bool
+    """Neither end has run since it last knew the link's history."""
+
+
+class Committed(Struct, frozen=True, array_like=True, tag=5):
+    name: str
+    commit: Commit
+
+
+class Ended(Struct, frozen=True, array_like=True, tag=6):
+    name: str
+    stamp: int
+    failure: Reason | None
+
+
+class Held(Struct, frozen=True, array_like=True, tag=7):
+    """Another client has taken the order over."""
+
+    name: str
+    stamp: int
+    holder: str
+
+
+class Accepted(Struct, frozen=True, array_like=True, tag=8):
+    name: str
+    bases: tuple[Basis, ...]
+
+
+class Acked(Struct, frozen=True, array_like=True, tag=9):
+    name: str
+    side: int
+    cursor: Cursor
+
+
+class Decided(Struct, frozen=True, array_like=True, tag=10):
+    name: str
+    verdict: Verdict
+    hurry: bool = False
+
+
+Change = Committed | Ended | Held | Accepted | Acked | Decided
+Fact = Known | Filed | Epoch | Change
+
+
+class Outcomes(Struct, frozen=True, array_like=True, tag=20):
+    """This end's results for one commit. They are secret: on this disk only, until acknowledged."""
+
+    name: str
+    stamp: int
+    bases: bytes
+    bits: bytes
+
+
+class Marks(Struct, frozen=True, array_like=True, tag=21):
+    """How far a link's history reaches at this end."""
+
+    epoch: int
+    filed_through: int
+    forgotten_through: int
+
+
+Entry = Fact | Forgotten | Outcomes | Marks
+"""What a node's log holds, each with the name of its link."""
