@@ -3,12 +3,15 @@
 import errno
 import ipaddress
 import random
+import re
 import socket
 from collections.abc import Iterable
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from entlink.model.config import Address
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.network import Endpoint
 
 LOOPBACK = "127.0.0.1"
 DEFAULT_BASE_PORT = 7000
@@ -16,6 +19,19 @@ DEFAULT_BASE_PORT = 7000
 FREE_PORTS = range(16384, 32768)
 """Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port."""
 PORT_SEARCHES = 200
+
+
+class Endpoint(Struct, forbid_unknown_fields=True):
+    """A station's UDP port, or the number of both a node's UDP port and its client TCP port."""
+
+    host: str
+    port: Annotated[int, Meta(ge=1, le=65535)]
+
+
+def is_host(host: str) -> bool:
+    if _is_numeric(host):
+        return not ipaddress.ip_address(host).is_unspecified
+    return re.fullmatch(r"[\w-]{1,63}(\.[\w-]{1,63})*", host, re.ASCII) is not None
 
 
 def is_loopback(host: str) -> bool:

@@ -14,12 +14,12 @@ from collections.abc import Iterable, Iterator, Mapping
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
 from entlink.runtime import addresses, setup
+from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
 from entlink.runtime.network import (
     OPERATOR,
     STATION_PREFIX,
-    Endpoint,
     LinkEntry,
     Network,
     check_network,

@@ -6,9 +6,10 @@ from msgspec import Struct
 
 from entlink.model.config import Address, Application, LinkEnd, NodeConfig, StationConfig
 from entlink.runtime import files
+from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import Endpoint, Network, ends_of, links_at
+from entlink.runtime.network import Network, ends_of, links_at
 
 Locate = Callable[[Endpoint], Address]
 

@@ -17,7 +17,8 @@ from entlink.runtime.fleet import STOP_GRACE_S, Fleet
 from entlink.runtime.logs import start_logging
 from entlink.runtime.loop import Loop
 
-PRELOADED = ("entlink.runtime.node_host", "entlink.runtime.station_host")
+PRELOADED = ("entlink.runtime.node_host", "entlink.runtime.station_host", "encodings.idna")
+"""With what they would load on first use."""
 
 log = logging.getLogger("entlink.runtime.launcher")
 

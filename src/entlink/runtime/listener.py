@@ -78,7 +78,10 @@ class Listener:
     def write(self, number: int, data: bytes) -> None:
         connection = self._connections.get(number)
         if connection and not connection.closing:
-            self._send(connection, connection.tls.encrypt(data) if connection.tls else data)
+            try:
+                self._send(connection, connection.tls.encrypt(data) if connection.tls else data)
+            except ssl.SSLError:
+                self._drop(connection)
 
     def close(self, number: int) -> None:
         """Close once the client has had a moment to read what was written."""
@@ -132,7 +135,10 @@ class Listener:
                 self._drop(connection)
             elif connection.tls:
                 data, answer = connection.tls.decrypt(data)
+                ended = connection.tls.ended
                 self._send(connection, answer)
+                if ended:
+                    self._drop(connection)
         except BlockingIOError:
             return
         except OSError as error:

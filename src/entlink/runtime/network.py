@@ -11,6 +11,7 @@ from entlink.model.names import NAME_PATTERN, link_name
 from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime import files
+from entlink.runtime.addresses import Endpoint, family_of, is_host, is_loopback
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
 
@@ -22,13 +23,6 @@ UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
 
 T = TypeVar("T")
-
-
-class Endpoint(Struct, forbid_unknown_fields=True):
-    """A station's UDP port, or the number of both a node's UDP port and its client TCP port."""
-
-    host: str
-    port: Annotated[int, Meta(ge=1, le=65535)]
 
 
 class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -155,6 +149,7 @@ def check_network(network: Network) -> None:
     if network.policy not in policies.NAMES:
         choices = ", ".join(policies.NAMES)
         raise NetworkError(f"the policy {network.policy!r} is not one of {choices}")
+    _check_hosts({endpoint.host for endpoint in network.parts.values()})
     for name, node in network.nodes.items():
         check_name("node", name)
         for app in node.applications:
@@ -169,8 +164,34 @@ def check_network(network: Network) -> None:
             raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
         if lead not in network.nodes or follower not in network.nodes:
             raise NetworkError(f"link {name!r} ends at an unknown node")
+        _check_calibration(name, link.calibration)
         if link.station not in network.stations:
             raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
+
+
+def _check_hosts(hosts: set[str]) -> None:
+    for host in hosts:
+        if not is_host(host):
+            raise NetworkError(f"{host!r} is not a host's name or address")
+    if len(set(map(is_loopback, hosts))) > 1:
+        raise NetworkError("other machines cannot reach parts that are placed on loopback")
+    if len(set(map(family_of, hosts))) > 1:
+        raise NetworkError("either every host is an IPv6 address, or none is")
+
+
+def _check_calibration(link: str, c: Calibration) -> None:
+    in_range = {
+        "qubits": c.qubits >= 1,
+        "emitters": 1 <= c.emitters <= c.qubits,
+        "km": c.km >= 0,
+        "attempt_hz": c.attempt_hz > 0,
+        "success_prob": 0 < c.success_prob <= 1,
+        "fidelity": 0.25 <= c.fidelity <= 1,
+        "decay_ms": c.decay_ms > 0,
+    }
+    for field, fine in in_range.items():
+        if not fine:
+            raise NetworkError(f"link {link!r} cannot have {field} {getattr(c, field)}")
 
 
 def save_network(layout: Layout, network: Network) -> None:

@@ -10,13 +10,13 @@ from types import MappingProxyType
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
 from entlink.runtime import addresses
+from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
 from entlink.runtime.network import (
     OPERATOR,
     STATION_PREFIX,
     ApplicationEntry,
-    Endpoint,
     LinkEntry,
     Network,
     NodeEntry,
@@ -92,7 +92,7 @@ def plan_network(
     calibrations = {link_name(*ends): calibration for ends, calibration in links.items()}
     if not links or len(calibrations) < len(links):
         raise NetworkError("a network needs a link, and at most one between any two nodes")
-    if retention_s <= 0 or (links_per_station is not None and links_per_station < 1):
+    if not 0 < retention_s < math.inf or (links_per_station is not None and links_per_station < 1):
         raise NetworkError("the retention time and the links per station must be positive")
     hosts = hosts or [addresses.LOOPBACK]
     ports = {host: itertools.count(1) for host in hosts}

@@ -6,7 +6,7 @@ import secrets
 
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER
-from entlink.runtime.addresses import Resolver, listening_address
+from entlink.runtime.addresses import Endpoint, Resolver, listening_address
 from entlink.runtime.control import PartOptions
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
@@ -15,7 +15,7 @@ from entlink.runtime.keyring import load_keyring, station_configs
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.loop import Loop
-from entlink.runtime.network import Endpoint, load_neighbourhood
+from entlink.runtime.network import load_neighbourhood
 from entlink.runtime.udp import UdpPort
 from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint

@@ -29,24 +29,26 @@ class TlsFilter:
     def __init__(self, context: ssl.SSLContext) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self.established = False
+        self._established = False
+        self.ended = False
+        """The client has closed the session."""
 
     def decrypt(self, received: bytes) -> tuple[bytes, bytes]:
         """What the client said, and what TLS itself answers. Raises `ssl.SSLError`."""
         self._incoming.write(received)
         plain = b""
         with contextlib.suppress(ssl.SSLWantReadError):
-            if not self.established:
+            if not self._established:
                 self._tls.do_handshake()
-                self.established = True
-            while self._incoming.pending and (record := self._tls.read(MAX_RECORD_BYTES)):
+                self._established = True
+            while self._incoming.pending and not self.ended:
+                record = self._tls.read(MAX_RECORD_BYTES)
                 plain += record
-        if self._incoming.pending:
-            raise ssl.SSLEOFError("data after the end of the TLS session")
+                self.ended = not record
         return plain, self._outgoing.read()
 
     def encrypt(self, plain: bytes) -> bytes:
         """Before the handshake there is no way to say anything, so that is dropped."""
-        if self.established:
+        if self._established:
             self._tls.write(plain)
         return self._outgoing.read()

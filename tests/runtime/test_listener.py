@@ -1,0 +1,199 @@
+"""The listener, on real sockets, turned by hand."""
+
+import contextlib
+import socket
+import ssl
+from collections import defaultdict
+
+import pytest
+
+from entlink.model.time import MS, SECOND
+from entlink.runtime import listener as limits
+from entlink.runtime.addresses import LOOPBACK, free_base_port
+from entlink.runtime.certificates import self_signed
+from entlink.runtime.keyring import Identity
+from entlink.runtime.linux import now_ns
+from entlink.runtime.listener import Listener
+from entlink.runtime.loop import Loop
+from entlink.runtime.tls import server_context
+
+
+class Rig:
+    """A service that keeps what it is told."""
+
+    def __init__(self, stack, tls=None):
+        self.stack = stack
+        self.loop = stack.enter_context(contextlib.closing(Loop()))
+        self.address = LOOPBACK, free_base_port([LOOPBACK], 1)
+        self.listener = Listener(self.loop, self.address, self, tls)
+        self.connected, self.closed, self.data = [], [], defaultdict(bytes)
+
+    def client_connected(self, connection, now):
+        self.connected.append(connection)
+
+    def client_data(self, connection, data, now):
+        self.data[connection] += data
+
+    def client_closed(self, connection, now):
+        self.closed.append(connection)
+
+    def turn(self):
+        self.loop.wait(now_ns() + MS)
+        self.listener.tidy(now_ns())
+
+    def until(self, condition):
+        deadline = now_ns() + 30 * SECOND
+        while not condition():
+            assert now_ns() < deadline
+            self.turn()
+
+    def dial(self):
+        return self.stack.enter_context(socket.create_connection(self.address))
+
+    def connect(self):
+        count, client = len(self.connected), self.dial()
+        self.until(lambda: len(self.connected) > count)
+        client.setblocking(False)
+        return client, self.connected[-1]
+
+    def retry(self, action):
+        while True:
+            with contextlib.suppress(BlockingIOError, ssl.SSLWantReadError):
+                return action()
+            self.turn()
+
+    def connect_securely(self, certificate):
+        client, number = self.connect()
+        context = ssl.create_default_context(cadata=certificate)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        client = context.wrap_socket(
+            client, server_hostname=LOOPBACK, do_handshake_on_connect=False
+        )
+        self.retry(self.stack.enter_context(client).do_handshake)
+        return client, number
+
+    def read_to_end(self, client):
+        data = bytearray()
+        while chunk := self.retry(lambda: client.recv(1 << 20)):
+            data += chunk
+        return data
+
+
+@pytest.fixture
+def rig():
+    with contextlib.ExitStack() as stack:
+        yield Rig(stack)
+
+
+@pytest.fixture
+def secure_rig():
+    identity = Identity(*self_signed("Node_1", LOOPBACK))
+    with contextlib.ExitStack() as stack:
+        yield Rig(stack, server_context(identity)), identity.certificate
+
+
+def test_writes_beyond_the_kernels_buffer_arrive_whole_before_the_close(rig):
+    client, number = rig.connect()
+    chunks = [bytes([i]) * 100_000 for i in range(80)]
+    for chunk in chunks:
+        rig.listener.write(number, chunk)
+    received = bytearray()
+    while len(received) < 79 * 100_000:
+        received += rig.retry(lambda: client.recv(1 << 20))
+    rig.listener.close(number)
+    assert received + rig.read_to_end(client) == b"".join(chunks)
+    assert rig.closed == []
+
+
+def test_the_last_words_reach_a_client_that_is_still_sending(rig):
+    client, number = rig.connect()
+    client.send(bytes(50_000))
+    rig.listener.write(number, b"too much")
+    rig.listener.close(number)
+    client.send(b"more")
+    assert rig.read_to_end(client) == b"too much"
+    assert not rig.data
+
+
+def test_a_client_that_hangs_up_is_reported_once_after_its_data(rig):
+    client, number = rig.connect()
+    client.send(b"bye")
+    client.close()
+    rig.listener.write(number, b"unheard")
+    rig.listener.write(number, b"unheard")
+    rig.until(lambda: rig.closed)
+    rig.turn()
+    assert (rig.data[number], rig.closed) == (b"bye", [number])
+
+
+def test_a_flood_gets_one_bounded_read_a_turn(rig):
+    (flood, flooder), (modest, other) = rig.connect(), rig.connect()
+    flood.send(bytes(1 << 20))
+    modest.send(b"hello")
+    turns = 0
+    while other not in rig.data:
+        rig.turn()
+        turns += 1
+    assert 0 < len(rig.data[flooder]) <= turns * limits.READ_BYTES_PER_TURN
+
+
+def test_a_client_that_does_not_read_is_dropped_alone(rig):
+    (_, slow), (client, other) = rig.connect(), rig.connect()
+    for _ in range(2 * limits.MAX_UNSENT_BYTES >> 20):
+        rig.listener.write(slow, bytes(1 << 20))
+    rig.listener.write(other, b"fine")
+    rig.turn()
+    assert rig.closed == [slow]
+    assert rig.retry(lambda: client.recv(100)) == b"fine"
+
+
+def test_connections_past_the_limit_are_refused_until_one_leaves(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_CONNECTIONS", 2)
+    with contextlib.ExitStack() as stack:
+        rig = Rig(stack)
+        (first, _), _ = rig.connect(), rig.connect()
+        extra = rig.dial()
+        extra.setblocking(False)
+        assert rig.read_to_end(extra) == b""
+        first.close()
+        rig.until(lambda: rig.closed)
+        rig.connect()
+        assert len(rig.connected) == 3
+
+
+def test_tls_carries_both_ways_past_a_stalled_handshake(secure_rig):
+    rig, certificate = secure_rig
+    stalled, _ = rig.connect()
+    stalled.send(b"\x16\x03\x01\x02\x00\x01")
+    client, number = rig.connect_securely(certificate)
+    message = bytes(range(256)) * 150
+    client.sendall(message)
+    rig.until(lambda: len(rig.data[number]) == len(message))
+    rig.listener.write(number, b"answer")
+    assert (rig.data[number], rig.retry(lambda: client.recv(100))) == (message, b"answer")
+    assert rig.closed == []
+
+
+def test_plain_text_never_reaches_a_service_behind_tls(secure_rig):
+    rig, _ = secure_rig
+    client, number = rig.connect()
+    client.send(b'{"type":"hello"}\n')
+    rig.until(lambda: rig.closed)
+    assert (rig.closed, rig.data) == ([number], {})
+
+
+def test_a_client_does_not_trust_another_nodes_certificate(secure_rig):
+    rig, _ = secure_rig
+    with pytest.raises(ssl.SSLCertVerificationError):
+        rig.connect_securely(self_signed("Node_1", LOOPBACK)[0])
+
+
+def test_a_client_that_ends_its_tls_session_is_gone(secure_rig):
+    rig, certificate = secure_rig
+    client, number = rig.connect_securely(certificate)
+    client.send(b"bye")
+    with contextlib.suppress(ssl.SSLWantReadError):
+        client.unwrap()
+    rig.until(lambda: rig.closed)
+    rig.listener.write(number, b"unheard")
+    assert rig.data[number] == b"bye"

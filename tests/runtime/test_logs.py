@@ -1,0 +1,30 @@
+import datetime
+import json
+import logging
+
+from entlink.model.time import SECOND
+from entlink.runtime import logs
+
+
+def record(**fields):
+    return logging.makeLogRecord({"levelno": logging.INFO, "levelname": "INFO", **fields})
+
+
+def test_a_line_is_json_with_its_extras_on_the_skewed_clock():
+    formatter = logs.JsonFormatter("n1", skew_ns=lambda: -5 * SECOND)
+    text = formatter.format(record(msg="a\nb" + "x" * 9000, created=1000, link="a:b"))
+    line = json.loads(text)
+    assert "\n" not in text
+    assert datetime.datetime.fromisoformat(line["time"]).timestamp() == 995
+    assert (line["part"], line["level"], line["link"]) == ("n1", "info", "a:b")
+    assert len(line["message"]) == logs.MAX_MESSAGE_CHARS
+
+
+def test_a_storm_of_lines_is_cut_short_and_counted():
+    now = 0.0
+    limit = logs.RateLimit(lambda: now)
+    assert sum(limit.filter(record()) for _ in range(logs.BURST_LINES + 70)) == logs.BURST_LINES
+    now = 1.0
+    later = record()
+    assert limit.filter(later)
+    assert later.dropped_lines == 70
