@@ -1,0 +1,154 @@
+"""The shipped client in a virtual process, with a player for its application."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from entlink.audit import records
+from entlink.audit.records import HistoryRecord
+from entlink.client import events
+from entlink.client.credential import Credential
+from entlink.client.order import Order
+from entlink.client.session import Question, Session
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+from entlink.virtual.loop import Loop
+from entlink.virtual.node import NodeProcess
+from entlink.virtual.player import Habits, Notebook, QuirkyPlayer
+from entlink.virtual.process import Process, Step, Turn
+from entlink.virtual.stream import Stream
+from entlink.virtual.timing import Timing
+
+ANSWER_WITHIN_NS = 5 * SECOND
+
+
+class ApplicationProcess(Process):
+    """After a kill, a new client carries on from what the old one had saved."""
+
+    def __init__(
+        self,
+        credential: Credential,
+        node: NodeProcess,
+        record: Callable[[HistoryRecord], object],
+        loop: Loop,
+        timing: Timing,
+        rng: Random,
+    ) -> None:
+        super().__init__(f"{credential.node}/{credential.app}", loop, timing, rng)
+        self.credential = credential
+        self._habits = Habits()
+        self.session: Session
+        self.player: QuirkyPlayer
+        self.on_event: Callable[[events.Event], object] | None = None
+        """Sees each of the client's events, after the player has."""
+        self._node = node
+        self._record = record
+        self._stream: Stream | None = None
+        self.notebook = Notebook()
+
+    @property
+    def habits(self) -> Habits:
+        return self._habits
+
+    @habits.setter
+    def habits(self, habits: Habits) -> None:
+        self._habits = self.player.habits = habits
+
+    def order(self, peer: str, terms: Terms, **options: Any) -> Order:
+        """Place an order now. The result shows what becomes of it as the cluster runs."""
+        order = self.player.place(peer, terms, **options)
+        self.nudge()
+        return order
+
+    def cancel(self, order: Order) -> None:
+        self.post(self.player.cancel, order)
+
+    def ask(self, question: type[Question], **fields: Any) -> events.Answer:
+        """Put a question to the node, and run the cluster until it answers."""
+        answers: list[events.Answer] = []
+        self.player.ask(question, answers.append, **fields)
+        self.nudge()
+        if not self.loop.run_until(self.loop.now + ANSWER_WITHIN_NS, lambda: answers):
+            raise TimeoutError(f"{self.name} got no answer to {question.__name__}")
+        return answers[0]
+
+    def watch(self) -> list[events.Event]:
+        """A list that gets all of the application's events from now on."""
+        seen: list[events.Event] = []
+        self.on_event = seen.append
+        return seen
+
+    def disconnect(self, node_notices_after_ns: int) -> None:
+        if self._stream:
+            self._stream.sever((0, node_notices_after_ns))
+
+    def stream_data(self, stream: Stream, data: bytes) -> None:
+        self.post(self._read, stream, data)
+
+    def stream_closed(self, stream: Stream) -> None:
+        self.post(self._hang_up, stream)
+
+    def _boot(self) -> None:
+        self.session = Session(self.credential, self.rng.randbytes(8).hex())
+        true_time = self.clock.time_of if self.timing.max_drift_ppm else None
+        self.player = QuirkyPlayer(
+            self.session, self._record, self.now, true_time, self.habits, self.notebook, self.rng
+        )
+        self.player.begin()
+        self.post(self._dial, self.session)
+
+    def _die(self) -> None:
+        self._record(records.Killed(self.loop.now, self.credential.node, self.credential.app))
+        if self._stream:
+            self._stream.close(self)
+            self._stream = None
+
+    def _dial(self, session: Session) -> None:
+        if session is not self.session or session.closed:
+            return
+        self._stream = self._node.accept(self)
+        if self._stream:
+            session.connection_made(self.now())
+        else:
+            self._redial()
+
+    def _redial(self) -> None:
+        self.loop.call_in(self.timing.redial.draw(self.rng), self.post, self._dial, self.session)
+
+    def _read(self, stream: Stream, data: bytes) -> None:
+        if stream is self._stream:
+            self._note_lines("<-", data)
+            self.session.data_received(data, self.now())
+
+    def _hang_up(self, stream: Stream) -> None:
+        if stream is self._stream:
+            self.note("loses its connection")
+            self._stream = None
+            self.session.connection_lost(self.now())
+            self._redial()
+
+    def _act(self) -> Turn:
+        session, player, now = self.session, self.player, self.now()
+        if now >= session.wake_at:
+            session.advance(now)
+        if now >= player.wake_at:
+            player.advance()
+        while event := session.next_event():
+            player.handle(event)
+            if self.on_event:
+                self.on_event(event)
+        if (data := session.data_to_send()) and (stream := self._stream):
+            yield Step.DECIDED
+            self._note_lines("->", data)
+            if self._traps:
+                sent = self.rng.randrange(len(data))
+                stream.write(self, data[:sent])
+                data = data[sent:]
+                yield Step.SENDING
+            stream.write(self, data)
+        self._sleep_until(min(session.wake_at, player.wake_at))
+
+    def _note_lines(self, direction: str, data: bytes) -> None:
+        if self.loop.trace:
+            for line in data.decode().splitlines():
+                self.note(f"{direction} {line}")

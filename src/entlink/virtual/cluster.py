@@ -1,0 +1,194 @@
+"""A whole network in one process. The same seed gives the same history, byte for byte."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from random import Random
+
+from entlink.audit import records
+from entlink.audit.check import audit
+from entlink.audit.links import LinkPhysics
+from entlink.audit.records import HistoryRecord, TruthRecord
+from entlink.audit.report import Report
+from entlink.bench.ending import SETTLE_S
+from entlink.client.credential import Credential
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.runtime.faults import Fault
+from entlink.runtime.keyring import as_written, node_config, station_configs
+from entlink.runtime.network import OPERATOR
+from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S, plan_network
+from entlink.runtime.vault import issue_secrets
+from entlink.scenario import Link
+from entlink.storage.ledger import CHECKPOINT_BYTES
+from entlink.virtual.application import ApplicationProcess
+from entlink.virtual.injector import Injector
+from entlink.virtual.loop import Loop
+from entlink.virtual.network import Network
+from entlink.virtual.node import NodeProcess
+from entlink.virtual.process import Step
+from entlink.virtual.station import StationProcess
+from entlink.virtual.timing import Timing
+from entlink.wire import client_messages as wire
+
+READY_WITHIN_NS = 10 * SECOND
+READY_POLL_NS = 10 * MS
+CLOCK_NAME = "virtual"
+
+
+class NotReady(Exception):
+    """The cluster did not start serving."""
+
+
+class Cluster:
+    """It is serving once constructed. Times in seconds count from then.
+
+    `applications` names those of each node, or is one list for all nodes. Each accepts orders from
+    applications of its own name.
+    """
+
+    def __init__(
+        self,
+        links: Sequence[Link],
+        applications: Mapping[str, Iterable[str]] | Sequence[str] = ("app",),
+        *,
+        seed: int = 0,
+        timing: Timing = Timing(),  # noqa: B008 (it is frozen)
+        policy: str = DEFAULT_POLICY,
+        retention_s: float = DEFAULT_RETENTION_S,
+        checkpoint_bytes: int = CHECKPOINT_BYTES,
+        trace: Callable[[int, str, str], None] | None = None,
+    ) -> None:
+        self.links = {link.name: link for link in links}
+        self.history: list[HistoryRecord] = [records.Header(records.VERSION, CLOCK_NAME)]
+        self.truth: list[TruthRecord] = [records.Header(records.VERSION, CLOCK_NAME)]
+        self.loop = loop = Loop()
+        if trace:
+            loop.trace = lambda who, what: trace(loop.now, who, what)
+        self._seed, self._timing = seed, timing
+        km = {link.name: link.km for link in links}
+        self.network = Network(loop, timing, self._rng("network"), km)
+        self.nodes: dict[str, NodeProcess] = {}
+        self.stations: dict[str, StationProcess] = {}
+        self.applications: dict[str, ApplicationProcess] = {}
+        self._operators: dict[str, ApplicationProcess] = {}
+        self._build(applications, policy, retention_s, checkpoint_bytes)
+        self.faults = Injector(
+            loop, self.network, self.nodes, self.stations, self.applications, self.history.append
+        )
+        self._start()
+        self.start_ns = self.faults.start_ns = loop.now
+        self.history.append(records.RunStarted(loop.now))
+
+    @property
+    def now_s(self) -> float:
+        return (self.loop.now - self.start_ns) / SECOND
+
+    def app(self, node: str, name: str = "app") -> ApplicationProcess:
+        return self.applications[f"{node}/{name}"]
+
+    def operator(self, node: str) -> ApplicationProcess:
+        """The node's operator, which stays out of the history and of faults."""
+        operator = self._operators[node]
+        operator.start()
+        return operator
+
+    def inspect(self, node: str, peer: str | None = None) -> wire.Report:
+        report = self.operator(node).ask(wire.Inspect, peer=peer)
+        assert isinstance(report, wire.Report), report
+        return report
+
+    def at(self, at_s: float, function: Callable[..., object], *args: object) -> None:
+        self.loop.call_at(self.start_ns + round(at_s * SECOND), function, *args)
+
+    def inject(
+        self, action: str, target: str, for_s: float, value: float = 0, *, step: Step | None = None
+    ) -> None:
+        """Strike now, or when the target next reaches `step`. A rollback waits `value` seconds."""
+        at_s = self.now_s + (value if action == "rollback" else 0)
+        self.faults.schedule(Fault(at_s, action, target, for_s, value), step, NEVER)
+        self.run(0)
+
+    def run(self, for_s: float) -> None:
+        self.loop.run_until(self.loop.now + round(for_s * SECOND))
+
+    def run_until(self, done: Callable[[], object], within_s: float = 60) -> None:
+        if not self.loop.run_until(self.loop.now + round(within_s * SECOND), done):
+            raise TimeoutError(f"still waiting after {within_s} virtual seconds")
+
+    def finish(self, settle_s: float = SETTLE_S) -> None:
+        """Cancel what is open, let the last reports arrive, and end the records."""
+        for application in self.applications.values():
+            application.post(lambda a=application: a.player.cancel_open())
+        self.run(settle_s)
+        self.history.append(records.RunEnded(self.loop.now))
+
+    def close(self) -> None:
+        """Stop the simulators, which completes the truth. Nothing can run after this."""
+        for station in self.stations.values():
+            station.close()
+
+    def audit(self) -> Report:
+        """Check the promises against the records of a cluster that has finished."""
+        self.close()
+        physics = {
+            name: LinkPhysics(
+                k.qubits, k.emitters, k.attempt_hz, k.success_prob, k.fidelity, k.decay_ms
+            )
+            for name, k in self.links.items()
+        }
+        return audit(self.history, self.truth, physics)
+
+    def _rng(self, purpose: str) -> Random:
+        return Random(f"{self._seed}/{purpose}")
+
+    def _build(
+        self,
+        applications: Mapping[str, Iterable[str]] | Sequence[str],
+        policy: str,
+        retention_s: float,
+        checkpoint_bytes: int,
+    ) -> None:
+        calibrations = {(link.a, link.b): link.calibration for link in self.links.values()}
+        if not isinstance(applications, Mapping):
+            applications = {node: applications for ends in calibrations for node in ends}
+        plan = plan_network(
+            calibrations, applications, links_per_station=1, policy=policy, retention_s=retention_s
+        )
+        vault = issue_secrets(plan, self._rng("secrets").randbytes)
+        network, common = self.network, (self.loop, self._timing)
+        for part, endpoint in plan.stations.items():
+            (config,) = station_configs(plan, part, vault.keyrings[part])
+            rng = self._rng(config.link)
+            station = StationProcess(config, network, self._seed, self.truth, *common, rng)
+            self.stations[config.link] = station
+            network.bind(as_written(endpoint), station)
+        for name, entry in plan.nodes.items():
+            own = node_config(plan, name, vault.keyrings[name])
+            node = NodeProcess(own, network, checkpoint_bytes, *common, self._rng(name))
+            self.nodes[name] = node
+            network.bind(as_written(entry), node)
+            for app, token in vault.tokens[name].items():
+                credential = Credential(app, name, entry.host, entry.port, token)
+                record = (lambda _: None) if app == OPERATOR else self.history.append
+                rng = self._rng(f"{name}/{app}")
+                process = ApplicationProcess(credential, node, record, *common, rng)
+                if app == OPERATOR:
+                    self._operators[name] = process
+                else:
+                    self.applications[process.name] = process
+
+    def _start(self) -> None:
+        for group in (self.stations, self.nodes, self.applications):
+            for process in group.values():
+                process.start()
+        while waiting := self._not_serving():
+            if self.loop.now >= READY_WITHIN_NS:
+                raise NotReady(f"{len(waiting)} parts are not serving, such as {waiting[0]}")
+            self.loop.run_until(self.loop.now + READY_POLL_NS)
+
+    def _not_serving(self) -> list[str]:
+        links = [
+            f"{name}'s link to {peer}"
+            for name, process in self.nodes.items()
+            for peer, state in process.node.link_states().items()
+            if state in ("down", "catching_up")
+        ]
+        return links or [n for n, a in self.applications.items() if not a.player.accepting]

@@ -1,0 +1,168 @@
+"""Carries out faults on a virtual cluster, at a time or at a step of their victim."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from entlink.audit import records
+from entlink.audit.records import HistoryRecord
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
+from entlink.storage.interface import DiskError
+from entlink.storage.memory import Snapshot
+from entlink.virtual.application import ApplicationProcess
+from entlink.virtual.loop import Loop
+from entlink.virtual.network import TAMPERING, Network
+from entlink.virtual.node import IO_STEPS, NodeProcess
+from entlink.virtual.process import Process, Step
+from entlink.virtual.station import StationProcess
+
+NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
+NODE_ACTIONS = NODE_KILLS | {"pause", "skew", "disk_full", "disk_slow", "disk_error"}
+STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark"}
+APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect"})
+
+Heal = Callable[[], object]
+
+
+class Injector:
+    """An application is named `node/app`. A node's name aims at all of its applications."""
+
+    def __init__(
+        self,
+        loop: Loop,
+        network: Network,
+        nodes: Mapping[str, NodeProcess],
+        stations: Mapping[str, StationProcess],
+        applications: Mapping[str, ApplicationProcess],
+        record: Callable[[HistoryRecord], object],
+    ) -> None:
+        self._loop = loop
+        self._network = network
+        self._nodes = nodes
+        self._stations = stations
+        self._applications = applications
+        self._record = record
+        self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
+        self._full_disks: Counter[str] = Counter()
+        self.start_ns = 0
+        """When the faults' times count from."""
+        self.healed_at = 0
+        """When the last of the faults that have struck is over."""
+        self.pending = 0
+        """How many have yet to strike."""
+
+    def schedule(self, fault: Fault, step: Step | None = None, patience_ns: int = NEVER) -> None:
+        """With a `step`, the fault waits up to `patience_ns` for its victim to get there."""
+        at = self.start_ns + round(fault.at_s * SECOND)
+        if fault.action in NETWORK_ACTIONS | TAMPERING:
+            self.pending += 1
+            self._network.add_fault(fault, self.start_ns)
+            self._loop.call_at(at, self._announce, fault, fault.target, _length_ns(fault))
+            return
+        for victim in self._victims(fault):
+            self.pending += 1
+            if fault.action == "rollback":
+                self._loop.call_at(at - round(fault.value * SECOND), self._copy_disk, fault, victim)
+            strike = partial(self._strike, fault, victim)
+            if step is None:
+                self._loop.call_at(at, strike)
+            else:
+                self._loop.call_at(at, victim.trap, step, strike, patience_ns)
+
+    def _victims(self, fault: Fault) -> list[Process]:
+        action, target = fault.action, fault.target
+        victims: list[Process]
+        if action in NODE_ACTIONS:
+            victims = [p for name, p in self._nodes.items() if target in (name, EVERYTHING)]
+        elif action in STATION_ACTIONS:
+            victims = [p for link, p in self._stations.items() if fault.covers_link(link)]
+        elif action in APPLICATION_ACTIONS:
+            victims = [
+                p
+                for p in self._applications.values()
+                if target in (p.name, p.credential.node, EVERYTHING)
+            ]
+        else:
+            raise ValueError(f"there is no fault called {action!r}")
+        if not victims and action not in APPLICATION_ACTIONS:
+            raise ValueError(f"{action} cannot be aimed at {target!r}")
+        return victims
+
+    def _copy_disk(self, fault: Fault, node: NodeProcess) -> None:
+        self._old_disks[fault, node.name] = node.disk.snapshot()
+
+    def _strike(self, fault: Fault, victim: Process) -> None:
+        length_ns = _length_ns(fault)
+        heal: Heal | None
+        if fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
+            length_ns += victim.timing.process_start.draw(victim.rng)
+            victim.kill()
+            heal = victim.revive
+            self._after_kill(fault, victim)
+        elif fault.action.startswith("pause"):
+            victim.pause()
+            heal = victim.resume
+        else:
+            heal = self._hamper(fault, victim)
+        target = victim.name
+        if isinstance(victim, ApplicationProcess):
+            target, app, now = victim.credential.node, victim.credential.app, self._loop.now
+            if fault.action == "pause_app":
+                self._record(records.Frozen(now, target, app, now + length_ns))
+        self._announce(fault, target, length_ns)
+        if heal:
+            self._loop.call_in(length_ns, heal)
+
+    def _after_kill(self, fault: Fault, victim: Process) -> None:
+        match fault.action, victim:
+            case "power_cut" | "power_cut_station", NodeProcess() | StationProcess():
+                victim.lose_power()
+            case "wipe", NodeProcess():
+                victim.disk.wipe()
+                victim.clock = victim.new_clock()
+            case "rollback", NodeProcess():
+                victim.disk.restore(self._old_disks[fault, victim.name])
+            case "corrupt", NodeProcess() if fault.value:
+                victim.disk.corrupt_archive()
+            case "corrupt", NodeProcess():
+                victim.disk.corrupt(victim.rng)
+
+    def _hamper(self, fault: Fault, victim: Process) -> Heal | None:
+        """`skew` needs nothing: a node is given no wall clock."""
+        match fault.action, victim:
+            case "dark", StationProcess():
+                victim.darken(1)
+                return partial(victim.darken, -1)
+            case "disk_full", NodeProcess():
+                self._fill_disk(victim, 1)
+                return partial(self._fill_disk, victim, -1)
+            case "disk_slow", NodeProcess():
+                victim.slow_syncs_ns.append(extra_ns := round(fault.value * MS))
+                return partial(victim.slow_syncs_ns.remove, extra_ns)
+            case "disk_error", NodeProcess():
+                victim.disk.fail_after(victim.rng.choice(IO_STEPS), DiskError("I/O error"))
+                return partial(victim.disk.fail_after, NEVER)
+            case "disconnect", ApplicationProcess():
+                victim.disconnect(node_notices_after_ns=_length_ns(fault))
+        return None
+
+    def _fill_disk(self, node: NodeProcess, change: int) -> None:
+        self._full_disks[node.name] += change
+        node.disk.full = self._full_disks[node.name] > 0
+
+    def _announce(self, fault: Fault, target: str, length_ns: int) -> None:
+        now = self._loop.now
+        self.pending -= 1
+        self.healed_at = max(self.healed_at, now + length_ns)
+        self._record(records.Fault(now, now + length_ns, fault.action, target, float(fault.value)))
+        if self._loop.trace:
+            value = f" ({fault.value:g})" if fault.value else ""
+            self._loop.trace(
+                fault.target, f"FAULT {fault.action}{value} for {length_ns / MS:.1f} ms"
+            )
+
+
+def _length_ns(fault: Fault) -> int:
+    return round(fault.for_s * SECOND)

@@ -1,0 +1,54 @@
+"""True time, and the clocks that misread it."""
+
+import heapq
+import itertools
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from entlink.model.time import NEVER
+
+_BILLION = 1_000_000_000
+
+
+class Loop:
+    """Calls functions at their virtual times; those due together run in the order of asking."""
+
+    def __init__(self) -> None:
+        self.now = 0
+        self.trace: Callable[[str, str], None] | None = None
+        """If set, it is told who did what."""
+        self._calls: list[tuple[int, int, Callable[..., object], tuple[Any, ...]]] = []
+        self._tie_breaker = itertools.count()
+
+    def call_at(self, time: int, function: Callable[..., object], *args: object) -> None:
+        heapq.heappush(self._calls, (max(time, self.now), next(self._tie_breaker), function, args))
+
+    def call_in(self, delay_ns: int, function: Callable[..., object], *args: object) -> None:
+        self.call_at(self.now + delay_ns, function, *args)
+
+    def run_until(self, time: int, done: Callable[[], object] | None = None) -> bool:
+        """Run up to `time`, or stop early and return True as soon as `done()` holds."""
+        calls, pop = self._calls, heapq.heappop
+        while done is None or not done():
+            if not calls or calls[0][0] > time:
+                self.now = max(self.now, time)
+                return False
+            self.now, _, function, args = pop(calls)
+            function(*args)
+        return True
+
+
+class Clock(NamedTuple):
+    """A monotonic clock that reads `origin` at true time 0."""
+
+    origin: int = 0
+    drift_ppb: int = 0
+
+    def reading(self, time: int) -> int:
+        return self.origin + time + time * self.drift_ppb // _BILLION
+
+    def time_of(self, reading: int) -> int:
+        """The first true time at which the clock reads at least `reading`."""
+        if reading >= NEVER:
+            return NEVER
+        return -((self.origin - reading) * _BILLION // (_BILLION + self.drift_ppb))

@@ -1,0 +1,228 @@
+"""A scenario's application, with the habits of real ones: slow, forgetful or inquisitive."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from random import Random
+from typing import Any, NamedTuple
+
+from msgspec import Struct, structs
+
+from entlink.audit import records
+from entlink.audit.records import HistoryRecord
+from entlink.bench.player import Player
+from entlink.client import events
+from entlink.client.blocks import Block, MeasuredBlock
+from entlink.client.order import Order
+from entlink.client.session import Question, Session
+from entlink.client.stream import Cursor
+from entlink.model.orders import Terms
+from entlink.model.physics import Basis, Z
+from entlink.model.time import NEVER
+from entlink.wire import client_messages as wire
+
+
+class Habits(Struct, frozen=True):
+    """Chances apply to each block of pairs. With the defaults, it plays a scenario plainly."""
+
+    dawdle: float = 0
+    """The chance that it waits before it takes pairs, or before it saves measured ones."""
+    dawdle_ns: int = 0
+    """The longest such wait."""
+    hoard: float = 0
+    """The chance that it never releases its qubits."""
+    measure: float = 0
+    """The chance that it flips its qubits and measures them along Z, and does not release them."""
+    resumes: bool = True
+    """Whether, after a kill, it takes its measured orders over and retries its other open ones."""
+
+
+class Placed(NamedTuple):
+    peer: str
+    receiver: str
+    terms: Terms
+    id: str
+    bases: Sequence[Basis]
+    submitted: int
+
+
+class Notebook:
+    """What an application has saved, and so still has after a kill."""
+
+    def __init__(self) -> None:
+        self.lives = 0
+        self.orders_placed = 0
+        self.open: dict[str, Placed] = {}
+        self.cursors: dict[str, Cursor] = {}
+        self.flipped_bits: dict[str, int] = {}
+        """By pair: what its half measured along Z, after one flip."""
+
+
+class QuirkyPlayer(Player):
+    def __init__(
+        self,
+        session: Session,
+        record: Callable[[HistoryRecord], object],
+        clock: Callable[[], int],
+        true_time: Callable[[int], int] | None,
+        habits: Habits,
+        notebook: Notebook,
+        rng: Random,
+    ) -> None:
+        who = session.credential
+        super().__init__(session, who.node, who.app, record, clock, true_time)
+        self.habits = habits
+        self._notebook = notebook
+        self._rng = rng
+        self._chores: list[tuple[int, int, Callable[[], object]]] = []
+        self._tie_breaker = itertools.count()
+        self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
+
+    def begin(self) -> None:
+        notebook = self._notebook
+        notebook.lives += 1
+        if not self.habits.resumes:
+            notebook.cursors.clear()
+            notebook.open.clear()
+        self.start(list(notebook.cursors.values()) if notebook.lives > 1 else None)
+        for name, placed in list(notebook.open.items()):
+            if name not in notebook.cursors:
+                self._place(placed)
+
+    def place(
+        self,
+        peer: str,
+        terms: Terms,
+        *,
+        receiver: str | None = None,
+        id: str | None = None,
+        bases: Sequence[Basis] = wire.DEFAULT_BASES,
+    ) -> Order:
+        """By default the receiver is the application of the same name."""
+        self._notebook.orders_placed += 1
+        id = id or f"o{self._notebook.orders_placed}"
+        return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
+
+    def cancel(self, order: Order) -> None:
+        now = self._clock()
+        self._record(records.Cancelled(*self._about(order.name, now)))
+        self._session.cancel(order, now)
+
+    def cancel_by_name(self, name: str) -> None:
+        """As the receiver would, or the requester from anywhere."""
+        if order := self._open.get(name):
+            self.cancel(order)
+        else:
+            self._record(records.Cancelled(*self._about(name, self._clock())))
+            self.ask(wire.Cancel, None, order=name)
+
+    def look_up(self, name: str) -> None:
+        asked = self._true_time(self._clock())
+
+        def note(answer: events.Answer) -> None:
+            if isinstance(answer, wire.Status):
+                about = self._about(name, self._clock())
+                self._record(records.LookedUp(*about, asked, answer.state, answer.reason))
+
+        self.ask(wire.LookUp, note, order=name)
+
+    def ask(
+        self,
+        question: type[Question],
+        on_answer: Callable[[events.Answer], object] | None,
+        **fields: Any,
+    ) -> None:
+        ref = self._session.ask(question, self._clock(), **fields)
+        if on_answer:
+            self._on_answer[ref] = on_answer
+
+    def advance(self) -> None:
+        chores, now = self._chores, self._clock()
+        while chores and chores[0][0] <= now:
+            heapq.heappop(chores)[2]()
+        super().advance()
+        self.wake_at = min(self.wake_at, chores[0][0] if chores else NEVER)
+
+    def handle(self, event: events.Event) -> None:
+        if isinstance(event, events.Answered) and event.ref in self._on_answer:
+            self._on_answer.pop(event.ref)(event.answer)
+        elif isinstance(event, events.PairsReady):
+            self._sooner_or_later(partial(super().handle, event))
+        else:
+            super().handle(event)
+
+    def _place(self, placed: Placed) -> Order:
+        peer, receiver, terms, id, bases, submitted = placed
+        order = self._session.place(
+            peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted
+        )
+        self._open[order.name] = order
+        self._notebook.open[order.name] = placed
+        asked = records.Asked(**structs.asdict(terms))
+        deadline_at = self._true_time(submitted + terms.deadline_ns)
+        about = self._about(order.name, submitted)
+        self._record(records.Submitted(*about, peer, receiver, asked, None, deadline_at))
+        return order
+
+    def _follow(self, order: Order) -> None:
+        super()._follow(order)
+        if order.terms.mode == "measure":
+            self._notebook.cursors.setdefault(order.name, order.cursor)
+
+    def _close(self, order: Order, state: str) -> None:
+        super()._close(order, state)
+        self._notebook.open.pop(order.name, None)
+        self._notebook.cursors.pop(order.name, None)
+
+    def _keep(self, order: Order, block: Block) -> None:
+        if isinstance(block, MeasuredBlock) and not block.lost:
+            pairs = block.prefix, block.seqs, bytes(block.bells)
+            about = self._about(order.name, block.at_ns)
+            self._record(
+                records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
+            )
+            self._sooner_or_later(partial(self._save, order, block.end))
+        else:
+            super()._keep(order, block)
+
+    def _save(self, order: Order, through: int) -> None:
+        saved = self._notebook.cursors.get(order.name)
+        if saved and saved.through < through:
+            lost = tuple(run for run in order.cursor.lost if run.position < through)
+            self._notebook.cursors[order.name] = Cursor(order.name, order.peer, through, lost)
+        now = self._clock()
+        self._record(records.Cursor(*self._about(order.name, now), through))
+        self._session.acknowledge(order, through, now)
+
+    def _release(self, name: str, pair_ids: list[str], now: int) -> None:
+        if self._does(self.habits.hoard):
+            return
+        if not self._does(self.habits.measure):
+            super()._release(name, pair_ids, now)
+            return
+        flips = [wire.Rotation(pair, "x", math.pi) for pair in pair_ids]
+        readings = [wire.Measurement(pair, Z) for pair in pair_ids]
+        self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=[*flips, *readings])
+        self._record(records.Released(*self._about(name, now), len(pair_ids)))
+
+    def _note_bits(self, pair_ids: list[str], answer: events.Answer) -> None:
+        if isinstance(answer, wire.Results):
+            for pair, bit in zip(pair_ids, answer.results[len(pair_ids) :], strict=True):
+                if bit is not None:
+                    self._notebook.flipped_bits[pair] = bit
+
+    def _sooner_or_later(self, chore: Callable[[], object]) -> None:
+        if not self._does(self.habits.dawdle):
+            chore()
+            return
+        now = self._clock()
+        until = now + int(self.habits.dawdle_ns * self._rng.random() ** 2)
+        start, end = self._true_time(now), self._true_time(until)
+        self._record(records.NotReading(start, self._node, self._app, end))
+        heapq.heappush(self._chores, (until, next(self._tie_breaker), chore))
+        self.wake_at = min(self.wake_at, until)
+
+    def _does(self, chance: float) -> bool:
+        return chance > 0 and self._rng.random() < chance

@@ -1,0 +1,60 @@
+"""What one seed stands for."""
+
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.model.orders import Terms
+from entlink.runtime.faults import Fault
+from entlink.scenario import Link
+from entlink.virtual.player import Habits
+from entlink.virtual.process import Step
+from entlink.virtual.timing import Timing
+
+
+class Meddling(Struct, frozen=True):
+    """Something that one of an order's applications does about it."""
+
+    after_s: float
+    verb: Literal["cancel", "look_up"]
+    by_receiver: bool
+
+
+class Request(Struct, frozen=True):
+    at_s: float
+    id: str
+    app: str
+    node: str
+    peer: str
+    terms: Terms
+    patient: bool = False
+    """A measured order whose deadline leaves ample time after the last fault."""
+    meddling: tuple[Meddling, ...] = ()
+
+
+class Strike(Struct, frozen=True):
+    fault: Fault
+    step: Step | None = None
+
+
+class Case(Struct, frozen=True):
+    seed: int
+    links: tuple[Link, ...]
+    habits: dict[str, Habits]
+    """By `node/application`."""
+    requests: tuple[Request, ...]
+    strikes: tuple[Strike, ...]
+    timing: Timing
+    retention_s: float
+    checkpoint_bytes: int
+
+    def describe(self) -> Iterator[str]:
+        yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
+        yield from map(str, self.links)
+        yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
+        for r in self.requests:
+            extras = "".join(f" {meddling}" for meddling in r.meddling)
+            yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms}{extras}"
+        for strike in self.strikes:
+            yield f"{strike.fault}{f', {strike.step.value}' if strike.step else ''}"

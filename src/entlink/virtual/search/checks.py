@@ -1,0 +1,182 @@
+"""What the audit cannot see: that a healed cluster serves, drains and remembers."""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from entlink.audit import records
+from entlink.audit.report import Report
+from entlink.client.order import Order
+from entlink.model.names import link_name, order_name, pair_id
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.time import MS, SECOND
+from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS
+from entlink.runtime.setup import DEFAULT_RETENTION_S
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.search.case import Case
+from entlink.virtual.search.draw import PERFECT_DECAY_MS
+from entlink.virtual.search.strikes import LOSES_DISK
+from entlink.wire import client_messages as wire
+
+PROBE = "probe"
+"""The application that places the fresh orders. No fault is aimed at it."""
+PROBE_TERMS = Terms("keep", 1, 0.25, 10_000, hold_ms=1)
+SERVES_WITHIN_NS = SECOND
+PROBE_ANSWER_NS = 100 * MS
+BUSY = (Reason.OVERLOADED, Reason.OVER_SHARE)
+SETTLE_S = 3.1
+"""After this much calm, the audit excuses no report that is still missing."""
+DRAIN_SLACK_NS = 5 * SECOND
+DAY_S = 86_400
+
+
+class Failure(Struct, frozen=True):
+    kind: str
+    detail: str
+
+
+def serves_again(cluster: Cluster) -> Iterator[Failure]:
+    """Both ends of each link admit an order within a second of the last fault, and fulfil it.
+
+    A link that still has earlier orders may say that it is busy, and is then asked again later.
+    """
+    loop = cluster.loop
+    loop.run_until(cluster.faults.healed_at + SERVES_WITHIN_NS - PROBE_ANSWER_NS)
+    ways = [(k.a, k.b) for k in cluster.links.values()]
+    ways += [(b, a) for a, b in ways]
+    probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in ways]
+    loop.run_until(loop.now + PROBE_ANSWER_NS)
+    for probe in probes:
+        if probe.chance is None and not _was_busy(probe):
+            yield Failure("slow_recovery", f"{probe.name}: {probe.declined or 'no answer'}")
+    cluster.run_until(lambda: all(probe.is_over for probe in probes))
+    yield from _unfulfilled([probe for probe in probes if probe.chance is not None])
+    if busy := [way for way, probe in zip(ways, probes, strict=True) if _was_busy(probe)]:
+        _wait_for_outcomes(cluster)
+        cluster.run(SETTLE_S)
+        probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in busy]
+        cluster.run_until(lambda: all(probe.is_over for probe in probes))
+        yield from _unfulfilled(probes)
+
+
+def drains(cluster: Cluster) -> Iterator[Failure]:
+    """In the end no order is open, no qubit is in use and no verdict waits to be recorded."""
+    _wait_for_outcomes(cluster)
+    deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
+    limit = max(cluster.loop.now, *deadlines) + VERDICT_GRACE_NS + LINGER_NS + DRAIN_SLACK_NS
+    wait_s = 2.0
+    while True:
+        cluster.run(wait_s)
+        leaks = list(_leaks(cluster))
+        if not leaks or cluster.loop.now > limit:
+            yield from leaks
+            return
+        wait_s = min(2 * wait_s, 16)
+
+
+def remembers(cluster: Cluster, case: Case) -> Iterator[Failure]:
+    """Both ends can say how each acknowledged order ended. The audit checks what they say."""
+    acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
+    start = len(cluster.history)
+    links, asked = {}, 0
+    for request in case.requests:
+        name = order_name(request.node, request.app, request.id)
+        links[name] = link_name(request.node, request.peer)
+        for node in (request.node, request.peer):
+            cluster.app(node, request.app).player.look_up(name)
+            asked += 1
+    for application in cluster.applications.values():
+        application.nudge()
+    cluster.run(1)
+    answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
+    if len(answers) < asked:
+        yield Failure("look_up_unanswered", f"{len(answers)} of {asked} were answered")
+    for answer in answers:
+        detail = f"{answer.node} says that {answer.order} is {answer.state}"
+        if answer.state in ("running", "catching_up"):
+            yield Failure("order_leaked", detail)
+        elif (
+            answer.state == "unknown"
+            and answer.order in acknowledged
+            and case.retention_s >= DEFAULT_RETENTION_S
+            and not _both_disks_lost(case, links[answer.order])
+        ):
+            yield Failure("order_forgotten", detail)
+
+
+def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
+    """A measured order with time to spare outlasts every fault that leaves it a reader."""
+    facts = {order.name: order for order in report.orders}
+    gone = {
+        strike.fault.target
+        for strike in case.strikes
+        if strike.fault.action == "kill_app" and not case.habits[strike.fault.target].resumes
+    }
+    for request in case.requests:
+        order = facts.get(order_name(request.node, request.app, request.id))
+        if (
+            request.patient
+            and order is not None
+            and order.outcome == "failed"
+            and not any(meddling.verb == "cancel" for meddling in request.meddling)
+            and not gone & {f"{node}/{request.app}" for node in (request.node, request.peer)}
+            and not _both_disks_lost(case, order.link)
+        ):
+            yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
+
+
+def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
+    """On a perfect link, halves that were each flipped once still have their label's parity."""
+    bits: dict[str, list[int]] = {}
+    for application in cluster.applications.values():
+        for pair, bit in application.notebook.flipped_bits.items():
+            bits.setdefault(pair, []).append(bit)
+    for born in cluster.truth:
+        if isinstance(born, records.Born):
+            pair = pair_id(born.prefix, born.seq)
+            link, seen = cluster.links[pair.partition("/")[0]], bits.get(pair, ())
+            perfect = link.decay_ms == PERFECT_DECAY_MS
+            if perfect and len(seen) == 2 and seen[0] ^ seen[1] != born.bell >> 1:
+                yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
+
+
+def _was_busy(probe: Order) -> bool:
+    return isinstance(probe.declined, Quote) and probe.declined.reason in BUSY
+
+
+def _unfulfilled(probes: list[Order]) -> Iterator[Failure]:
+    for probe in probes:
+        if not (probe.outcome and probe.outcome.fulfilled):
+            yield Failure("fresh_order_failed", f"{probe.name}: {probe.outcome or probe.declined}")
+
+
+def _wait_for_outcomes(cluster: Cluster) -> None:
+    applications = cluster.applications.values()
+    cluster.run_until(lambda: not any(a.player.open_orders for a in applications), within_s=200)
+
+
+def _leaks(cluster: Cluster) -> Iterator[Failure]:
+    for name, station in cluster.stations.items():
+        if any(occupied := station.midpoint.occupied()):
+            yield Failure("qubit_leaked", f"{name} has {occupied} qubits in use")
+    for name, application in cluster.applications.items():
+        if not application.session.settled:
+            yield Failure("verdict_unrecorded", f"{name} is still waiting")
+    for node in cluster.nodes:
+        yield from _leaks_at(cluster.inspect(node))
+
+
+def _leaks_at(report: wire.Report) -> Iterator[Failure]:
+    for link in report.links:
+        where = f"{report.node}'s link to {link.peer}"
+        if link.open_orders:
+            yield Failure("order_leaked", f"{where} has {link.open_orders} open orders")
+        if link.held_qubits:
+            yield Failure("qubit_leaked", f"{where} counts {link.held_qubits} held qubits")
+        if link.state != "idle":
+            yield Failure("not_idle", f"{where} is {link.state}")
+
+
+def _both_disks_lost(case: Case, link: str) -> bool:
+    losers = {strike.fault.target for strike in case.strikes if strike.fault.action in LOSES_DISK}
+    return losers >= set(link.split(":"))

@@ -1,0 +1,122 @@
+"""Draws a case from a seed.
+
+Each case leaves out many features altogether and has plenty of the rest. That reaches rare states
+sooner than an even mix does (Groce et al., "Swarm Testing").
+"""
+
+import math
+from random import Random
+
+from entlink.model.orders import Terms
+from entlink.model.physics import werner_fidelity
+from entlink.model.time import MS, US
+from entlink.runtime.setup import DEFAULT_RETENTION_S
+from entlink.scenario import Link
+from entlink.storage.ledger import CHECKPOINT_BYTES
+from entlink.virtual.player import Habits
+from entlink.virtual.search.case import Case, Meddling, Request
+from entlink.virtual.search.strikes import draw_strikes, log_uniform, some_of
+from entlink.virtual.timing import Span, Timing
+
+TOPOLOGIES = {("ab",): 14, ("ab", "bc"): 4, ("ab", "ac"): 1, ("ab", "bc", "ac"): 1}
+SHAPES = ("together", "one_by_one", "measured", "patient")
+ATTEMPT_HZ = 100_000
+PERFECT_DECAY_MS = 1e12
+"""With a fidelity of 1 too, every measurement of a pair has a known result."""
+PATIENCE_S = 30
+"""A patient order's time after the last fault. It needs the link for a second at most."""
+MAX_DRIFT_PPM = 200
+
+
+def draw_case(seed: int) -> Case:
+    rng = Random(f"case/{seed}")
+    (topology,) = rng.choices(list(TOPOLOGIES), list(TOPOLOGIES.values()))
+    links = tuple(_draw_link(rng, *ends) for ends in topology)
+    nodes = sorted(set("".join(topology)))
+    apps = ("x", "y")[: rng.choice((1, 1, 2))]
+    habits = {f"{node}/{app}": _draw_habits(rng) for node in nodes for app in apps}
+    seconds = log_uniform(rng, 0.1, 2)
+    times = sorted(round(rng.uniform(0, seconds), 4) for _ in range(rng.randint(2, 14)))
+    strikes = draw_strikes(rng, links, list(habits), times)
+    healed_s = max((strike.fault.until_s for strike in strikes), default=0)
+
+    shapes, meddlesome = some_of(rng, SHAPES), rng.choice((0, 0.2, 0.6))
+    requests = []
+    for number, at_s in enumerate(times):
+        link, shape = rng.choice(links), rng.choice(shapes)
+        node, peer = rng.sample((link.a, link.b), 2)
+        terms = _draw_terms(rng, link, shape, max(healed_s - at_s, 0) + PATIENCE_S)
+        meddling = tuple(_draw_meddling(rng) for _ in range(3) if rng.random() < meddlesome)
+        app, patient = rng.choice(apps), shape == "patient"
+        requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
+    return Case(
+        seed,
+        links,
+        habits,
+        tuple(requests),
+        strikes,
+        _draw_timing(rng),
+        retention_s=rng.choice((DEFAULT_RETENTION_S, DEFAULT_RETENTION_S, 2, 0.2)),
+        checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
+    )
+
+
+def _draw_link(rng: Random, a: str, b: str) -> Link:
+    qubits = rng.choice((1, 2, 4, 4, 8, 20))
+    emitters = rng.choice((1, qubits, qubits, rng.randint(1, qubits)))
+    pairs_per_s = rng.choice((20, 100, 200, 200, 1000))
+    success_prob = pairs_per_s / emitters / ATTEMPT_HZ
+    fidelity, decay_ms = rng.choice((0.98, 0.98, 0.93)), rng.choice((30, 300, 700, 700, 20_000))
+    if rng.random() < 0.2:
+        fidelity, decay_ms = 1.0, PERFECT_DECAY_MS
+    km = rng.choice((0.1, 2, 10, 40, 100))
+    return Link(a, b, qubits, emitters, km, ATTEMPT_HZ, success_prob, fidelity, decay_ms)
+
+
+def _draw_terms(rng: Random, link: Link, shape: str, patience_s: float) -> Terms:
+    """Mostly within the link's reach, and often near the edge of it."""
+    pair_ms = 1000 / (link.emitters * link.calibration.emitter_rate)
+    confidence = rng.choice((0.95, 0.95, 0.5, 0))
+    if shape == "patient":
+        pairs = math.ceil(log_uniform(rng, 20, 1000) / pair_ms)
+        return Terms("measure", pairs, 0.9, round(patience_s * 1000))
+    pairs = rng.randint(1, 8)
+    if shape == "measured":
+        pairs = math.ceil(log_uniform(rng, 5, 500) / pair_ms)
+    elif shape == "together" and rng.random() < 0.95:
+        pairs = rng.randint(1, min(link.qubits, 8))
+    deadline_ms = round(pairs * pair_ms * log_uniform(rng, 1.2, 15) + log_uniform(rng, 3, 500), 1)
+    if shape == "measured":
+        return Terms("measure", pairs, 0.9, deadline_ms, confidence=confidence)
+    life_ms = log_uniform(rng, 2, 400) + (shape == "together") * pairs * pair_ms * rng.random() * 3
+    min_fidelity = math.floor(werner_fidelity(link.fidelity, link.decay_ms, life_ms * MS) * 1e4)
+    hold_ms = rng.choice((0, 1, 5, 5, 50))
+    together = shape == "together"
+    return Terms("keep", pairs, min_fidelity / 1e4, deadline_ms, together, hold_ms, confidence)
+
+
+def _draw_meddling(rng: Random) -> Meddling:
+    after_s = round(log_uniform(rng, 0.0001, 1), 5)
+    return Meddling(after_s, "cancel" if rng.random() < 0.3 else "look_up", rng.random() < 0.4)
+
+
+def _draw_habits(rng: Random) -> Habits:
+    return Habits(
+        dawdle=rng.choice((0, 0, 0, 0.1, 0.7)),
+        dawdle_ns=rng.choice((2, 30, 400)) * MS,
+        hoard=rng.choice((0, 0, 0, 0.3)),
+        measure=rng.choice((0, 0.5, 1)),
+        resumes=rng.random() < 0.8,
+    )
+
+
+def _draw_timing(rng: Random) -> Timing:
+    usual = Timing()
+    return Timing(
+        datagram=rng.choice((usual.datagram, usual.datagram, Span(20 * US, 2 * MS))),
+        stream=rng.choice((usual.stream, usual.stream, Span(20 * US, 2 * MS))),
+        sync=rng.choice((usual.sync, usual.sync, Span(10 * US, 50 * US), Span(MS, 8 * MS))),
+        process_start=rng.choice((usual.process_start, Span(0, MS))),
+        redial=rng.choice((usual.redial, Span(MS, 10 * MS))),
+        max_drift_ppm=rng.choice((0, MAX_DRIFT_PPM, MAX_DRIFT_PPM, MAX_DRIFT_PPM)),
+    )

@@ -1,0 +1,62 @@
+"""Runs many seeds on many cores, and cuts a failing case down."""
+
+import multiprocessing
+import signal
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from entlink.virtual.player import Habits
+from entlink.virtual.search.case import Case
+from entlink.virtual.search.draw import draw_case
+from entlink.virtual.search.trial import Result, run_case
+from entlink.virtual.timing import Timing
+
+SEEDS_PER_TASK = 5
+
+
+def run_seed(seed: int) -> Result:
+    return run_case(draw_case(seed))
+
+
+def sweep(seeds: Sequence[int], jobs: int) -> Iterator[Result]:
+    """Each seed's result, in the order of the seeds."""
+    if jobs == 1:
+        yield from map(run_seed, seeds)
+        return
+    ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
+    with multiprocessing.Pool(jobs, signal.signal, ignore_interrupt) as pool:
+        yield from pool.imap(run_seed, seeds, SEEDS_PER_TASK)
+
+
+def shrink(case: Case, kind: str) -> Case:
+    """A case that still fails with `kind`, from which no single thing can be removed."""
+    skipped = 0
+    shrank = False
+    while True:
+        simpler = list(_simplifications(case))[skipped:]
+        if not simpler:
+            if not shrank:
+                return case
+            skipped, shrank = 0, False
+        elif any(failure.kind == kind for failure in run_case(simpler[0]).failures):
+            case, shrank = simpler[0], True
+        else:
+            skipped += 1
+
+
+def _simplifications(case: Case) -> Iterator[Case]:
+    strikes, requests = case.strikes, case.requests
+    for i in range(len(requests)):
+        yield replace(case, requests=requests[:i] + requests[i + 1 :])
+    for i in range(len(strikes)):
+        yield replace(case, strikes=strikes[:i] + strikes[i + 1 :])
+    for i, request in enumerate(requests):
+        if request.meddling:
+            plain = replace(request, meddling=())
+            yield replace(case, requests=(*requests[:i], plain, *requests[i + 1 :]))
+    for who, habits in case.habits.items():
+        if habits != Habits():
+            yield replace(case, habits=case.habits | {who: Habits()})
+    if case.timing != Timing():
+        yield replace(case, timing=Timing())

@@ -1,0 +1,140 @@
+"""Runs one case: faults and the audit first, then progress and leaks once the faults are over."""
+
+import logging
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+
+from entlink.audit import records
+from entlink.audit.report import Report
+from entlink.model.names import order_name
+from entlink.model.time import MS
+from entlink.virtual.application import ApplicationProcess
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.search import checks
+from entlink.virtual.search.case import Case, Meddling, Request
+from entlink.virtual.search.checks import PROBE, Failure
+
+STEP_PATIENCE_NS = 150 * MS
+"""How long a fault waits for its victim to reach the step at which it should strike."""
+
+Trace = Callable[[int, str, str], None]
+
+
+class Result(Struct, frozen=True):
+    seed: int
+    failures: list[Failure]
+    tally: dict[str, int]
+    """What the case exercised: its orders by outcome, its pairs and its faults."""
+
+
+def run_case(case: Case, trace: Trace | None = None) -> Result:
+    failures: list[Failure] = []
+    tally: Counter[str] = Counter()
+    with _alarms(failures):
+        try:
+            cluster = _build(case, trace)
+            _play(cluster, case)
+            failures += checks.serves_again(cluster)
+            failures += checks.drains(cluster)
+            failures += checks.remembers(cluster, case)
+            cluster.finish(checks.SETTLE_S)
+            report = cluster.audit()
+            failures += (Failure(v.kind.value, str(v)) for v in report.violations)
+            failures += checks.patient_orders_fulfilled(case, report)
+            failures += checks.operations_done_once(cluster)
+            tally = _tally(cluster, report)
+        except Exception as error:  # whatever the product raises is a finding
+            failures.append(_crash(error))
+    return Result(case.seed, failures, dict(tally))
+
+
+def _build(case: Case, trace: Trace | None) -> Cluster:
+    cluster = Cluster(
+        case.links,
+        [*dict.fromkeys(who.partition("/")[2] for who in case.habits), PROBE],
+        seed=case.seed,
+        timing=case.timing,
+        retention_s=case.retention_s,
+        checkpoint_bytes=case.checkpoint_bytes,
+        trace=trace,
+    )
+    for who, habits in case.habits.items():
+        cluster.applications[who].habits = habits
+    return cluster
+
+
+def _play(cluster: Cluster, case: Case) -> None:
+    """Run until the last order is placed and the last fault is over."""
+    for strike in case.strikes:
+        cluster.faults.schedule(strike.fault, strike.step, STEP_PATIENCE_NS)
+    for request in case.requests:
+        requester = cluster.app(request.node, request.app)
+        cluster.at(request.at_s, requester.post, _place, requester, request)
+        name = order_name(request.node, request.app, request.id)
+        for meddling in request.meddling:
+            who = cluster.app(request.peer, request.app) if meddling.by_receiver else requester
+            cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
+    cluster.run(max((request.at_s for request in case.requests), default=0))
+    cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
+    cluster.loop.run_until(cluster.faults.healed_at)
+
+
+def _place(requester: ApplicationProcess, request: Request) -> None:
+    requester.player.place(request.peer, request.terms, id=request.id)
+
+
+def _meddle(who: ApplicationProcess, meddling: Meddling, name: str) -> None:
+    if meddling.verb == "cancel":
+        who.player.cancel_by_name(name)
+    else:
+        who.player.look_up(name)
+
+
+def _tally(cluster: Cluster, report: Report) -> Counter[str]:
+    tally = Counter(
+        f"orders {order.outcome}{f': {order.reason}' if order.reason else ''}"
+        for order in report.orders
+        if order.app != PROBE
+    )
+    tally["pairs delivered"] = report.pairs_delivered
+    tally["pairs one-sided"] = report.pairs_one_sided
+    tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))
+    tally.update({f"undecided: {doubt}": count for doubt, count in report.unverified.items()})
+    return tally
+
+
+def _crash(error: BaseException) -> Failure:
+    place = traceback.extract_tb(error.__traceback__)[-1]
+    kind = f"crash: {type(error).__name__} in {Path(place.filename).name}, {place.name}"
+    return Failure(kind, "".join(traceback.format_exception(error, limit=-8)))
+
+
+class _Alarms(logging.Handler):
+    """No fault in the model should make a process swallow an exception, or misread another."""
+
+    def __init__(self, failures: list[Failure]) -> None:
+        super().__init__(logging.WARNING)
+        self._failures = failures
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info and record.exc_info[1]:
+            self._failures.append(_crash(record.exc_info[1]))
+        elif record.name in ("entlink.client", "entlink.wire"):
+            self._failures.append(Failure("protocol_error", record.getMessage()))
+
+
+@contextmanager
+def _alarms(failures: list[Failure]) -> Iterator[None]:
+    logger, handler = logging.getLogger("entlink"), _Alarms(failures)
+    propagate, logger.propagate = logger.propagate, False
+    logger.addHandler(handler)
+    try:
+        yield
+    finally:
+        logger.removeHandler(handler)
+        logger.propagate = propagate
