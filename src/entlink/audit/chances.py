@@ -1,8 +1,7 @@
 """Promise 5: the chances stated at admission are true."""
 
 from collections.abc import Sequence
-
-import numpy as np
+from itertools import pairwise
 
 from entlink.audit.disruptions import Disruptions, applications
 from entlink.audit.report import Findings, Kind
@@ -35,13 +34,10 @@ def check_chances(
 
 def tail(probabilities: Sequence[float], at_least: int) -> float:
     """The exact chance that `at_least` of some independent events happen (Poisson-binomial)."""
-    counts = np.zeros(at_least + 1)  # the last entry gathers every higher count too
-    counts[0] = 1
-    for probability in probabilities:
-        moved = counts[:-1] * probability
-        counts[:-1] -= moved
-        counts[1:] += moved
-    return float(counts[-1])
+    reached = [1.0] + [0.0] * at_least  # the chance of at least 0, 1, ... events so far
+    for p in probabilities:
+        reached[1:] = [p * fewer + (1 - p) * same for fewer, same in pairwise(reached)]
+    return reached[-1]
 
 
 def _is_fair_trial(story: Story, ended: int, disruptions: Disruptions) -> bool:
