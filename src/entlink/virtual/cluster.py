@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
 
+from msgspec import json
+
 from entlink.audit import records
 from entlink.audit.check import audit
 from entlink.audit.links import LinkPhysics
@@ -134,7 +136,9 @@ class Cluster:
             )
             for name, k in self.links.items()
         }
-        return audit(self.history, self.truth, physics)
+        # Through JSON, so that the audit sees exactly what it would read from a file.
+        history = json.decode(json.encode(self.history), type=list[HistoryRecord])
+        return audit(history, self.truth, physics)
 
     def _rng(self, purpose: str) -> Random:
         return Random(f"{self._seed}/{purpose}")

@@ -66,7 +66,7 @@ def _draw_link(rng: Random, a: str, b: str) -> Link:
     emitters = rng.choice((1, qubits, qubits, rng.randint(1, qubits)))
     pairs_per_s = rng.choice((20, 100, 200, 200, 1000))
     success_prob = pairs_per_s / emitters / ATTEMPT_HZ
-    fidelity, decay_ms = rng.choice((0.98, 0.98, 0.93)), rng.choice((30, 300, 700, 700, 20_000))
+    fidelity, decay_ms = rng.choice((0.98, 0.98, 0.93)), rng.choice((30.0, 300, 700, 700, 2e4))
     if rng.random() < 0.2:
         fidelity, decay_ms = 1.0, PERFECT_DECAY_MS
     km = rng.choice((0.1, 2, 10, 40, 100))
