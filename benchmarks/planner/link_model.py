@@ -1,0 +1,310 @@
+"""One link, with its hardware, messages and applications reduced to delays.
+
+It drives a real policy through the interface that the node uses, about a hundred times faster
+than a virtual cluster, and counts the messages that the policy's decisions would cost.
+"""
+
+import heapq
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from itertools import count
+from random import Random
+
+from entlink.model.orders import Quote, Terms
+from entlink.model.physics import Calibration
+from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.planner.interface import Decision, Job, Policy, View
+
+
+@dataclass(frozen=True)
+class Delays:
+    """About what real processes show on one machine."""
+
+    message_ns: int = 300 * US
+    plan_ns: int = 400 * US
+    ready_ns: int = MS
+    handover_ns: int = 1300 * US
+    slow_handover_ns: int = 3 * MS
+    handover_spread: float = 0.33
+    """Of its logarithm."""
+
+
+NO_DELAYS = Delays(0, 0, 0, 0, 0, 0.0)
+
+
+@dataclass
+class Request:
+    """An order, and what became of it."""
+
+    at: int
+    flow: str
+    terms: Terms
+    weight: float = 1.0
+    quote: Quote | None = None
+    fulfilled: bool = False
+    ended: bool = False
+    pairs: int = 0
+    last_progress: int = 0
+    longest_standstill: int = 0
+
+    @property
+    def admitted(self) -> bool:
+        return self.quote is not None and self.quote.reason is None
+
+
+@dataclass
+class Costs:
+    counts: Counter[str] = field(default_factory=Counter)
+    admit_ns: list[int] = field(default_factory=list)
+    decide_ns: int = 0
+
+
+class LinkModel:
+    def __init__(self, link: Calibration, policy: Policy, seed: int, delays: Delays) -> None:
+        self.costs = Costs()
+        self._link, self._policy, self._delays = link, policy, delays
+        self._photons, self._luck = Random(f"photons {seed}"), Random(f"luck {seed}")
+        self._now = 0
+        self._events: list[tuple[int, int, Callable[..., None], tuple[object, ...]]] = []
+        self._sequence = count()
+        # The hardware.
+        self._hazard = self._photons.expovariate(1)  # what is left until the next success
+        self._occupied = self._stored = self._keep_until = self._report_at = self._within_ns = 0
+        self._unreported: list[int] = []
+        self._streams: dict[Job, tuple[int, int, int, int]] = {}  # until, first, weight, batch
+        self._made: Counter[Job] = Counter()
+        self._batches: Counter[Job] = Counter()
+        # The lead.
+        self._requests: dict[Job, Request] = {}
+        self._halves: list[int] = []
+        self._held: list[tuple[int, int]] = []
+        self._heard = self._heard_until = 0
+        self._wake_at = NEVER
+        self._plan: tuple[int, dict[Job, tuple[int, int, int, int]]] = (0, {})
+        self._reporting = (0, 0)
+
+    def run(self, requests: Iterable[Request], until: int) -> None:
+        for request in requests:
+            self._at(request.at + self._delays.message_ns, self._arrive, request)
+        self._at(until, self._events.clear)
+        while self._events:
+            rate = self._rate()
+            next_event = self._events[0][0]
+            if rate and (success := self._now + math.ceil(self._hazard / rate)) < next_event:
+                self._now, self._hazard = success, self._photons.expovariate(1)
+                self._succeed()
+            else:
+                self._hazard = max(self._hazard - rate * (next_event - self._now), 1e-12)
+                self._now, _, action, arguments = heapq.heappop(self._events)
+                action(*arguments)
+        for request in self._requests.values():
+            self._progress(request, 0)
+
+    def _at(self, when: int, action: Callable[..., None], *arguments: object) -> None:
+        heapq.heappush(
+            self._events, (max(when, self._now), next(self._sequence), action, arguments)
+        )
+
+    # The hardware
+
+    def _rate(self) -> float:
+        wanted = self._stored < self._keep_until or any(
+            self._made[job] < stream[0] for job, stream in self._streams.items()
+        )
+        free = min(self._link.emitters, self._link.qubits - self._occupied)
+        return wanted * free * self._link.emitter_rate / SECOND
+
+    def _succeed(self) -> None:
+        jobs = [job for job, s in self._streams.items() if self._made[job] < min(s[0], s[1])]
+        if not jobs and self._stored < self._keep_until:
+            self._stored += 1
+            self._occupied += 1
+            self._unreported.append(self._now)
+            self._report()
+            return
+        jobs = jobs or [job for job, s in self._streams.items() if self._made[job] < s[0]]
+        (job,) = self._luck.choices(jobs, [self._streams[job][2] for job in jobs])
+        until, first_until, _, batch_ns = self._streams[job]
+        self._made[job] += 1
+        self._batches[job] += 1
+        if self._made[job] in (until, first_until) or self._batches[job] == 2048:
+            self._close_batch(job)
+        elif self._batches[job] == 1:
+            self._at(self._now + batch_ns, self._batch_is_old, job, self._made[job])
+
+    def _batch_is_old(self, job: Job, first: int) -> None:
+        if self._made[job] - self._batches[job] + 1 == first:
+            self._close_batch(job)
+
+    def _close_batch(self, job: Job) -> None:
+        self._at(
+            self._now + self._delays.message_ns, self._measured, job, self._batches.pop(job, 0)
+        )
+
+    def _report(self) -> None:
+        if not self._unreported:
+            return
+        due = self._unreported[0] + self._within_ns
+        if self._stored >= self._report_at or due <= self._now:
+            self._at(
+                self._now + self._delays.message_ns, self._heralds, self._unreported, self._now
+            )
+            self._unreported = []
+        else:
+            self._at(due, self._report)
+
+    def _replan(self, keep_until: int, streams: dict[Job, tuple[int, int, int, int]]) -> None:
+        self._keep_until, self._streams = keep_until, streams
+
+    def _rearm(self, report_at: int, within_ns: int) -> None:
+        self._report_at, self._within_ns = report_at, within_ns
+        self._report()
+
+    def _free(self, qubits: int) -> None:
+        self._occupied -= qubits
+
+    # The lead
+
+    def _view(self) -> View:
+        self._held = [held for held in self._held if held[0] > self._now]
+        report_at, within_ns = self._reporting
+        if not (self._plan[0] > self._heard and within_ns and report_at > self._heard + 1):
+            self._heard_until = self._now
+        delays = self._delays
+        return View(
+            self._now,
+            self._halves.copy(),
+            self._heard_until,
+            self._held.copy(),
+            delays.handover_ns,
+            delays.slow_handover_ns,
+        )
+
+    def _arrive(self, request: Request) -> None:
+        terms = request.terms
+        margin_ns = terms.verdict_margin_ns if self._delays.handover_ns else 0
+        deadline = request.at + terms.deadline_ns - margin_ns
+        job = Job("", request.flow, request.weight, terms, deadline, terms.pairs, terms.pairs)
+        view, started = self._view(), time.thread_time_ns()
+        request.quote = self._policy.admit(job, view)
+        self.costs.admit_ns.append(time.thread_time_ns() - started)
+        if request.admitted:
+            self._requests[job], request.last_progress = request, self._now
+            self._at(self._now + self._delays.ready_ns, self._ready, job)
+            self._at(deadline, self._expire, job)
+        self._decide()
+
+    def _ready(self, job: Job) -> None:
+        job.ready = True
+        self._decide()
+
+    def _expire(self, job: Job) -> None:
+        if job in self._requests:
+            self._end(job)
+            self._decide()
+
+    def _end(self, job: Job) -> None:
+        self._requests.pop(job).ended = True
+        self._policy.remove(job)
+
+    def _heralds(self, halves: list[int], as_of: int) -> None:
+        self.costs.counts["reports"] += 1
+        self._halves += halves
+        self._heard, self._heard_until = self._heard + len(halves), as_of
+        self._decide()
+
+    def _measured(self, job: Job, pairs: int) -> None:
+        if pairs and job in self._requests:
+            self.costs.counts["batches"] += 1
+            self._commit(job, pairs, self._handover_ns())
+            self._decide()
+
+    def _woken(self, at: int) -> None:
+        if at == self._wake_at:
+            self.costs.counts["timers"] += 1
+            self._wake_at = NEVER
+            self._decide()
+
+    def _decide(self) -> None:
+        view, started = self._view(), time.thread_time_ns()
+        decision = self._policy.decide(view)
+        self.costs.decide_ns += time.thread_time_ns() - started
+        self.costs.counts["decisions"] += 1
+        for job, halves in decision.assign:
+            self._hand_over(job, halves)
+        if decision.drop:
+            self.costs.counts["drops"] += 1
+            self._take(decision.drop)
+            self._at(self._now + self._delays.plan_ns, self._free, len(decision.drop))
+        for job, _ in decision.fail:
+            self._end(job)
+        self._arm(decision)
+        if decision.wake_at != self._wake_at and decision.wake_at < NEVER:
+            self._at(decision.wake_at, self._woken, decision.wake_at)
+        self._wake_at = decision.wake_at
+
+    def _take(self, halves: list[int]) -> None:
+        for half in halves:
+            self._halves.remove(half)
+
+    def _handover_ns(self) -> int:
+        delays = self._delays
+        return int(delays.handover_ns * self._luck.lognormvariate(0, delays.handover_spread))
+
+    def _hand_over(self, job: Job, halves: list[int]) -> None:
+        assert job.ready and len(halves) <= job.credit
+        assert not job.terms.together or len(halves) == job.remaining
+        self.costs.counts["commits"] += 1
+        self._take(halves)
+        took_ns, delays = self._handover_ns(), self._delays
+        away_ns = job.terms.hold_ns + delays.plan_ns
+        self._held.append((self._now + delays.handover_ns + away_ns, len(halves)))
+        self._at(self._now + took_ns + away_ns, self._free, len(halves))
+        if self._now + took_ns > halves[0] + self._link.life_ns(job.terms.min_fidelity):
+            self._end(job)
+        else:
+            self._commit(job, len(halves), took_ns)
+
+    def _commit(self, job: Job, pairs: int, took_ns: int) -> None:
+        request = self._requests[job]
+        self._progress(request, pairs)
+        job.remaining = job.credit = job.remaining - pairs
+        if job.remaining <= 0:
+            request.fulfilled = self._now + took_ns + self._delays.ready_ns <= job.deadline
+            self._end(job)
+
+    def _progress(self, request: Request, pairs: int) -> None:
+        request.pairs += pairs
+        still_ns = self._now - request.last_progress
+        request.longest_standstill = max(request.longest_standstill, still_ns)
+        request.last_progress = self._now
+
+    def _arm(self, decision: Decision) -> None:
+        keep_until = self._heard + decision.stock - len(self._halves)
+        if decision.stock >= self._link.qubits:
+            keep_until = NEVER
+        elif keep_until <= self._heard:
+            keep_until = min(self._plan[0], self._heard)
+        streams = {}
+        for job, weight, first, batch_ns in decision.shares:
+            if job.ready:
+                first_until = job.terms.pairs - job.remaining + first if first else 0
+                streams[job] = (job.terms.pairs, first_until, weight, batch_ns)
+        replanned = (keep_until, streams) != self._plan
+        if replanned:
+            self.costs.counts["plans"] += 1
+            self._plan = (keep_until, streams)
+            self._at(self._now + self._delays.plan_ns, self._replan, *self._plan)
+        if keep_until > self._heard:
+            awaited, reporting = decision.report_at - len(self._halves), self._reporting
+            if awaited > 1 and decision.report_within_ns:
+                reporting = (self._heard + awaited, decision.report_within_ns)
+            elif reporting[1] and reporting[0] > self._heard + 1:
+                reporting = (0, 0)
+            if reporting != self._reporting:
+                self.costs.counts["arms"] += not replanned
+                self._reporting = reporting
+                self._at(self._now + self._delays.message_ns, self._rearm, *reporting)

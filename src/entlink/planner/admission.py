@@ -1,0 +1,214 @@
+"""Whether one order can be admitted: its chance, and what it would leave for others."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+from entlink.model.orders import Reason, Terms
+from entlink.model.time import MS, SECOND
+from entlink.planner.backlog import Entry
+from entlink.planner.fairness import Flow, Standing
+from entlink.planner.forecast import Forecast, Outlook
+from entlink.planner.interface import Job
+from entlink.planner.pacing import TURN_AFTER_NS
+from entlink.planner.placement import Placement, Placer
+from entlink.planner.state import LinkState
+
+MAX_CHANCE = 0.999
+MIN_ALLOWANCE = 0.0005
+MAX_QUEUE = 160
+MAX_GREEDY_QUEUE = 128
+"""Longer queues would make every answer slow. The last places are kept from floods."""
+BOOKING_NS = 300 * SECOND
+MAX_BOOKED = 0.75
+"""Orders longer than `BOOKING_NS` may take this much of a link. The rest is for newcomers."""
+MAX_LINGER_NS = 30 * MS
+MAX_LINGER_RISK = 0.01
+MAX_PROBES = 2
+RESERVE_SLACK = 1.25
+
+
+class Verdict(NamedTuple):
+    chance: float
+    reason: Reason | None
+    entry: Entry
+    placement: Placement | None = None
+    standing: Standing | None = None
+    cost_ns: float = 0.0
+    """The link time that it takes from others."""
+    miss_risk: float = 0.0
+    """The part of its risk that more time would not remove."""
+
+
+class Admission:
+    """Judges orders against one view of the link, and changes nothing."""
+
+    def __init__(self, state: LinkState, forecast: Forecast) -> None:
+        self._state = state
+        self._forecast = forecast
+        self._now = forecast.view.now
+        self._placer = Placer(forecast, state.queue)
+        self._booked = state.pacer.needed(state.queue, self._now)
+
+    def judge(self, job: Job) -> Verdict:
+        entry = self.entry(job)
+        if reason := self._impossible(entry):
+            return Verdict(0.0, reason, entry)
+        if job.terms.mode == "keep" and not job.terms.together and job.terms.pairs > 1:
+            lingering = replace(entry, linger_ns=self._linger_ns(entry))
+            if lingering.linger_ns:
+                verdict = self._judge(lingering)
+                if verdict.reason is None and verdict.chance >= 1 - MAX_LINGER_RISK:
+                    return verdict
+        return self._judge(entry)
+
+    def entry(self, job: Job) -> Entry:
+        life_ns = self._state.calibration.life_ns(job.terms.min_fidelity)
+        return Entry(job, life_ns, job.terms.mode == "keep", allowance=MIN_ALLOWANCE)
+
+    def job(self, terms: Terms, flow: str = "", weight: float = 1.0) -> Job:
+        """An order with these terms, as it would arrive now."""
+        transit_ns = self._forecast.view.handover_ns // 2
+        deadline = self._now + terms.deadline_ns - terms.verdict_margin_ns - transit_ns
+        return Job("", flow, weight, terms, deadline, terms.pairs, terms.pairs)
+
+    def idle_chance(self, terms: Terms) -> float:
+        """The chance of an order that finds the link empty."""
+        entry = self.entry(self.job(terms))
+        if self._impossible(entry):
+            return 0.0
+        return self._chance(entry, self._forecast.alone(entry))
+
+    def _impossible(self, entry: Entry) -> Reason | None:
+        terms = entry.job.terms
+        if entry.life_ns < 0:
+            return Reason.FIDELITY_UNREACHABLE
+        if entry.stored and terms.together and terms.pairs > self._state.source.qubits:
+            return Reason.TOO_FEW_QUBITS
+        return None
+
+    def _chance(self, entry: Entry, outlook: Outlook) -> float:
+        in_time = 1 - outlook.risk(entry.reserve_ns)
+        return min(in_time * (1 - self._forecast.miss_risk(entry) - MIN_ALLOWANCE), MAX_CHANCE)
+
+    def _judge(self, entry: Entry) -> Verdict:
+        state, job, terms = self._state, entry.job, entry.job.terms
+        work_ns = self._forecast.alone(entry).work.mean
+        entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
+        cost_ns = work_ns + self._holding_cost(entry)
+        standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
+        # A brief order that finds no stored one ahead need leave no room: the link would be idle.
+        yields = work_ns > TURN_AFTER_NS or any(other.stored for other in state.queue)
+        if yields:
+            entry.reserve_ns = self._reserve_ns(entry, standing)
+        placement = self._placer.place(entry, 1 - terms.confidence)
+        chance = self._chance(entry, placement.outlook)
+        reason = None
+        if chance < terms.confidence:
+            entry.reserve_ns = 0.0
+            chance = self._chance(entry, placement.outlook)
+            if chance >= terms.confidence:
+                reason = Reason.OVER_SHARE
+            elif self.idle_chance(terms) < terms.confidence:
+                reason = Reason.HOPELESS
+            else:
+                reason = Reason.OVERLOADED
+        elif len(state.queue) >= (MAX_GREEDY_QUEUE if standing.greedy else MAX_QUEUE):
+            reason = Reason.TOO_MANY_ORDERS
+        elif (
+            self._overbooks(entry, work_ns)
+            or self._hoards(entry, standing)
+            or (standing.greedy and entry.stored and state.pacer.behind(self._now))
+            or (yields and self._crowds_out(entry, placement, standing))
+        ):
+            reason = Reason.OVER_SHARE
+        else:
+            extra = min(state.wanted_allowance.value(self._now), chance - terms.confidence)
+            entry.allowance += extra
+            chance = max(chance - extra, terms.confidence)
+        miss_risk = self._forecast.miss_risk(entry) + MIN_ALLOWANCE
+        return Verdict(chance, reason, entry, placement, standing, cost_ns, miss_risk)
+
+    def _holding_cost(self, entry: Entry) -> float:
+        """Qubits that are away for long slow other orders by more than their number says."""
+        terms, qubits = entry.job.terms, self._state.source.qubits
+        if not entry.stored:
+            return 0.0
+        return terms.hold_ns * min(2 * terms.pairs / qubits, 1.0)
+
+    def _linger_ns(self, entry: Entry) -> int:
+        """How long its pairs may wait to share a commit, at little cost in qubits or in life."""
+        source, view = self._state.source, self._forecast.view
+        spare_life_ns = entry.life_ns * 3 // 4 - 2 * view.slow_handover_ns
+        linger_ns = min(MAX_LINGER_NS, spare_life_ns, entry.job.terms.deadline_ns // 6)
+        occupied_ns = self._forecast.occupied_ns(entry)
+        least = source.throughput(source.qubits, occupied_ns)
+        least *= 0.95 if self._state.busy.value(self._now) > 0.6 else 0.8
+        while linger_ns * source.full_rate > 0.5:
+            if source.throughput(source.qubits, occupied_ns + linger_ns * 2 / 3) >= least:
+                return linger_ns >> 18 << 18  # coarse, so that like orders share a forecast
+            linger_ns = linger_ns * 2 // 3
+        return 0
+
+    def _reserve_ns(self, entry: Entry, standing: Standing) -> float:
+        """The time that it must yield to underserved flows with nearer deadlines, and to keys."""
+        span_ns = entry.job.deadline - self._now
+        steady_ns = self._booked * max(span_ns - TURN_AFTER_NS, 0) if entry.stored else 0.0
+        burst_ns = 0.0
+        for flow, owed in standing.underserved:
+            if (lead_ns := entry.job.terms.deadline_ns - flow.terms.deadline_ns) > 0:
+                steady_ns += owed * lead_ns
+                burst_ns = max(burst_ns, min(3 * flow.work_ns, lead_ns / 4))
+        most = max(1 - standing.share, self._booked if entry.stored else 0.0)
+        return min(steady_ns * RESERVE_SLACK + burst_ns, most * span_ns)
+
+    def _overbooks(self, entry: Entry, work_ns: float) -> bool:
+        if entry.job.deadline - self._now < BOOKING_NS:
+            return False
+        rate, booked = self._state.source.full_rate, work_ns / (entry.job.deadline - self._now)
+        for other in self._state.queue:
+            if (left_ns := other.job.deadline - self._now) >= BOOKING_NS:
+                booked += other.job.remaining / rate / left_ns
+        return booked > MAX_BOOKED
+
+    def _hoards(self, entry: Entry, standing: Standing) -> bool:
+        """Whether its hold would leave an underserved flow too few qubits."""
+        if not entry.stored:
+            return False
+        hold_ns = entry.job.terms.hold_ns
+        flows = [f for f, _ in standing.underserved if hold_ns > f.terms.deadline_ns / 4]
+        for probe in self._probes(flows):
+            brief_ns = probe.job.terms.deadline_ns / 4
+            taken = sum(n for until, n in self._forecast.view.held if until - self._now > brief_ns)
+            for other in (*self._state.queue, entry):
+                if other.stored and other.job.terms.hold_ns > brief_ns:
+                    taken += other.job.remaining
+            if taken >= self._state.source.qubits:
+                return True
+            added = self._forecast.alone(probe, taken).risk() - self._forecast.alone(probe).risk()
+            if added > (1 - probe.job.terms.confidence) / 4:
+                return True
+        return False
+
+    def _crowds_out(self, entry: Entry, placement: Placement, standing: Standing) -> bool:
+        """Whether an underserved flow's next order would be refused, were it to come now."""
+        if not (standing.greedy and standing.contended and standing.underserved):
+            return False
+        queue = self._state.queue.copy()
+        queue.insert(placement.position, entry)
+        placer = Placer(self._forecast, queue)
+        for probe in self._probes([flow for flow, _ in standing.underserved]):
+            confidence = probe.job.terms.confidence
+            if self._chance(probe, placer.place(probe, 1 - confidence).outlook) < confidence:
+                return True
+        return False
+
+    def _probes(self, flows: list[Flow]) -> list[Entry]:
+        """Stand-ins for the next orders of those flows that are hardest to fit in."""
+        shapes = sorted(
+            dict.fromkeys(
+                (flow.terms, flow.terms.deadline_ns - 2 * flow.work_ns) for flow in flows
+            ),
+            key=lambda pair: pair[1],
+        )
+        distinct = list(dict.fromkeys(terms for terms, _ in shapes))
+        return [self.entry(self.job(terms)) for terms in distinct[:MAX_PROBES]]

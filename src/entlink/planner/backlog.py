@@ -1,0 +1,31 @@
+"""What the planner remembers of each admitted order."""
+
+from dataclasses import dataclass
+
+from entlink.model.time import NEVER
+from entlink.planner.interface import Job
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    """An order's place in the queue. The link serves entries from the front."""
+
+    job: Job
+    life_ns: int
+    """How long a pair stays good enough for it."""
+    stored: bool
+    linger_ns: int = 0
+    """How long its one-by-one pairs may wait for each other, to share a commit."""
+    reserve_ns: float = 0.0
+    """Link time that it will yield to more urgent orders. Its stated chance allows for that."""
+    allowance: float = 0.0
+    """Risk that others may add by going ahead of it. Its stated chance allows for that too."""
+    turn_until: int = NEVER
+    """A measured order goes before stored ones until it has only this many pairs left."""
+    churns: bool = False
+    """Whether halves are likely to expire before its set is complete."""
+
+    @property
+    def stalled(self) -> bool:
+        """Whether its readers have no room, so that the link passes it by."""
+        return self.job.ready and self.job.credit <= 0

@@ -1,0 +1,137 @@
+"""Gives stored halves to orders, drops the useless ones, and says what to store next."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from entlink.model.time import MS, NEVER
+from entlink.planner.backlog import Entry
+from entlink.planner.interface import Decision, View
+from entlink.planner.physics import Source
+
+WARM_DROP_FRACTION = 0.12
+"""A warm memory drops, with each half that expires, those in this last part of their life."""
+MIN_TICK_NS = MS // 2
+
+
+class Dispatcher:
+    """Fills in the stored-pair part of one decision.
+
+    No half belongs to an order before its commit, so whatever one order leaves, by failing or by
+    needing better, passes to the next.
+    """
+
+    def __init__(self, source: Source, view: View, unheard_ns: int = 0) -> None:
+        self.decision = Decision()
+        self.head: Entry | None = None
+        """The first entry that still lacks halves."""
+        self._source = source
+        self._view = view
+        self._unheard_ns = unheard_ns
+        self._free = view.halves.copy()  # those that nobody has taken or claimed
+        self._claimed = 0
+        self._lacking = 0
+
+    def serve(self, entries: Iterable[Entry]) -> None:
+        """Hand out the halves in queue order."""
+        decision = self.decision
+        for entry in entries:
+            job = entry.job
+            wanted = min(job.remaining, job.credit) if job.ready else job.remaining
+            if job.terms.together and wanted < job.remaining:
+                continue
+            start = bisect_right(self._free, self._oldest_usable(entry.life_ns))
+            halves = self._free[start : start + wanted]
+            lacking = wanted - len(halves)
+            if lacking and job.terms.together and self.head is None and halves:
+                doomed = self._doomed(entry, halves)
+                start, halves, lacking = start + doomed, halves[doomed:], lacking + doomed
+            del self._free[start : start + len(halves)]
+            if halves and job.ready and not (lacking and job.terms.together):
+                decision.assign.append((job, halves))
+            elif halves:
+                self._claimed += len(halves)
+                if job.terms.together and self._crowded(len(halves)):
+                    self._wake_when_stale(halves[0], entry.life_ns)
+            if lacking and self.head is None:
+                self.head = entry
+                decision.report_at = lacking
+            self._lacking += lacking
+            if not self._free and self._lacking >= self._source.qubits:
+                break
+
+    def finish(self, patience_ns: int, warm_life_ns: int = 0) -> Decision:
+        """Settle what is left. `patience_ns` is how stale the planner's knowledge may get.
+
+        With a `warm_life_ns`, keep the memory full of halves of that life for orders yet to come.
+        """
+        decision, head, source = self.decision, self.head, self._source
+        if head is None and warm_life_ns:
+            self._keep_warm(warm_life_ns, patience_ns)
+            return decision
+        if head is None or self._crowded(len(self._free) + self._claimed):
+            decision.drop, self._free = self._free, []
+        kept = self._claimed + len(self._free)
+        if head is None:
+            return decision
+        always = warm_life_ns or head.churns
+        decision.stock = source.qubits if always else kept + self._lacking
+        decision.report_at += kept
+        if not head.job.terms.together:
+            decision.report_within_ns = head.linger_ns
+        else:
+            within_ns = min(patience_ns, head.life_ns - 2 * self._view.slow_handover_ns)
+            decision.report_within_ns = within_ns if within_ns * source.full_rate > 0.7 else 0
+        return decision
+
+    def _keep_warm(self, life_ns: int, patience_ns: int) -> None:
+        decision, free = self.decision, self._free
+        oldest = self._oldest_usable(life_ns)
+        if free and free[0] <= oldest:
+            stale = bisect_right(free, oldest + int(life_ns * WARM_DROP_FRACTION))
+            decision.drop, free = free[:stale], free[stale:]
+        if free:
+            self._wake_when_stale(free[0], life_ns)
+        decision.stock = self._source.qubits
+        decision.report_at = NEVER
+        decision.report_within_ns = min(patience_ns, life_ns // 4)
+
+    def _oldest_usable(self, life_ns: int) -> int:
+        """A half made after this time can still be handed over."""
+        return self._view.now + self._view.slow_handover_ns - life_ns
+
+    def _wake_when_stale(self, half: int, life_ns: int) -> None:
+        stale_at = max(half + life_ns - self._view.slow_handover_ns, self._view.now + MIN_TICK_NS)
+        self.decision.wake_at = min(self.decision.wake_at, stale_at, NEVER)
+
+    def _crowded(self, halves: int) -> bool:
+        """Whether that many halves, and the head's next ones, keep emitters from attempting."""
+        taken = halves + sum(count for _, count in self._view.held)
+        coming = self.head.job.remaining if self.head else 0
+        return self._source.qubits - taken - coming < self._source.emitters
+
+    def _doomed(self, entry: Entry, halves: list[int]) -> int:
+        """How many of the oldest halves are worth less than their qubits would be, attempting.
+
+        Dropping them early gains no time, but lets one message do for several.
+        """
+        source, pairs = self._source, entry.job.remaining
+        oldest = self._oldest_usable(entry.life_ns)
+        doomed = 0
+        for half in halves:
+            free = source.qubits - len(halves) + doomed
+            if free >= source.emitters:
+                break
+            left_ns, lacking = half - oldest, pairs - len(halves) + doomed
+            expected = source.rate(free) * (left_ns + self._unheard_ns)
+            if expected >= lacking or _at_least(lacking, expected) >= source.emitter_rate * left_ns:
+                break
+            doomed += 1
+        # Wait until the first has nearly expired: more will have joined it by then.
+        return doomed if doomed and halves[0] - oldest < entry.life_ns // 5 else 0
+
+
+def _at_least(count: int, mean: float) -> float:
+    """An upper bound on the chance of `count` Poisson events or more, for a smaller `mean`."""
+    exactly = math.exp(count * math.log(mean) - mean - math.lgamma(count + 1)) if mean > 0 else 0.0
+    return exactly / (1 - mean / (count + 1))

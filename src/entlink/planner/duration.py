@@ -1,0 +1,118 @@
+"""Random durations, kept as three cumulants and read as shifted gamma distributions.
+
+Cumulants add when durations follow one another, at any time scale. The gamma family is exact for
+the two extremes that a link produces: a count of Poisson successes, and the wait for a rare event.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+MIN_SKEW = 0.1
+"""Less would need long series. Rounding skew up only thickens the late tail."""
+NEGLIGIBLE = 1e-9
+_PRECISION = 1e-10
+
+
+class Duration(NamedTuple):
+    """In nanoseconds."""
+
+    mean: float
+    variance: float = 0.0
+    third: float = 0.0
+
+    def then(self, other: "Duration") -> "Duration":
+        """This, followed by an independent `other`."""
+        return Duration(self[0] + other[0], self[1] + other[1], self[2] + other[2])
+
+    def plus(self, fixed_ns: float) -> "Duration":
+        return Duration(self[0] + fixed_ns, self[1], self[2])
+
+    @property
+    def usual_limit(self) -> float:
+        """A time that is seldom exceeded, by which to compare durations."""
+        return self[0] + 2 * math.sqrt(self[1])
+
+    def exceeds(self, limit_ns: float) -> float:
+        """The chance of lasting longer than `limit_ns`."""
+        if self.variance <= 0:
+            return float(self.mean > limit_ns)
+        shape, scale = self._gamma()
+        return _upper_gamma(shape, shape + (limit_ns - self.mean) / scale)[0]
+
+    def past(self, limit_ns: float) -> tuple[float, "Duration"]:
+        """The chance of lasting longer than `limit_ns`, and the whole duration if it does."""
+        if self.variance <= 0:
+            return float(self.mean > limit_ns), self
+        shape, scale = self._gamma()
+        above = (limit_ns - self.mean) / scale
+        x = shape + above
+        chance, edge = _upper_gamma(shape, x)
+        if chance > 1 - NEGLIGIBLE:
+            return 1.0, self
+        if chance < NEGLIGIBLE:
+            return 0.0, stages(1, 1 / scale).plus(limit_ns)
+        # Moments of the excess, by Stein's identity for the gamma distribution.
+        m1 = edge / chance - above
+        m2 = (1 - above) * m1 + x
+        m3 = (2 - above) * m2 + 2 * x * m1
+        variance, third = max(m2 - m1 * m1, 0.0), m3 - 3 * m1 * m2 + 2 * m1**3
+        return chance, Duration(limit_ns + m1 * scale, variance * scale**2, third * scale**3)
+
+    def quantile(self, risk: float) -> float:
+        """A time that is exceeded with a chance of at most `risk`, and not much less."""
+        spread = math.sqrt(self.variance)
+        low, high = self.mean - 4 * spread, self.mean + spread
+        while self.exceeds(high) > max(risk, NEGLIGIBLE):
+            low, high = high, high + 2 * (high - self.mean)
+        while high - low > spread / 32 + 1e-9 * abs(high):
+            middle = (low + high) / 2
+            low, high = (middle, high) if self.exceeds(middle) > risk else (low, middle)
+        return high
+
+    def _gamma(self) -> tuple[float, float]:
+        _, variance, third = self
+        scale = max(third / variance, MIN_SKEW * math.sqrt(variance)) / 2
+        return variance / (scale * scale), scale
+
+
+INSTANT = Duration(0.0)
+FOREVER = Duration(1e24)
+
+
+def stages(count: float, rate: float) -> Duration:
+    """The time to `count` Poisson successes, at `rate` a nanosecond."""
+    return Duration(count / rate, count / rate**2, 2 * count / rate**3)
+
+
+def mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
+    """One of `parts`, by weights that sum to 1. A negative weight takes a case back out."""
+    mean = variance = third = 0.0
+    for weight, part in parts:
+        mean += weight * part[0]
+    for weight, (part_mean, part_variance, part_third) in parts:
+        offset = part_mean - mean
+        variance += weight * (part_variance + offset * offset)
+        third += weight * (part_third + offset * (3 * part_variance + offset * offset))
+    return Duration(mean, max(variance, 0.0), third)
+
+
+def _upper_gamma(a: float, x: float) -> tuple[float, float]:
+    """The regularised upper incomplete gamma function Q(a, x), and x^a·e^−x / Γ(a)."""
+    if x <= 0:
+        return 1.0, 0.0
+    edge = math.exp(a * math.log(x) - x - math.lgamma(a))
+    if edge < 1e-13 * min(a, 1):
+        return float(x < a), edge
+    if x < a + 4:
+        term = total = 1 / a
+        while term > total * _PRECISION:
+            a += 1
+            term *= x / a
+            total += term
+        return max(1 - edge * total, 0.0), edge
+    # Legendre's continued fraction, from the inside out.
+    fraction, base = 0.0, x + 1 - a
+    for i in range(8 + int(min(2 * math.sqrt(a) + 4, 12 * x / base)), 0, -1):
+        fraction = i * (a - i) / (base + 2 * i + fraction)
+    return edge / (base + fraction), edge

@@ -1,0 +1,103 @@
+"""Who has been asking for how much of a link, and for whom an order must leave room."""
+
+import math
+from dataclasses import dataclass
+
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+
+DEMAND_WINDOW_NS = 3 * SECOND
+USAGE_WINDOW_NS = 20 * SECOND
+FORGET_AFTER_NS = 60 * SECOND
+TOLERANCE_NS = 0.6 * SECOND
+"""How far one flow's usage may run ahead of another's, so that equals do not hinder each other."""
+MAX_FLOWS = 128
+MAX_CHARGE_NS = DEMAND_WINDOW_NS
+"""One order adds at most a whole link's worth of demand."""
+
+
+@dataclass(slots=True)
+class Flow:
+    """An application at one end. Both amounts are link time, and fade with age."""
+
+    weight: float
+    terms: Terms
+    """Of its latest order, which stands for its next."""
+    work_ns: float
+    last_seen: int
+    demand_ns: float = 0.0
+    usage_ns: float = 0.0
+
+    @property
+    def demand(self) -> float:
+        """The fraction of the link that it asks for."""
+        return self.demand_ns / DEMAND_WINDOW_NS
+
+
+@dataclass(slots=True)
+class Standing:
+    """Where one order's flow stands among the others."""
+
+    share: float
+    """The fraction of the link that its weight entitles it to."""
+    greedy: bool
+    """It asks for more than that."""
+    contended: bool
+    """All flows together ask for more than the link has."""
+    underserved: list[tuple[Flow, float]]
+    """Flows that have had clearly less than it, least first, each with the fraction owed to it."""
+
+
+class Flows:
+    def __init__(self) -> None:
+        self._flows: dict[str, Flow] = {}  # least recently seen first
+        self._as_of = 0
+
+    def standing(
+        self, name: str, weight: float, cost_ns: float, booked: float, now: int
+    ) -> Standing:
+        """For an order that costs `cost_ns`, when measured orders need `booked` of the link."""
+        demand_fade, usage_fade = self._fading(now)
+        own = self._flows.get(name)
+        others = [
+            flow
+            for flow in self._flows.values()
+            if flow is not own and now - flow.last_seen < FORGET_AFTER_NS
+        ]
+        weights = weight + sum(flow.weight for flow in others)
+        demand = own.demand * demand_fade if own else 0.0
+        total = booked + demand + sum(flow.demand for flow in others) * demand_fade
+        usage_ns = (own.usage_ns * usage_fade if own else 0.0) + cost_ns
+        underserved = [
+            (flow, min(flow.demand * demand_fade, flow.weight / weights))
+            for flow in others
+            if (usage_ns / weight - flow.usage_ns * usage_fade / flow.weight)
+            * min(weight, flow.weight)
+            > TOLERANCE_NS
+        ]
+        underserved.sort(key=lambda pair: pair[0].usage_ns / pair[0].weight)
+        share = weight / weights
+        greedy = demand > min(share, max(1 - booked, 0.0) / 2 if booked else 1.0)
+        return Standing(share, greedy, total > 1, underserved)
+
+    def asked(
+        self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
+    ) -> None:
+        demand_fade, usage_fade = self._fading(now)
+        self._as_of = now
+        for flow in self._flows.values():
+            flow.demand_ns *= demand_fade
+            flow.usage_ns *= usage_fade
+        flow = self._flows.pop(name, Flow(weight, terms, cost_ns, now))
+        flow.weight, flow.terms, flow.work_ns, flow.last_seen = weight, terms, cost_ns, now
+        flow.demand_ns += min(cost_ns, MAX_CHARGE_NS)
+        if admitted:
+            flow.usage_ns += min(cost_ns, USAGE_WINDOW_NS)
+        self._flows[name] = flow
+        oldest = next(iter(self._flows))
+        if len(self._flows) > MAX_FLOWS or now - self._flows[oldest].last_seen > FORGET_AFTER_NS:
+            del self._flows[oldest]
+
+    def _fading(self, now: int) -> tuple[float, float]:
+        age = max(now - self._as_of, 0)
+        return math.exp(-age / DEMAND_WINDOW_NS), math.exp(-age / USAGE_WINDOW_NS)

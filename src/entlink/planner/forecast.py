@@ -1,0 +1,276 @@
+"""When each order in a queue will finish, and how likely it is to be late."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from entlink.model.time import SECOND
+from entlink.planner.backlog import Entry
+from entlink.planner.duration import INSTANT, Duration, mixture, stages
+from entlink.planner.interface import View
+from entlink.planner.physics import Source
+
+BASE_MISS = 0.0005
+"""The chance allowed to every order for a message or a process that is unusually late."""
+SLOW_HANDOVER_SHARE = 0.01
+"""How many hand-overs are slower than `View.slow_handover_ns`."""
+MAX_CACHED_SHAPES = 512
+MAX_HOLD_GROUPS = 4
+_SAFE_SIGMAS = 12
+_NOTICEABLE_RISK = 0.003
+
+Holds = tuple[tuple[float, int], ...]
+"""(in how long, how many) for qubits that will come back, soonest first."""
+Shape = tuple[bool, int, int, int]
+"""Together or not, pairs, qubits, and the life of a half or the time that it keeps its qubit."""
+
+
+class Storing(NamedTuple):
+    """What the hardware was last asked to store pairs for."""
+
+    head: Entry | None
+    """None if only to keep the memory warm."""
+    report_within_ns: int
+
+    def unheard_ns(self, view: View) -> int:
+        """For how long successes may have gone unreported."""
+        return min(max(view.now - view.heard_until, 0), self.report_within_ns)
+
+
+class Outlook(NamedTuple):
+    """One entry's prospects. Times run from now."""
+
+    work: Duration
+    finish: Duration
+    due_ns: float
+
+    def risk(self, reserve_ns: float = 0.0) -> float:
+        limit, finish = self.due_ns - reserve_ns, self.finish
+        slack = limit - finish.mean
+        if slack > 0 and slack * slack > _SAFE_SIGMAS**2 * finish.variance > finish.third / slack:
+            return 0.0
+        return finish.exceeds(limit)
+
+
+class Forecast:
+    """Predictions from one view of a link.
+
+    `shapes` is a cache that outlives the view.
+    """
+
+    def __init__(
+        self, source: Source, view: View, shapes: dict[Shape, Duration], storing: Storing | None
+    ) -> None:
+        self.source = source
+        self.view = view
+        self._shapes = shapes
+        self._storing = storing
+        self._handover = _round_up(view.handover_ns)
+        self._slow = _round_up(view.slow_handover_ns)
+        self._hop = self._handover // 4  # one message: a plan, a herald or a release
+        self._holds: Holds = _merged(
+            sorted((max(until - view.now, self._hop), count) for until, count in view.held)
+        )
+        self._heads: dict[Entry, tuple[Duration, list[int]]] = {}
+        self._works: dict[tuple[Shape, Holds], Duration] = {}
+
+    def walk(self, queue: Sequence[Entry]) -> list[Outlook]:
+        """The prospects of every entry, if the link serves them in this order."""
+        now, finale = self.view.now, self._finale_ns
+        clock, holds = Duration(0 if self._storing else self._hop), self._holds
+        halves, first = self.view.halves, True
+        outlooks: list[Outlook] = []
+        latest_due, previous = 0.0, None
+        for entry in queue:
+            job = entry.job
+            due = job.deadline - now - finale
+            if entry.stalled:
+                outlooks.append(Outlook(INSTANT, INSTANT, due))
+                continue
+            if first and entry.stored:
+                work, halves = self._head_work(entry, halves, holds)
+                first = work is INSTANT
+            else:
+                work, first = self._work(entry, holds), False
+            finish = clock.then(work)
+            if previous is not None:
+                finish = self._relieved(finish, work, entry, *previous)
+            outlook = Outlook(
+                work, finish if job.ready else _not_before(finish, self._hop * 3), due
+            )
+            outlooks.append(outlook)
+            risky = due >= latest_due and finish.usual_limit * 2 - finish.mean > due
+            previous = (entry, outlook) if risky else None
+            clock, latest_due = finish, max(latest_due, due)
+            holds = self._holds_after(entry, work.mean, holds)
+        return outlooks
+
+    def alone(self, entry: Entry, taken: int = 0) -> Outlook:
+        """Its prospects, were it new, on an empty link that lacks `taken` qubits."""
+        work = self._cold(self._shape(entry), taken)
+        terms = entry.job.terms
+        due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns
+        return Outlook(work, work.plus(self._hop), due)
+
+    def miss_risk(self, entry: Entry) -> float:
+        """The chance that the order has its pairs in time, but a hand-over comes too late."""
+        if not entry.stored:
+            return BASE_MISS
+        terms = entry.job.terms
+        window = min(entry.life_ns - entry.linger_ns, SECOND // 5)
+        # Hand-over times have a long tail. Take it to fall with the fourth power.
+        miss = SLOW_HANDOVER_SHARE * min(self._slow / max(window, 1), 1.0) ** 4
+        if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
+            miss += SLOW_HANDOVER_SHARE * min(terms.pairs * self._slow / max(window, 1) / 3, 1.0)
+            return BASE_MISS + miss
+        commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
+        return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
+
+    def occupied_ns(self, entry: Entry) -> int:
+        """From a commit until its qubits attempt again."""
+        return self._handover + entry.job.terms.hold_ns + 2 * self._hop
+
+    @property
+    def _finale_ns(self) -> float:
+        """From an order's last success until its requester hears that it is complete."""
+        return 1.5 * self._handover + self._slow / 4
+
+    def _shape(self, entry: Entry) -> Shape:
+        job, qubits = entry.job, self.source.qubits
+        if not entry.stored:
+            return False, job.remaining, qubits, 0
+        usable_ns = entry.life_ns - self._slow - self._hop
+        if job.terms.together or usable_ns <= 0:
+            return True, job.remaining, qubits, usable_ns
+        return False, job.remaining, qubits, self.occupied_ns(entry) + entry.linger_ns * 2 // 3
+
+    def _cold(self, shape: Shape, taken: int, expiries: Sequence[float] = ()) -> Duration:
+        together, pairs, qubits, time_ns = shape
+        qubits -= taken
+        if expiries:
+            return self.source.together(pairs, qubits, time_ns, expiries)
+        if not together and not time_ns and qubits > 0:
+            return stages(pairs, self.source.rate(qubits))
+        key = (together, pairs, qubits, time_ns)
+        if (work := self._shapes.get(key)) is None:
+            if len(self._shapes) >= MAX_CACHED_SHAPES:
+                self._shapes.clear()
+            serve = self.source.together if together else self.source.one_by_one
+            work = self._shapes[key] = serve(pairs, qubits, time_ns)
+        return work
+
+    def _work(self, entry: Entry, holds: Holds) -> Duration:
+        key = (self._shape(entry), holds)
+        if (work := self._works.get(key)) is None:
+            work = self._works[key] = self._hindered(*key)
+        return work
+
+    def _head_work(
+        self, entry: Entry, halves: list[int], holds: Holds
+    ) -> tuple[Duration, list[int]]:
+        """The work of an entry that has first call on `halves`, and the halves that it leaves."""
+        at_front = halves is self.view.halves
+        if at_front and entry in self._heads:
+            return self._heads[entry]
+        now, shape = self.view.now, self._shape(entry)
+        together, pairs, qubits, time_ns = shape
+        usable_ns = entry.life_ns - self._slow - (0 if entry.job.ready else self._hop * 3)
+        usable = halves[bisect_right(halves, now - usable_ns) :]
+        if len(usable) >= pairs:
+            return INSTANT, usable[pairs:]
+        # Attempts have gone on since the last report, but have not completed the old head.
+        storing, unheard_ns = self._storing, 0
+        if storing and storing.head in (entry, None):
+            unheard_ns = storing.unheard_ns(self.view)
+        if together:
+            expiries = [at + time_ns - now + unheard_ns for at in usable]
+            work = self._hindered(shape, holds, expiries)
+        else:
+            work = self._hindered((False, pairs - len(usable), qubits, time_ns), holds)
+        if unheard_ns and storing and storing.head:
+            work = work.past(unheard_ns)[1]
+        work = work.plus(-unheard_ns)
+        if at_front:
+            self._heads[entry] = work, []
+        return work, []
+
+    def _hindered(self, shape: Shape, holds: Holds, expiries: Sequence[float] = ()) -> Duration:
+        """An order's work while some qubits are still away."""
+        if not holds:
+            return self._cold(shape, 0, expiries)
+        together, pairs, qubits, time_ns = shape
+        brief_ns = self._cold(shape, 0).mean / 2
+        if together:
+            brief_ns = min(brief_ns, time_ns / 2)
+        split = bisect_right(holds, (brief_ns, qubits))
+        away = min(sum(count for _, count in holds[split:]), qubits)
+        # Brief holds only slow the first few successes.
+        delay, since = 0.0, 0.0
+        rate, free = self.source.rate, qubits - away - len(expiries)
+        taken = sum(count for _, count in holds[:split])
+        for until, count in holds[:split]:
+            made = rate(max(free - taken, 0)) * (until + since) / 2 if together else 0
+            if free - made > 0:
+                delay += (until - since) * (
+                    1 - rate(max(free - made - taken, 0)) / rate(free - made)
+                )
+            since, taken = until, taken - count
+        # For long ones, take the best of doing without, and of a slow start until some are back.
+        without = self._cold(shape, away)
+        best, best_away, best_delay = without.usual_limit + delay, away, delay
+        still_away = away
+        for until, count in holds[split:]:
+            still_away = max(still_away - count, 0)
+            with_them = self._cold(shape, still_away)
+            wait = until * (1 - with_them.mean / without.mean) + delay
+            if with_them.usual_limit + wait < best:
+                best, best_away, best_delay = with_them.usual_limit + wait, still_away, wait
+        later = [expiry - best_delay for expiry in expiries if expiry > best_delay]
+        return self._cold(shape, best_away, later).plus(best_delay)
+
+    def _holds_after(self, entry: Entry, elapsed_ns: float, holds: Holds) -> Holds:
+        later = [(until - elapsed_ns, count) for until, count in holds if until > elapsed_ns]
+        if entry.stored:
+            occupied, pairs = self.occupied_ns(entry), min(entry.job.remaining, self.source.qubits)
+            if not entry.job.terms.together and pairs > 1 and elapsed_ns > occupied:
+                # Only its last pairs are still held, on average for half of their time.
+                pairs = min(pairs, round(1 + entry.job.remaining * occupied / elapsed_ns / 2))
+            later.append((occupied, pairs))
+            later.sort()
+        return _merged(later)
+
+    @staticmethod
+    def _relieved(
+        finish: Duration, work: Duration, entry: Entry, before: Entry, outlook: Outlook
+    ) -> Duration:
+        """Correct `finish` for the case that the entry before fails, and so stops at its deadline."""
+        chance, late = outlook.finish.past(outlook.due_ns)
+        if chance < _NOTICEABLE_RISK:
+            return finish
+        mine, its = entry.job.terms, before.job.terms
+        inherits = (
+            mine.together
+            and its.together
+            and mine.pairs == its.pairs
+            and entry.life_ns >= before.life_ns
+        )
+        instead = late if inherits else work.plus(max(outlook.due_ns, 0))
+        return mixture(((1.0, finish), (-chance, late.then(work)), (chance, instead)))
+
+
+def _merged(holds: list[tuple[float, int]]) -> Holds:
+    """Bound the number of holds by extending each to the next where that adds the least."""
+    while len(holds) > MAX_HOLD_GROUPS:
+        i = min(range(len(holds) - 1), key=lambda i: (holds[i + 1][0] - holds[i][0]) * holds[i][1])
+        holds[i : i + 2] = [(holds[i + 1][0], holds[i][1] + holds[i + 1][1])]
+    return tuple(holds)
+
+
+def _not_before(finish: Duration, earliest_ns: float) -> Duration:
+    return finish if finish.mean >= earliest_ns else finish._replace(mean=earliest_ns)
+
+
+def _round_up(ns: int) -> int:
+    """To four significant bits, so that a drifting estimate does not defeat the cache."""
+    step = 1 << max(ns.bit_length() - 4, 0)
+    return -(-ns // step) * step

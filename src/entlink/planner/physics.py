@@ -1,0 +1,125 @@
+"""How long the hardware takes to serve one order that has the link to itself."""
+
+import math
+from collections.abc import Sequence
+
+from entlink.model.physics import Calibration
+from entlink.model.time import SECOND
+from entlink.planner.duration import FOREVER, INSTANT, Duration, mixture, stages
+
+MAX_EXPIRY_STEPS = 8
+"""Beyond this many stored halves, neighbours are taken to expire with the oldest among them."""
+_UNLIKELY = 1e-4
+
+
+class Source:
+    """A link's emitters. `qubits` is always how many are left to the order in question."""
+
+    def __init__(self, calibration: Calibration) -> None:
+        self.qubits = calibration.qubits
+        self.emitters = calibration.emitters
+        self.emitter_rate = calibration.emitter_rate / SECOND
+        self.full_rate = self.rate(self.qubits)
+
+    def rate(self, qubits: float) -> float:
+        """Successes a nanosecond with this many qubits free."""
+        return self.emitter_rate * (qubits if qubits < self.emitters else self.emitters)
+
+    def fill(self, pairs: int, qubits: int) -> Duration:
+        """The time to store `pairs` if none decays or leaves: exponential stages."""
+        at_full_rate = min(max(qubits - self.emitters + 1, 0), pairs)
+        mean, variance, third = stages(at_full_rate, self.emitters)
+        for free in range(qubits - pairs + 1, qubits - at_full_rate + 1):
+            mean += 1 / free
+            variance += 1 / (free * free)
+            third += 2 / (free * free * free)
+        unit = 1 / self.emitter_rate
+        return Duration(mean * unit, variance * unit**2, third * unit**3)
+
+    def together(
+        self, pairs: int, qubits: int, life_ns: float, expiries: Sequence[float] = ()
+    ) -> Duration:
+        """The time until `pairs` are alive at once, given when those now stored will expire.
+
+        For one lifetime only the stored halves can expire, and each that does adds a stage. An
+        order still waiting after that has forgotten its start, and completes at a steady rate.
+        """
+        if pairs > qubits or life_ns <= 0:
+            return FOREVER
+        if len(expiries) >= pairs:
+            return INSTANT
+        finish = self.fill(pairs - len(expiries), qubits - len(expiries))
+        if pairs == 1:
+            return finish
+        # `waiting` is the chance that the order is still open, and `finish` its end if so.
+        waiting, cases = 1.0, [(1.0, finish)]
+        stride = len(expiries) // MAX_EXPIRY_STEPS + 1
+        last_rate = self.rate(qubits - pairs + 1)
+        for index in range(0, len(expiries), stride):
+            expiry = max(expiries[index], 0.0)
+            chance, late = finish.past(expiry)
+            if waiting * chance < _UNLIKELY:
+                break
+            waiting *= chance
+            lost = min(stride, len(expiries) - index)
+            missing = min((late.mean - expiry) * last_rate + (lost - 1) / 2, pairs - 1)
+            finish = late.then(stages(lost, self.rate(qubits - pairs + 1 + missing)))
+            cases += (-waiting, late), (waiting, finish)
+        chance, late = finish.past(life_ns)
+        if waiting := waiting * chance:
+            steady = stages(1, 1 / self._steady_wait(pairs, qubits, life_ns)).plus(life_ns)
+            cases += (-waiting, late), (waiting, steady)
+        return mixture(cases)
+
+    def one_by_one(self, pairs: int, qubits: int, occupied_ns: float) -> Duration:
+        """The time to make `pairs` that each take a qubit away for `occupied_ns`."""
+        if qubits < 1:
+            return FOREVER
+        # At worst it goes in rounds, each waiting until all of the last one's qubits are back.
+        rounds, rest = divmod(pairs - 1, qubits)
+        in_rounds = self.fill(rest + 1, qubits)
+        if rounds:
+            mean, variance, third = self.fill(qubits, qubits).plus(occupied_ns)
+            in_rounds = in_rounds.then(Duration(rounds * mean, rounds * variance, rounds * third))
+        if pairs == 1:
+            return in_rounds
+        # Or it flows at the steady rate. Holding is not random, so adds little spread.
+        flow, top = self.throughput(qubits, occupied_ns), self.rate(qubits)
+        _, variance, third = stages(pairs, top)
+        variance += min(pairs, qubits) / 4 * (1 / flow**2 - 1 / top**2)
+        flowing = Duration(pairs / flow, variance, third)
+        return min(in_rounds, flowing, key=lambda duration: duration.usual_limit)
+
+    def throughput(self, qubits: int, occupied_ns: float) -> float:
+        """Pairs a nanosecond in the steady state of `one_by_one`."""
+        if qubits <= self.emitters:
+            return qubits / (occupied_ns + 1 / self.emitter_rate)
+        # Engset's recursion, from the state with every qubit taken down to that with none.
+        flow, fullest = 0.0, 1.0
+        for free in range(1, qubits + 1):
+            rate = self.rate(free)
+            weight = fullest * (qubits - free + 1) / (rate * occupied_ns)
+            fullest = weight / (1 + weight)
+            flow += (rate - flow) * fullest
+        return flow
+
+    def _steady_wait(self, pairs: int, qubits: int, life_ns: float) -> float:
+        """The mean wait for a set in a memory whose halves are of all ages.
+
+        The count of live halves is taken as a birth-death chain, whose passage time from its
+        stationary state has a closed form. Real lifetimes are fixed and not exponential; the last
+        factor corrects for that, to about 3% (benchmarks/planner/fit_wait.py).
+        """
+        wait, fullest = 0.0, 1.0  # `fullest`: the chance of `stored` halves, given at most that
+        for stored in range(pairs):
+            rate = self.rate(qubits - stored)
+            wait += 1 / (fullest * rate)
+            if wait > FOREVER.mean:
+                return FOREVER.mean
+            if stored < pairs - 1:
+                weight = fullest * rate * life_ns / (stored + 1)
+                fullest = weight / (1 + weight)
+                wait /= 1 + weight
+        last = self.rate(qubits - pairs + 1) * life_ns
+        wait = max(wait, 1 / self.full_rate)
+        return float(wait * (1 + life_ns / wait) ** 0.132 * math.exp(-0.229 * last / (1 + last)))

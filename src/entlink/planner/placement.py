@@ -1,0 +1,86 @@
+"""Where a new order can go in the queue without making any stated chance false."""
+
+import math
+from typing import NamedTuple
+
+from entlink.planner.backlog import Entry
+from entlink.planner.forecast import Forecast, Outlook
+
+
+class Placement(NamedTuple):
+    position: int
+    outlook: Outlook
+    harms: list[tuple[Entry, float]]
+    """The entries that it goes ahead of, and how much allowance each gives up."""
+    wanted_allowance: float
+    """What those that it could not pass lacked, if their confidence had room for it."""
+
+
+class Placer:
+    """Tries new entries against one queue."""
+
+    def __init__(self, forecast: Forecast, queue: list[Entry]) -> None:
+        self._forecast = forecast
+        self._queue = queue
+        self._before: list[Outlook] | None = None
+
+    def place(self, entry: Entry, max_risk: float) -> Placement:
+        """Earliest deadline first, but never ahead of an entry that cannot afford it.
+
+        Stored orders go ahead of measured ones wherever both can meet their deadlines that way.
+        """
+        queue, deadline = self._queue, entry.job.deadline
+        after_kin = after_earlier = after_stored = 0
+        for index, other in enumerate(queue, 1):
+            if other.job.deadline <= deadline:
+                after_earlier = index
+                if other.stored == entry.stored:
+                    after_kin = index
+            if other.stored:
+                after_stored = index
+        if not entry.stored and after_stored > after_earlier:
+            placement = self._from(after_stored, entry)
+            if placement.outlook.risk(entry.reserve_ns) < min(max_risk, 1e-4):
+                return placement
+        return self._from(after_kin if entry.stored else after_earlier, entry)
+
+    def at(self, index: int, entry: Entry) -> tuple[Placement, int]:
+        """The entry at `index`, and the index after the last entry that cannot afford that."""
+        queue = self._queue
+        outlooks = self._forecast.walk([*queue[:index], entry, *queue[index:]])
+        cost_ns = cost_to_others(outlooks[index])
+        harms, blocked, wanted = [], index, 0.0
+        for position in range(index, len(queue)):
+            other, harm = queue[position], 0.0
+            if cost_ns > other.reserve_ns and (risk := outlooks[position + 1].risk()):
+                self._before = self._before or self._forecast.walk(queue)
+                harm = max(risk - self._before[position].risk(), 0.0)
+                if harm > other.allowance:
+                    blocked = position + 1
+                    if risk < 1 - other.job.terms.confidence:
+                        wanted = max(wanted, harm)
+            harms.append((other, harm))
+        return Placement(index, outlooks[index], harms, wanted), blocked
+
+    def _from(self, index: int, entry: Entry) -> Placement:
+        placement, blocked = self.at(index, entry)
+        if blocked == index:
+            return placement
+        wanted = placement.wanted_allowance
+        placement, still_blocked = self.at(blocked, entry)
+        if still_blocked != blocked:
+            placement, _ = self.at(len(self._queue), entry)
+        return placement._replace(wanted_allowance=wanted)
+
+
+def cost_to_others(outlook: Outlook) -> float:
+    """The reserve that an entry uses up in those that it passes: its time, and some for spread."""
+    return max(outlook.work.mean, 0.0) + math.sqrt(outlook.work.variance) / 2
+
+
+def charge(placement: Placement) -> None:
+    """Make the entries that are passed pay for it."""
+    cost_ns = cost_to_others(placement.outlook)
+    for entry, harm in placement.harms:
+        entry.reserve_ns = max(entry.reserve_ns - cost_ns, 0.0)
+        entry.allowance -= harm

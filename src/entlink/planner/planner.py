@@ -1,0 +1,161 @@
+"""The default policy: admit on a computed chance, serve by deadline, and waste no half."""
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Quote, Reason
+from entlink.model.physics import Calibration
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.planner.admission import Admission, Verdict
+from entlink.planner.backlog import Entry
+from entlink.planner.dispatch import Dispatcher
+from entlink.planner.duration import Duration, stages
+from entlink.planner.forecast import Forecast, Shape, Storing
+from entlink.planner.interface import Decision, Job, View
+from entlink.planner.offers import Refusals
+from entlink.planner.pacing import batch_ns
+from entlink.planner.placement import Placer, charge
+from entlink.planner.state import Fading, LinkState
+
+DOOMED_CHANCE = 0.005
+"""Half of the 1% below which the contract lets an order be failed early."""
+WARM_ABOVE_REFUSALS = 1.5
+WARM_WINDOW_NS = 10 * SECOND
+"""The memory is kept warm while this many recent refusals might have been avoided by it."""
+WARM_REACH = 4
+"""Warm halves can save an order whose risk is up to this many times what it accepts."""
+ATTENTIVE_ABOVE_BUSY = 0.5
+ATTENTIVE_PAIRS = 1.0
+"""On a busy link, about this many successes may go unreported."""
+
+
+class Planner:
+    def __init__(self, calibration: Calibration) -> None:
+        self._state = LinkState(calibration)
+        self._refusals = Refusals(calibration.fidelity, calibration.qubits)
+        self._shapes: dict[Shape, Duration] = {}
+        self._storing: Storing | None = None
+        self._regret = Fading(WARM_WINDOW_NS)
+        self._warm_life_ns = 0
+
+    def quote(self, job: Job, view: View) -> Quote:
+        admission = Admission(self._state, self._forecast(view))
+        return self._answer(admission, job, admission.judge(job), view.now)
+
+    def admit(self, job: Job, view: View) -> Quote:
+        admission = Admission(self._state, self._forecast(view))
+        verdict = admission.judge(job)
+        self._note(verdict, view)
+        if verdict.reason is None:
+            assert verdict.placement is not None
+            charge(verdict.placement)
+            self._state.queue.insert(verdict.placement.position, verdict.entry)
+        return self._answer(admission, job, verdict, view.now)
+
+    def restore(self, job: Job, view: View) -> None:
+        """Its earlier place is lost, so it goes by deadline, and keeps to its pace from here."""
+        queue = self._state.queue
+        entry = Admission(self._state, self._forecast(view)).entry(job)
+        index = sum(other.job.deadline <= job.deadline for other in queue)
+        queue.insert(index, entry)
+
+    def remove(self, job: Job) -> None:
+        self._state.queue[:] = [entry for entry in self._state.queue if entry.job is not job]
+
+    def decide(self, view: View) -> Decision:
+        state, now = self._state, view.now
+        unheard_ns = self._storing.unheard_ns(view) if self._storing else 0
+        doomed = self._doomed(view, unheard_ns)
+        queue = [entry for entry in state.queue if entry not in doomed] if doomed else state.queue
+        stored = [entry for entry in queue if entry.stored and not entry.stalled]
+        measuring = any(not entry.stored and not entry.stalled for entry in queue)
+        dispatcher = Dispatcher(state.source, view, unheard_ns)
+        dispatcher.serve(stored)
+        warm = not measuring and self._regret.value(now) > WARM_ABOVE_REFUSALS
+        attentive = warm or len(stored) > 1 or state.busy.value(now) > ATTENTIVE_ABOVE_BUSY
+        patience_ns = int(ATTENTIVE_PAIRS / state.source.full_rate) if attentive else SECOND
+        decision = dispatcher.finish(patience_ns, self._warm_life_ns if warm else 0)
+        decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
+        head = dispatcher.head
+        self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
+
+        state.pacer.account(queue, now, blocked=head is not None)
+        if measuring:
+            if now >= state.pacer.turn_at:
+                self._grant_turn(view)
+            done = [job for job, halves in decision.assign if len(halves) == job.remaining]
+            waiting = [entry for entry in queue if entry.job not in done]
+            decision.shares = state.pacer.shares(waiting, now)
+            decision.wake_at = min(decision.wake_at, state.pacer.turn_at)
+        return decision
+
+    def _forecast(self, view: View) -> Forecast:
+        return Forecast(self._state.source, view, self._shapes, self._storing)
+
+    def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
+        if verdict.reason is None:
+            return Quote(verdict.chance)
+        return self._refusals.explain(admission, job, verdict, now)
+
+    def _note(self, verdict: Verdict, view: View) -> None:
+        """Learn about demand from an order, whether it is admitted or not."""
+        state, now, entry = self._state, view.now, verdict.entry
+        job, terms = entry.job, entry.job.terms
+        if verdict.placement is None or verdict.standing is None:
+            return
+        near = 1 - verdict.chance < WARM_REACH * (1 - terms.confidence) and verdict.chance > 0.5
+        avoidable = verdict.reason is Reason.OVERLOADED or (
+            verdict.reason is Reason.HOPELESS and near
+        )
+        if avoidable and entry.stored and entry.life_ns > 8 * view.handover_ns:
+            self._regret.add(min(1, 3 * WARM_ABOVE_REFUSALS - self._regret.value(now)), now)
+            self._warm_life_ns = min(entry.life_ns, 60 * SECOND)
+        if verdict.reason is Reason.HOPELESS:
+            return
+        admitted = verdict.reason is None
+        state.flows.asked(job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted)
+        if entry.stored:
+            state.busy.add(min(verdict.cost_ns / state.busy.window_ns, 0.2), now)
+        if not admitted and not (verdict.standing.greedy and verdict.standing.contended):
+            wanted = 1.5 * verdict.placement.wanted_allowance
+            state.wanted_allowance.add(max(wanted - state.wanted_allowance.value(now), 0), now)
+
+    def _doomed(self, view: View, unheard_ns: int) -> list[Entry]:
+        """The entries that would fail even with every emitter to themselves."""
+        rate, doomed = self._state.source.full_rate, []
+        last_commit = view.now + view.handover_ns // 2
+        for entry in self._state.queue:
+            job = entry.job
+            left_ns = job.deadline - last_commit
+            if left_ns * rate > job.remaining:
+                continue
+            lacking = job.remaining - (len(view.halves) if entry.stored else 0)
+            unseen_ns = unheard_ns if entry.stored else 2 * batch_ns(job, view.now) + 8 * MS
+            if left_ns <= 0 or (
+                lacking > 0
+                and stages(lacking, rate).exceeds(left_ns + unseen_ns) > 1 - DOOMED_CHANCE
+            ):
+                doomed.append(entry)
+        return doomed
+
+    def _grant_turn(self, view: View) -> None:
+        """Let the measured orders go first for what they are owed, if the others can afford it."""
+        state, pacer = self._state, self._state.pacer
+        measured = [entry for entry in state.queue if not entry.stored and not entry.stalled]
+        stored = [entry for entry in state.queue if entry.stored]
+        rate, granted_ns = state.source.full_rate, 0.0
+        shares = pacer.shares(measured, view.now)
+        weights = sum(share.weight for share in shares)
+        placer = Placer(self._forecast(view), stored)
+        for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4) if pacer.debt_ns > 0 else ():
+            counts = [max(round(owed_ns * rate * share.weight / weights), 1) for share in shares]
+            model = measured[0].job
+            terms = replace(model.terms, pairs=sum(counts))
+            turn = Job("", "", 1.0, terms, NEVER, terms.pairs, terms.pairs, ready=True)
+            placement, blocked = placer.at(0, Entry(turn, NEVER, stored=False))
+            if not blocked:
+                charge(placement)
+                for entry, count in zip(measured, counts, strict=True):
+                    entry.turn_until = max(min(entry.turn_until, entry.job.remaining) - count, 0)
+                granted_ns = terms.pairs / rate
+                break
+        pacer.took_turn(view.now, granted_ns)
