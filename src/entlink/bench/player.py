@@ -33,11 +33,12 @@ class Player:
         record: Callable[[HistoryRecord], object],
         clock: Callable[[], int],
         true_time: Callable[[int], int] | None = None,
+        tally: Counter[str] | None = None,
     ) -> None:
         self.accepting = False
         self.wake_at = NEVER
-        self.tally: Counter[str] = Counter()
-        """The orders placed here, by what has become of them."""
+        self.tally: Counter[str] = Counter() if tally is None else tally
+        """The orders placed here: `open`, or their outcome. Players may share one."""
         self._session = session
         self._node, self._app = node, app
         self._record = record
@@ -62,7 +63,7 @@ class Player:
         for cursor in cursors or ():
             order = self._streams[cursor.order] = self._session.resume(cursor, now)
             if order.is_requester:
-                self._open[order.name] = order
+                self._hold(order)
         self._accept_ref = self._session.accept([f"*/{self._app}"], now, max_open=MAX_OPEN_ORDERS)
 
     def cursors(self) -> list[Cursor]:
@@ -72,8 +73,7 @@ class Player:
     def submit(self, row: int, order: Order) -> None:
         terms, now = order.terms, self._clock()
         placed = self._session.place(order.peer, self._app, terms, now, id=str(row))
-        self._open[placed.name] = placed
-        self.tally["submitted"] += 1
+        self._hold(placed)
         deadline_at = self._true_time(now + terms.deadline_ns) if self._drifts else None
         about = self._about(placed.name, now)
         self._record(
@@ -158,6 +158,10 @@ class Player:
         self._session.release(pair_ids, now)
         self._record(records.Released(*self._about(name, now), len(pair_ids)))
 
+    def _hold(self, order: LiveOrder) -> None:
+        self._open[order.name] = order
+        self.tally["open"] += 1
+
     def _follow(self, order: LiveOrder) -> None:
         if order.terms.mode == "measure":
             self._streams[order.name] = order
@@ -165,6 +169,7 @@ class Player:
     def _close(self, order: LiveOrder, state: str) -> None:
         self._streams.pop(order.name, None)
         if self._open.pop(order.name, None):
+            self.tally["open"] -= 1
             self.tally[state] += 1
 
     def _about(self, order: str, now: int) -> tuple[int, str, str, str]:

@@ -22,8 +22,7 @@ class Recorder:
     """One part of a history. A record is in the file, and so outlives a kill, once written."""
 
     def __init__(self, path: Path, clock: str) -> None:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        self._file = open(path, "xb", buffering=0, opener=_private)  # noqa: SIM115
+        self._file = open(path, "ab", buffering=0, opener=_private)  # noqa: SIM115
         self._encode = msgspec.json.Encoder().encode
         self.write(Header(VERSION, clock))
 
@@ -42,6 +41,14 @@ def parts_in(folder: Path) -> list[Path]:
     found = {path.name: path for path in folder.glob("*.jsonl")}
     found |= {path.stem: path for path in folder.glob("*.jsonl.gz")}
     return [found[name] for name in sorted(found)]
+
+
+def next_part(folder: Path) -> Path:
+    """Create an empty part that comes after those already there."""
+    folder.mkdir(parents=True, exist_ok=True)
+    path = folder / f"{len(parts_in(folder)):05}.jsonl"
+    path.touch(PRIVATE, exist_ok=False)
+    return path
 
 
 def read_part(path: Path) -> Iterator[HistoryRecord]:

@@ -38,6 +38,7 @@ COMMANDS = {
     "Measure and check": {
         "scenario": "write a built-in scenario",
         "bench": "replay a scenario, and audit the run",
+        "multihost": "replay a scenario across several machines",
         "audit": "check a run's records against the five promises",
         "search": "search seeds of the virtual cluster for a broken promise",
     },

@@ -26,6 +26,11 @@ NOTICE_NS = 3 * SECOND
 """From picking time zero until then, on top of two rounds of probes."""
 
 
+def round_ns(hosts: int) -> int:
+    """The time between one host's probes of another."""
+    return max(ROUND_EVERY_NS, PROBE_EVERY_NS * (hosts - 1))
+
+
 class _Message(Struct, array_like=True):
     version: int
     host: str
@@ -57,7 +62,7 @@ class Beacon:
         self._others = deque(other for other in hosts if other != host)
         self._ready_others: set[str] = set()
         self._samples: dict[str, deque[ClockSample]] = {}
-        self._gap_ns = max(PROBE_EVERY_NS, ROUND_EVERY_NS // max(len(self._others), 1))
+        self._gap_ns = round_ns(len(hosts)) // max(len(self._others), 1)
 
     @property
     def awaited(self) -> list[str]:

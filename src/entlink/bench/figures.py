@@ -1,0 +1,194 @@
+"""report.json: the figures of one replay."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from entlink.audit.report import Report
+from entlink.bench.generator import LATENESS_STEP_NS
+from entlink.bench.leftovers import Leftovers, add_leftovers
+from entlink.bench.recovery import Recovery, recoveries
+from entlink.bench.results import Result
+from entlink.bench.shares import Capacity, Shares, capacity, count_shares
+from entlink.bench.stage import SHORTEST_WINDOW_S, Settings, Usage
+from entlink.model.time import MS, SECOND
+from entlink.scenario import Scenario
+
+VERSION = 1
+MAX_LISTED_VIOLATIONS = 100
+HOPELESS_KIND = "hopeless"
+KEY_KIND = "key"
+
+
+class Spread(Struct, frozen=True):
+    """Of some times, in milliseconds. All are None if there were none."""
+
+    p50: float | None = None
+    p90: float | None = None
+    p99: float | None = None
+    max: float | None = None
+
+
+class Cores(Struct, frozen=True):
+    nodes: float
+    stations: float
+    """With their simulators."""
+    generator: float
+    """The applications, which `service_cores` leaves out."""
+
+
+class Figures(Struct, kw_only=True):
+    """docs/scenarios.md explains each. What a virtual run cannot measure is None."""
+
+    version: int = VERSION
+    violations: int
+    pairs_delivered: int
+    pairs_one_sided: int
+    heralds_per_s: float
+    handover_p50_ms: float | None
+    handover_p99_ms: float | None
+    answer_p50_ms: float | None
+    answer_p99_ms: float | None
+    wait_p50_ms: float | None
+    wait_p99_ms: float | None
+    service_cores: float | None = None
+    service_memory_mb: float | None = None
+    startup_s: float | None = None
+
+    settings: Settings
+    virtual: bool
+    hosts: int
+    nodes: int
+    links: int
+    seconds: float
+    processes: int | None = None
+    cores: Cores | None = None
+
+    orders: Shares
+    possible_stored_orders: Shares
+    key_orders: Shares
+    kinds: dict[str, Shares]
+    stored_fulfilled_per_s: float
+    capacity: Capacity | None
+    refusal_reasons: dict[str, int]
+    failure_reasons: dict[str, int]
+
+    handover_ms: Spread
+    answer_ms: Spread
+    wait_ms: Spread
+    generator_late_ms: Spread
+    release_late_ms: Spread = Spread()
+    simulator_late_ms: Spread
+    generator_stalls: int = 0
+    longest_generator_stall_ms: float = 0.0
+    late_while_frozen: int
+    clock_error_ms: float
+
+    faults: list[Recovery]
+    leftovers: Leftovers
+    crashes: list[str]
+    unverified: dict[str, int]
+    violation_details: list[str]
+
+
+def compute_figures(
+    scenario: Scenario,
+    results: Sequence[Result],
+    report: Report,
+    settings: Settings,
+    usages: Sequence[Usage],
+    *,
+    virtual: bool,
+) -> Figures:
+    """`usages` has one entry for each machine."""
+    seconds = scenario.last_order_s
+    stored = [result for result in results if result.order.mode == "keep"]
+    fulfilled = [result for result in stored if result.outcome == "fulfilled"]
+    by_kind: defaultdict[str, list[Result]] = defaultdict(list)
+    for result in results:
+        by_kind[result.order.kind].append(result)
+    handover = _spread(result.handover_ms for result in fulfilled)
+    answer = _spread(result.answer_ms for result in results)
+    wait = _spread(result.outcome_ms for result in fulfilled)
+    deliveries_s = {
+        link: [(at - report.started) / SECOND for at in times]
+        for link, times in report.deliveries.items()
+    }
+    figures = Figures(
+        violations=len(report.violations),
+        pairs_delivered=report.pairs_delivered,
+        pairs_one_sided=report.pairs_one_sided,
+        heralds_per_s=round(report.heralds_for_orders / seconds, 1) if seconds else 0.0,
+        handover_p50_ms=handover.p50,
+        handover_p99_ms=handover.p99,
+        answer_p50_ms=answer.p50,
+        answer_p99_ms=answer.p99,
+        wait_p50_ms=wait.p50,
+        wait_p99_ms=wait.p99,
+        settings=settings,
+        virtual=virtual,
+        hosts=len(usages),
+        nodes=len(scenario.nodes),
+        links=len(scenario.links),
+        seconds=seconds,
+        orders=count_shares(results),
+        possible_stored_orders=count_shares([r for r in stored if r.order.kind != HOPELESS_KIND]),
+        key_orders=count_shares(by_kind.get(KEY_KIND, [])),
+        kinds={kind: count_shares(by_kind[kind]) for kind in sorted(by_kind)},
+        stored_fulfilled_per_s=round(len(fulfilled) / max(seconds, SHORTEST_WINDOW_S), 1),
+        capacity=capacity(scenario, stored),
+        refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),
+        failure_reasons=_reasons(r for r in results if r.outcome in ("failed", "unanswered")),
+        handover_ms=handover,
+        answer_ms=answer,
+        wait_ms=wait,
+        generator_late_ms=_spread(result.submit_ms for result in results),
+        simulator_late_ms=_spread_of(np.asarray(report.simulator_late_ns) / MS),
+        late_while_frozen=report.late_while_frozen,
+        clock_error_ms=round(report.clock_error_ns / MS, 3),
+        faults=recoveries(scenario, results, deliveries_s),
+        leftovers=add_leftovers([usage.leftovers for usage in usages]),
+        crashes=[crash for usage in usages for crash in usage.crashes],
+        unverified=report.unverified,
+        violation_details=[str(each) for each in report.violations[:MAX_LISTED_VIOLATIONS]],
+    )
+    if not virtual:
+        _add_costs(figures, usages)
+    return figures
+
+
+def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
+    cores = figures.cores = Cores(
+        round(sum(usage.node_cores for usage in usages), 3),
+        round(sum(usage.station_cores for usage in usages), 3),
+        round(sum(usage.generator_cores for usage in usages), 3),
+    )
+    figures.service_cores = round(cores.nodes + cores.stations, 3)
+    figures.service_memory_mb = round(sum(usage.memory_mb for usage in usages), 1)
+    figures.processes = sum(usage.processes for usage in usages)
+    startups = [round(usage.startup_s, 2) for usage in usages if usage.startup_s is not None]
+    figures.startup_s = max(startups, default=None)
+
+    generators = [generator for usage in usages for generator in usage.generators]
+    late = sum((Counter(generator.release_late) for generator in generators), Counter[int]())
+    steps = np.repeat(np.array(list(late)), np.array(list(late.values()), int))
+    figures.release_late_ms = _spread_of((steps + 1) * LATENESS_STEP_NS / MS)
+    figures.generator_stalls = sum(generator.stalls for generator in generators)
+    longest_ns = max((generator.longest_stall_ns for generator in generators), default=0)
+    figures.longest_generator_stall_ms = round(longest_ns / MS, 1)
+
+
+def _reasons(results: Iterable[Result]) -> dict[str, int]:
+    return dict(Counter(result.reason or "none" for result in results).most_common())
+
+
+def _spread(times_ms: Iterable[float | None]) -> Spread:
+    return _spread_of(np.array([time for time in times_ms if time is not None]))
+
+
+def _spread_of(times_ms: "np.typing.NDArray[np.float64]") -> Spread:
+    if not len(times_ms):
+        return Spread()
+    return Spread(*(round(float(x), 3) for x in np.percentile(times_ms, (50, 90, 99, 100))))

@@ -1,0 +1,1 @@
+"""A replay across machines: prepare a kit for each, run each by itself, and merge the records."""

@@ -1,0 +1,90 @@
+"""What the hosts' probes of each other show about faults that came from outside the scenario.
+
+The probes do not pass through the service, so it cannot earn itself an excuse.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from itertools import pairwise
+
+from entlink.audit import records
+from entlink.audit.records import VERSION, ClockSample, Header, HistoryRecord, TruthRecord
+from entlink.bench.multihost.beacon import round_ns
+from entlink.bench.multihost.kit import Plan
+from entlink.model.time import SECOND
+from entlink.scenario import Scenario
+
+SILENT_ROUNDS = 3.5
+"""Three lost round trips in a row are not the 1% of loss that the promises allow for."""
+KILL_EVERY_NS = SECOND
+"""A `Killed` record excuses only the moments before it, so a longer loss takes several."""
+
+
+class Probes:
+    """Every host's clock samples. A clock's name is `host/life/boot`."""
+
+    def __init__(self, plan: Plan, scenario: Scenario, samples: Iterable[HistoryRecord]) -> None:
+        self._plan, self._scenario = plan, scenario
+        self.own: defaultdict[str, list[ClockSample]] = defaultdict(list)
+        """By the clock of the host that took them."""
+        self._readings: defaultdict[str, list[int]] = defaultdict(list)
+        clock = ""
+        for record in samples:
+            if isinstance(record, Header):
+                clock = record.clock
+            elif isinstance(record, ClockSample):
+                self.own[clock].append(record)
+                self._readings[clock].append(record.until)
+                self._readings[record.clock].append(record.reading)
+
+    def cuts(self, ends_ns: dict[str, int]) -> Iterator[HistoryRecord]:
+        """A `cut` on the links between two hosts, for as long as one did not hear the other.
+
+        `ends_ns` says, for clocks that ran to the end, when that was.
+        """
+        hosts, longest_ns = self._plan.node_hosts, SILENT_ROUNDS * round_ns(len(self._plan.hosts))
+        between: defaultdict[frozenset[str], list[str]] = defaultdict(list)
+        for link in self._scenario.links:
+            between[frozenset((hosts[link.a], hosts[link.b]))].append(link.name)
+        for clock, samples in self.own.items():
+            yield Header(VERSION, clock)
+            end_ns = ends_ns.get(clock, samples[-1].until)
+            heard: defaultdict[str, list[int]] = defaultdict(list)
+            for sample in samples:
+                heard[_host_of(sample.clock)].append(sample.t)
+            for other, times in heard.items():
+                for since, until in pairwise([*times, end_ns]):
+                    if until - since > longest_ns:
+                        links = between[frozenset((_host_of(clock), other))]
+                        yield from (records.Fault(since, until, "cut", link) for link in links)
+
+    def lost_history(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
+        """A host that never finished lost its applications, their last records and its disks."""
+        applications = self._scenario.applications
+        for clock, first, last in self._lost_clocks(finished_lives):
+            yield Header(VERSION, clock)
+            recorded_until = self.own[clock][-1].until if clock in self.own else first
+            kills = [*range(recorded_until, last, KILL_EVERY_NS), last]
+            for node, host in self._plan.node_hosts.items():
+                if host == _host_of(clock):
+                    yield records.Fault(last, last + KILL_EVERY_NS, "wipe", node)
+                    for app in applications[node]:
+                        yield from (records.Killed(at, node, app) for at in kills)
+
+    def lost_truth(self, finished_lives: Collection[str]) -> Iterator[TruthRecord]:
+        """The truth of its simulators went down with it, so their pairs stay unverified."""
+        for clock, first, last in self._lost_clocks(finished_lives):
+            yield Header(VERSION, clock)
+            for link, host in self._plan.station_hosts.items():
+                if host == _host_of(clock):
+                    yield records.Down(first, last, link, truth_lost=True)
+
+    def _lost_clocks(self, finished_lives: Collection[str]) -> Iterator[tuple[str, int, int]]:
+        """With their first reading, and the latest at which they can have stopped."""
+        for clock, readings in self._readings.items():
+            if clock.split("/")[1] not in finished_lives:
+                yield clock, min(readings), max(readings) + round_ns(len(self._plan.hosts))
+
+
+def _host_of(clock: str) -> str:
+    return clock.partition("/")[0]

@@ -1,0 +1,168 @@
+"""One host's share of a replay. It takes no commands: it plays its kit, and leaves its records."""
+
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from entlink.bench.errors import BenchError
+from entlink.bench.multihost.beacon import Beacon
+from entlink.bench.multihost.kit import Kit, Manifest, Plan
+from entlink.bench.recording import Recorder, next_part, pack
+from entlink.bench.stage import POLL_S, Say, Stage, Usage, open_stage
+from entlink.model.time import SECOND
+from entlink.runtime import addresses, files
+from entlink.runtime.addresses import Endpoint
+from entlink.runtime.errors import NotReady
+from entlink.runtime.linux import now_ns
+from entlink.scenario import read_scenario
+from entlink.simulator.clock import Host
+
+MAX_DATAGRAM_BYTES = 1500
+READY_POLL_S = 0.5
+
+
+class State(files.Versioned):
+    plan: Plan
+    host: str
+    life: str
+    """Random. A host that comes back without its output folder has a new one."""
+    starts_ns: dict[str, int] = {}  # noqa: RUF012
+    """Time zero on each clock that the host has had."""
+    usage: Usage | None = None
+    """Set once the host has finished and packed its records."""
+
+    def clock_name(self, boot_id: str) -> str:
+        return f"{self.host}/{self.life}/{boot_id}"
+
+
+@dataclass(frozen=True)
+class Share:
+    """A host's output folder. Each subfolder holds parts, which are plain until the end."""
+
+    folder: Path
+
+    @property
+    def state(self) -> Path:
+        return self.folder / "host.json"
+
+    @property
+    def history(self) -> Path:
+        return self.folder / "history"
+
+    @property
+    def clocks(self) -> Path:
+        return self.folder / "clocks"
+
+    @property
+    def truth(self) -> Path:
+        return self.folder / "truth"
+
+    @property
+    def logs(self) -> Path:
+        return self.folder / "logs"
+
+
+def run_share(kit: Kit, share: Share, wait_s: float, say: Say) -> None:
+    """After a kill or a reboot, the same call joins the replay where it then stands."""
+    began_s = time.monotonic()
+    manifest = files.read(kit.manifest, Manifest, private=True)
+    plan, state = manifest.plan, _open_state(share, manifest)
+    if state.usage:
+        say(f"{state.host} has already finished")
+        return
+    scenario, clock = read_scenario(kit.scenario), state.clock_name(Host.this_machine().boot_id)
+    with (
+        _beaconing(manifest, share, clock, state.starts_ns.get(clock)) as beacon,
+        open_stage(scenario, kit.layout, plan.settings, share.history, clock, state.host) as stage,
+    ):
+        say(f"{state.host} is up; waiting for time zero")
+        start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s)
+        state.starts_ns[clock] = start_ns
+        files.write_private(share.state, state)
+        say(f"the scenario's clock reads {(now_ns() - start_ns) / SECOND:.1f} s")
+        usage = stage.play(start_ns, plan.settings.drain_s, say, alone=False)
+    usage.startup_s = ready_s and ready_s - began_s
+    _pack_records(kit, share, state)
+    state.usage = usage
+    files.write_private(share.state, state)
+
+
+def _open_state(share: Share, manifest: Manifest) -> State:
+    if not share.state.exists():
+        fresh = State(manifest.plan, manifest.host, os.urandom(4).hex())
+        files.write_private(share.state, fresh)
+    state = files.read(share.state, State)
+    if (state.plan.run, state.host) != (manifest.plan.run, manifest.host):
+        raise BenchError(f"{share.folder} holds the records of another replay or host")
+    return state
+
+
+def _await_start(stage: Stage, beacon: Beacon, deadline_s: float) -> tuple[int, float | None]:
+    """Time zero, and when this host's links came into service, unless it joins late."""
+    ready_s, trouble = None, ""
+    while (start_ns := beacon.start_ns) is None:
+        if time.monotonic() > deadline_s:
+            others = f"; not ready or not heard: {', '.join(beacon.awaited)}" * bool(beacon.awaited)
+            raise BenchError(f"the hosts agreed on no start in time{others}{trouble}")
+        if ready_s is None:
+            try:
+                stage.supervisor.wait_ready(READY_POLL_S)
+                ready_s, trouble = time.monotonic(), ""
+            except NotReady as error:
+                trouble = f"; here, {error}"
+        beacon.ready = stage.accepting and ready_s is not None
+        time.sleep(POLL_S)
+    return start_ns, ready_s
+
+
+@contextmanager
+def _beaconing(
+    manifest: Manifest, share: Share, clock: str, start_ns: int | None
+) -> Iterator[Beacon]:
+    plan, here = manifest.plan, manifest.host
+    resolve = addresses.Resolver(here)
+    others = {host: resolve(Endpoint(host, plan.beacon_port)) for host in plan.hosts}
+    over = threading.Event()
+
+    def serve() -> None:
+        while not over.is_set():
+            with suppress(OSError):  # another host is down or cut off
+                if (now := now_ns()) >= beacon.wake_at and (probe := beacon.advance(now)):
+                    sock.sendto(probe[1], others[probe[0]])
+                if select.select([sock], [], [], max(beacon.wake_at - now, 0) / SECOND)[0]:
+                    datagram, sender = sock.recvfrom(MAX_DATAGRAM_BYTES, socket.MSG_DONTWAIT)
+                    if reply := beacon.receive(datagram, now_ns()):
+                        sock.sendto(reply, sender)
+
+    with socket.socket(addresses.family_of(here), socket.SOCK_DGRAM) as sock:
+        try:
+            sock.bind(addresses.listening_address(Endpoint(here, plan.beacon_port)))
+        except OSError as error:
+            raise BenchError(f"cannot listen on {here}:{plan.beacon_port}: {error}") from error
+        with Recorder(next_part(share.clocks), clock) as recorder:
+            beacon = Beacon(here, plan.hosts, clock, manifest.beacon_key, recorder.write, start_ns)
+            thread = threading.Thread(target=serve, daemon=True)
+            thread.start()
+            try:
+                yield beacon
+            finally:
+                over.set()
+                thread.join()
+
+
+def _pack_records(kit: Kit, share: Share, state: State) -> None:
+    for part in kit.layout.truth_files():
+        pack(part, share.truth, state.clock_name)
+    for part in kit.layout.log("any").parent.glob("*.jsonl"):
+        if part.stat().st_size:
+            pack(part, share.logs)
+    for folder in (share.history, share.clocks):
+        for part in folder.glob("*.jsonl"):
+            pack(part, folder)
+            part.unlink()

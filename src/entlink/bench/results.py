@@ -1,0 +1,83 @@
+"""results.csv: what became of each row of orders.csv."""
+
+import csv
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.audit.report import OrderFacts, Report
+from entlink.model.time import MS, SECOND
+from entlink.scenario import Order, Scenario
+
+COLUMNS = (
+    "outcome", "reason", "chance", "answer_ms", "outcome_ms", "pairs", "submit_ms", "handover_ms",
+)  # fmt: skip
+
+
+class Result(Struct, gc=False):
+    """Times run from the order's `at_s`, so they include the load generator's lateness."""
+
+    order: Order
+    outcome: Literal["fulfilled", "failed", "refused", "unanswered"]
+    reason: str | None
+    chance: float | None = None
+    answer_ms: float | None = None
+    outcome_ms: float | None = None
+    pairs: int = 0
+    submit_ms: float | None = None
+    handover_ms: float | None = None
+    has_counter_offer: bool = False
+
+    @property
+    def acknowledged(self) -> bool:
+        return self.outcome in ("fulfilled", "failed")
+
+    @property
+    def cancelled(self) -> bool:
+        return self.outcome == "failed" and self.reason == "cancelled"
+
+    @property
+    def on_pace(self) -> bool:
+        """Fulfilled, or cut short by the end of the run with its share of pairs for the time."""
+        if not self.cancelled or self.outcome_ms is None:
+            return self.outcome == "fulfilled"
+        return self.pairs * self.order.deadline_ms >= self.order.pairs * self.outcome_ms
+
+
+def collect_results(scenario: Scenario, report: Report) -> list[Result]:
+    facts = {each.row: each for each in report.orders}
+    return [
+        _result(order, facts.get(row), report.started + round(order.at_s * SECOND))
+        for row, order in enumerate(scenario.orders)
+    ]
+
+
+def write_results(results: Iterable[Result], path: Path) -> None:
+    """Only numbers and fixed words, so that a spreadsheet turns nothing into a date or formula."""
+    with path.open("w", newline="", encoding="utf-8") as file:
+        out = csv.writer(file, lineterminator="\n")
+        out.writerow(COLUMNS)
+        out.writerows([getattr(result, column) for column in COLUMNS] for result in results)
+
+
+def _result(order: Order, facts: OrderFacts | None, due: int) -> Result:
+    if facts is None:
+        return Result(order, "unanswered", "application_down")
+
+    def since_due_ms(at: int | None) -> float | None:
+        return None if at is None else round((at - due) / MS, 3)
+
+    return Result(
+        order,
+        "failed" if facts.outcome == "open" else facts.outcome,
+        "no_outcome" if facts.outcome == "open" else facts.reason,
+        None if facts.chance is None else float(f"{facts.chance:.6g}"),
+        since_due_ms(facts.answered),
+        since_due_ms(facts.answered if facts.outcome == "refused" else facts.ended),
+        facts.pairs,
+        since_due_ms(facts.submitted),
+        None if facts.handover_ns is None else round(facts.handover_ns / MS, 3),
+        bool(facts.counter_offers),
+    )

@@ -1,0 +1,199 @@
+"""One machine's part in a real replay: its nodes, stations, applications and faults."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from msgspec import Struct
+
+from entlink.bench.ending import SETTLE_S
+from entlink.bench.errors import BenchError
+from entlink.bench.generator import Progress
+from entlink.bench.injector import Injector
+from entlink.bench.leftovers import Leftovers, inspect_nodes
+from entlink.bench.outages import STATION_OUTAGES, process_steps
+from entlink.bench.pool import Pool, deal
+from entlink.bench.recording import Recorder, next_part
+from entlink.model.time import SECOND
+from entlink.runtime import linux
+from entlink.runtime.errors import NotReady
+from entlink.runtime.faults import EVERYTHING
+from entlink.runtime.layout import Layout
+from entlink.runtime.linux import now_ns
+from entlink.runtime.network import is_station, load_network
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from entlink.scenario import Scenario
+
+POLL_S = 0.1
+PROGRESS_EVERY_S = 5
+HEAL_TIMEOUT_S = 5
+SHORTEST_WINDOW_S = 1.0
+"""CPU is measured up to the last order, but for no less than this."""
+
+Say = Callable[[str], object]
+
+
+class Settings(Struct, frozen=True):
+    seed: int
+    drain_s: float
+    policy: str
+    generators: int | None = None
+    """Processes on each machine; by default, enough for the load."""
+
+
+class Usage(Struct):
+    """What one machine measured itself. Cores and memory are up to the last order."""
+
+    startup_s: float | None = None
+    node_cores: float = 0.0
+    station_cores: float = 0.0
+    generator_cores: float = 0.0
+    memory_mb: float = 0.0
+    processes: int = 0
+    generators: list[Progress] = []
+    crashes: list[str] = []
+    leftovers: Leftovers = Leftovers()
+    ended_ns: int = 0
+
+
+def create_network_for(
+    scenario: Scenario,
+    directory: Path,
+    policy: str,
+    hosts: Iterable[str] = (),
+    base_port: int | None = None,
+) -> Layout:
+    named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
+    return create_network(
+        directory,
+        {(link.a, link.b): link.calibration for link in scenario.links},
+        scenario.applications,
+        hosts=list(hosts),
+        base_port=base_port,
+        own_station=[target for target in named if target != EVERYTHING],
+        policy=policy,
+    )
+
+
+@contextmanager
+def open_stage(
+    scenario: Scenario,
+    layout: Layout,
+    settings: Settings,
+    parts: Path,
+    clock: str,
+    host: str | None = None,
+) -> Iterator["Stage"]:
+    """Start all that is placed on `host`. Its records go into `parts`, with times on `clock`."""
+    linux.raise_open_file_limit()
+    network = load_network(layout)
+    here = {name for name, part in network.parts.items() if host in (None, part.host)}
+    stations = {name: link.station for name, link in network.links.items() if link.station in here}
+    nodes = [node for node in network.nodes if node in here]
+    with (
+        Supervisor(layout, host, settings.seed) as supervisor,
+        Recorder(next_part(parts), clock) as recorder,
+    ):
+        injector = Injector(
+            supervisor, process_steps(scenario.faults, nodes, stations), recorder.write
+        )
+        with Pool(
+            scenario, deal(scenario, here, settings.generators), layout, parts, clock
+        ) as pool:
+            yield Stage(scenario, nodes, supervisor, pool, injector)
+
+
+class Stage:
+    def __init__(
+        self,
+        scenario: Scenario,
+        nodes: list[str],
+        supervisor: Supervisor,
+        pool: Pool,
+        injector: Injector,
+    ) -> None:
+        self.supervisor = supervisor
+        self._scenario, self._nodes = scenario, nodes
+        self._pool, self._injector = pool, injector
+        self._next_progress_s = 0.0
+
+    @property
+    def accepting(self) -> bool:
+        return all(progress.accepting for progress in self._pool.poll())
+
+    def wait_accepting(self, timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while not self.accepting:
+            if time.monotonic() > deadline_s:
+                raise BenchError(f"some applications were not accepting after {timeout_s:g} s")
+            time.sleep(POLL_S)
+
+    def play(self, start_ns: int, drain_s: float, say: Say, *, alone: bool) -> Usage:
+        """Run from time zero to the end. A machine that is `alone` can stop once it is idle."""
+        usage = Usage()
+        last_order_s = self._scenario.last_order_s
+        self._pool.begin(start_ns)
+        self.supervisor.set_faults(self._scenario.faults, start_ns)
+        with ThreadPoolExecutor(1) as thread:
+            faults = thread.submit(self._injector.run, start_ns)
+
+            def watch_until(until_s: float, *, or_idle: bool = False) -> None:
+                while (now_s := (now_ns() - start_ns) / SECOND) < until_s:
+                    if self._is_idle(now_s, faults, say) and or_idle:
+                        return
+                    time.sleep(min(POLL_S, until_s - now_s))
+
+            try:
+                watch_until(0)
+                with self._measuring(usage):
+                    watch_until(max(last_order_s, SHORTEST_WINDOW_S))
+                watch_until(last_order_s + drain_s, or_idle=alone)
+            finally:
+                self._injector.call_off()
+            faults.result()
+        self._finish(usage, start_ns)
+        return usage
+
+    def _is_idle(self, now_s: float, faults: Future[None], say: Say) -> bool:
+        """Look in on everything, and say how it is going from time to time."""
+        reports = self._pool.poll()
+        if faults.done():
+            faults.result()
+        tally = sum((Counter(report.tally) for report in reports), Counter[str]())
+        if now_s >= self._next_progress_s + PROGRESS_EVERY_S:
+            self._next_progress_s = now_s - now_s % PROGRESS_EVERY_S
+            counts = (f"{tally[key]:,} {key}" for key in ("fulfilled", "failed", "refused", "open"))
+            say(f"{now_s:5.0f} s of {self._scenario.last_order_s:.0f}: {', '.join(counts)}")
+        return faults.done() and not tally["open"] and not any(r.unsubmitted for r in reports)
+
+    @contextmanager
+    def _measuring(self, usage: Usage) -> Iterator[None]:
+        def read() -> tuple[float, float, float, float]:
+            by_part = self.supervisor.cpu_by_part()
+            stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_station(part))
+            nodes_s = sum(by_part.values()) - stations_s
+            return time.monotonic(), nodes_s, stations_s, self._pool.cpu_s()
+
+        before = read()
+        yield
+        span_s, *cpu_s = (end - start for start, end in zip(before, read(), strict=True))
+        usage.node_cores, usage.station_cores, usage.generator_cores = (s / span_s for s in cpu_s)
+        usage.memory_mb = self.supervisor.memory_mb()
+        usage.processes = len(self.supervisor.pids())
+
+    def _finish(self, usage: Usage, start_ns: int) -> None:
+        """With every fault over, the cancellations get through and the nodes can be inspected."""
+        self.supervisor.set_faults((), start_ns)
+        with suppress(NotReady):
+            self.supervisor.wait_ready(HEAL_TIMEOUT_S)
+        self._pool.cancel_open()
+        time.sleep(SETTLE_S)
+        self._pool.poll()
+        usage.leftovers = inspect_nodes(self.supervisor.layout, self._nodes)
+        usage.ended_ns = now_ns()
+        usage.generators = self._pool.stop()
+        usage.crashes = [str(death) for death in self.supervisor.deaths()]

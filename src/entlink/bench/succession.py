@@ -1,0 +1,73 @@
+"""What killed applications leave to their successors, read from their own records."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from entlink.audit import records
+from entlink.audit.records import HistoryRecord
+from entlink.bench.recording import read_part
+from entlink.client.runs import union
+from entlink.client.stream import Cursor
+from entlink.model.names import pair_id
+from entlink.model.orders import Lost
+
+Seat = tuple[str, str]
+"""A node, and an application there."""
+
+
+class Legacy(Struct):
+    obituaries: list[HistoryRecord] = []
+    """`Killed` records, each at the last sign of life of its process, under that clock's header."""
+    cursors: dict[Seat, list[Cursor]] = {}
+    """For each application that ran before, its unfinished measured orders."""
+
+
+def read_legacy(parts: Iterable[Path], seats: Iterable[Seat]) -> Legacy:
+    streams: dict[Seat, dict[str, Cursor]] = {seat: {} for seat in seats}
+    last_signs: dict[Seat, tuple[records.Header, int]] = {}
+    for part in parts:
+        header, latest, started = records.Header(records.VERSION, ""), 0, []
+        for record in read_part(part):
+            if isinstance(record, records.Header):
+                header, latest = record, 0
+                continue
+            latest = max(latest, record.t)
+            if isinstance(record, records.Started) and (record.node, record.app) in streams:
+                started.append((record.node, record.app))
+            elif isinstance(record, _ABOUT_STREAMS) and (record.node, record.app) in streams:
+                _follow(streams[record.node, record.app], record)
+        last_signs |= dict.fromkeys(started, (header, latest))
+
+    legacy = Legacy()
+    for seat, (header, latest) in last_signs.items():
+        legacy.obituaries += (header, records.Killed(latest, *seat))
+        legacy.cursors[seat] = list(streams[seat].values())
+    return legacy
+
+
+_ABOUT_STREAMS = (
+    records.Submitted, records.Incoming, records.Measured, records.Lost, records.Resumed,
+    records.Refused, records.Outcome, records.LookedUp,
+)  # fmt: skip
+
+
+def _follow(cursors: dict[str, Cursor], record: records.OrderRecord) -> None:
+    name = record.order
+    match record, cursors.get(name):
+        case records.Submitted(terms=records.Asked(mode="measure"), peer=peer), _:
+            cursors[name] = Cursor(name, peer)
+        case records.Incoming(terms=records.Asked(mode="measure")), None:
+            cursors[name] = Cursor(name, name.partition("/")[0])
+        case records.Measured(seqs=seqs), Cursor() as cursor:
+            cursors[name] = replace(cursor, through=cursor.through + len(seqs))
+        case records.Lost(prefix=prefix, seqs=seqs), Cursor() as cursor:
+            first, last = pair_id(prefix, seqs[0]), pair_id(prefix, seqs[-1])
+            lost = union(cursor.lost, [Lost(cursor.through, len(seqs), first, last)])
+            cursors[name] = replace(cursor, through=cursor.through + len(seqs), lost=lost)
+        case records.Resumed(through=through), Cursor() as cursor:
+            cursors[name] = replace(cursor, through=through)
+        case records.Refused() | records.Outcome() | records.LookedUp(), Cursor():
+            del cursors[name]

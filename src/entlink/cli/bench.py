@@ -1,0 +1,107 @@
+"""Replay a scenario on a fresh network, audit the run, and report its figures.
+
+The exit code is 0 if the audit finds no broken promise, 1 if it does, and 2 if the replay could not
+be made. docs/scenarios.md describes the files.
+"""
+
+import argparse
+import math
+import signal
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from entlink.bench.ending import DEFAULT_DRAIN_S
+from entlink.bench.errors import BenchError
+from entlink.bench.figures import Figures
+from entlink.bench.leftovers import count_leftovers
+from entlink.bench.local import replay
+from entlink.bench.outputs import Outputs
+from entlink.bench.stage import PROGRESS_EVERY_S, Settings, Usage
+from entlink.bench.summary import summary
+from entlink.cli.errors import CommandError
+from entlink.planner.policies import NAMES as POLICIES
+from entlink.runtime.setup import DEFAULT_POLICY
+from entlink.scenario import Scenario, ScenarioError, read_scenario
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="the scenario")
+    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="for the results")
+    add_settings(parser)
+    parser.add_argument(
+        "--virtual", action="store_true", help="run in one process, on a virtual clock"
+    )
+
+
+def run(args: argparse.Namespace) -> int:
+    settings, outputs = settings_of(args), Outputs(args.out)
+    with expected_failures():
+        scenario = read_scenario(args.folder, virtual=args.virtual)
+        outputs.begin(scenario, args.folder)
+        usage = (_replay_virtually if args.virtual else replay)(scenario, outputs, settings, say)
+        say("auditing")
+        title = args.folder.resolve().name
+        figures, _ = outputs.conclude(title, scenario, settings, [usage], virtual=args.virtual)
+    return print_summary(figures, outputs)
+
+
+def add_settings(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--seed", type=int, default=1, metavar="N", help="of photons and faults (default: 1)")
+    add(
+        "--drain",
+        type=float,
+        default=DEFAULT_DRAIN_S,
+        metavar="S",
+        help="the longest wait for open orders after the last one (default: %(default)g)",
+    )
+    add("--policy", choices=POLICIES, default=DEFAULT_POLICY, help="of admission and scheduling")
+    add("--generators", type=int, metavar="N", help="application processes (default: by the load)")
+
+
+def settings_of(args: argparse.Namespace) -> Settings:
+    if not 0 <= args.drain < math.inf:
+        raise CommandError(f"--drain must be 0 or more seconds, not {args.drain}")
+    if args.generators is not None and args.generators < 1:
+        raise CommandError(f"--generators must be 1 or more, not {args.generators}")
+    return Settings(args.seed, args.drain, args.policy, args.generators)
+
+
+@contextmanager
+def expected_failures() -> Iterator[None]:
+    """They end in a message, not a traceback. SIGTERM tidies up as Ctrl-C does."""
+    before = signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    try:
+        yield
+    except (ScenarioError, BenchError) as error:
+        raise CommandError(str(error)) from error
+    finally:
+        signal.signal(signal.SIGTERM, before)
+
+
+def say(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)
+
+
+def print_summary(figures: Figures, outputs: Outputs) -> int:
+    """Returns the exit code."""
+    print(f"\n{summary(figures)}\nReport: {outputs.page}")
+    return 1 if figures.violations else 0
+
+
+def _replay_virtually(scenario: Scenario, outputs: Outputs, settings: Settings, _: object) -> Usage:
+    from entlink.virtual.replay import replay
+
+    told_s = 0.0
+
+    def progress(now_s: float) -> None:
+        nonlocal told_s
+        if now_s >= told_s + PROGRESS_EVERY_S:
+            told_s += PROGRESS_EVERY_S
+            say(f"{told_s:5.0f} s of {scenario.last_order_s:.0f}")
+
+    seed, drain_s, policy = settings.seed, settings.drain_s, settings.policy
+    reports = replay(scenario, outputs.folder, seed, drain_s, policy, progress)
+    return Usage(leftovers=count_leftovers(reports, len(scenario.nodes) - len(reports)))
