@@ -21,6 +21,7 @@ from entlink.client.stream import Cursor
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER
+from entlink.node.limits import HANDOVER_LIMIT_NS
 from entlink.wire import client_messages as wire
 
 
@@ -88,8 +89,13 @@ class QuirkyPlayer(Player):
             notebook.open.clear()
         self.start(list(notebook.cursors.values()) if notebook.lives > 1 else None)
         for name, placed in list(notebook.open.items()):
-            if name not in notebook.cursors:
+            if name in notebook.cursors:
+                continue
+            if self._clock() < placed.submitted + placed.terms.deadline_ns:
                 self._place(placed)
+            else:
+                del notebook.open[name]
+                self.look_up(name)
 
     def place(
         self,
@@ -198,6 +204,9 @@ class QuirkyPlayer(Player):
 
     def _release(self, name: str, pair_ids: list[str], now: int) -> None:
         if self._does(self.habits.hoard):
+            # It breaks its order's word, which no admitted chance allows for.
+            time, link = self._true_time(now), pair_ids[0].partition("/")[0]
+            self._record(records.Fault(time, time + HANDOVER_LIMIT_NS, "hoard", link))
             return
         if not self._does(self.habits.measure):
             super()._release(name, pair_ids, now)

@@ -59,49 +59,18 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
         yield from _unfulfilled(probes)
 
 
-def drains(cluster: Cluster) -> Iterator[Failure]:
-    """In the end no order is open, no qubit is in use and no verdict waits to be recorded."""
+def drains(cluster: Cluster, case: Case) -> list[Failure]:
+    """In the end no qubit is in use, and both ends can say how each order ended."""
     _wait_for_outcomes(cluster)
     deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
     limit = max(cluster.loop.now, *deadlines) + VERDICT_GRACE_NS + LINGER_NS + DRAIN_SLACK_NS
     wait_s = 2.0
     while True:
         cluster.run(wait_s)
-        leaks = list(_leaks(cluster))
+        leaks = list(_leaks(cluster)) or list(_look_everything_up(cluster, case))
         if not leaks or cluster.loop.now > limit:
-            yield from leaks
-            return
+            return leaks
         wait_s = min(2 * wait_s, 16)
-
-
-def remembers(cluster: Cluster, case: Case) -> Iterator[Failure]:
-    """Both ends can say how each acknowledged order ended. The audit checks what they say."""
-    acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
-    start = len(cluster.history)
-    links, asked = {}, 0
-    for request in case.requests:
-        name = order_name(request.node, request.app, request.id)
-        links[name] = link_name(request.node, request.peer)
-        for node in (request.node, request.peer):
-            cluster.app(node, request.app).player.look_up(name)
-            asked += 1
-    for application in cluster.applications.values():
-        application.nudge()
-    cluster.run(1)
-    answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
-    if len(answers) < asked:
-        yield Failure("look_up_unanswered", f"{len(answers)} of {asked} were answered")
-    for answer in answers:
-        detail = f"{answer.node} says that {answer.order} is {answer.state}"
-        if answer.state in ("running", "catching_up"):
-            yield Failure("order_leaked", detail)
-        elif (
-            answer.state == "unknown"
-            and answer.order in acknowledged
-            and case.retention_s >= DEFAULT_RETENTION_S
-            and not _both_disks_lost(case, links[answer.order])
-        ):
-            yield Failure("order_forgotten", detail)
 
 
 def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
@@ -175,6 +144,34 @@ def _leaks_at(report: wire.Report) -> Iterator[Failure]:
             yield Failure("qubit_leaked", f"{where} counts {link.held_qubits} held qubits")
         if link.state != "idle":
             yield Failure("not_idle", f"{where} is {link.state}")
+
+
+def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
+    """The audit checks that the answers agree with the outcomes."""
+    acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
+    start, links = len(cluster.history), {}
+    for request in case.requests:
+        name = order_name(request.node, request.app, request.id)
+        links[name] = link_name(request.node, request.peer)
+        for node in (request.node, request.peer):
+            cluster.app(node, request.app).player.look_up(name)
+    for application in cluster.applications.values():
+        application.nudge()
+    cluster.loop.run_until(cluster.loop.now + PROBE_ANSWER_NS)
+    answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
+    if len(answers) < 2 * len(links):
+        yield Failure("look_up_unanswered", f"{len(answers)} of {2 * len(links)} were answered")
+    for answer in answers:
+        detail = f"{answer.node} says that {answer.order} is {answer.state}"
+        if answer.state in ("running", "catching_up"):
+            yield Failure("order_leaked", detail)
+        elif (
+            answer.state == "unknown"
+            and answer.order in acknowledged
+            and case.retention_s >= DEFAULT_RETENTION_S
+            and not _both_disks_lost(case, links[answer.order])
+        ):
+            yield Failure("order_forgotten", detail)
 
 
 def _both_disks_lost(case: Case, link: str) -> bool:

@@ -26,6 +26,8 @@ PERFECT_DECAY_MS = 1e12
 PATIENCE_S = 30
 """A patient order's time after the last fault. It needs the link for a second at most."""
 MAX_DRIFT_PPM = 200
+BRIEF_S = 20
+"""However short the retention, a node waits longer than this for an application."""
 
 
 def draw_case(seed: int) -> Case:
@@ -49,6 +51,8 @@ def draw_case(seed: int) -> Case:
         meddling = tuple(_draw_meddling(rng) for _ in range(3) if rng.random() < meddlesome)
         app, patient = rng.choice(apps), shape == "patient"
         requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
+    # What an application missed is kept for the retention time, so it must be back by then.
+    brief = healed_s < BRIEF_S and rng.random() < 0.5
     return Case(
         seed,
         links,
@@ -56,7 +60,7 @@ def draw_case(seed: int) -> Case:
         tuple(requests),
         strikes,
         _draw_timing(rng),
-        retention_s=rng.choice((DEFAULT_RETENTION_S, DEFAULT_RETENTION_S, 2, 0.2)),
+        retention_s=rng.choice((2, 0.2)) if brief else DEFAULT_RETENTION_S,
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
     )
 
