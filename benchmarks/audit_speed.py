@@ -1,6 +1,6 @@
 """Time `entlink audit` on a made-up, faultless record with the metro's mix of orders.
 
-python benchmarks/audit_speed.py FOLDER [--orders N]     (300,000 orders are 10 minutes of Tidewater)
+python benchmarks/audit_speed.py FOLDER [--orders N]     (300,000 are 10 minutes of Tidewater)
 """
 
 import argparse

@@ -135,3 +135,26 @@ def test_the_command(run, folder):
     unusable = command(folder)
     assert unusable.returncode == 2
     assert "truth.jsonl" in unusable.stderr and "Traceback" not in unusable.stderr
+
+
+def test_several_processes_find_what_one_does(run, tmp_path):
+    run.sensing_order()
+    run.change(r.Born, bell=0)
+    run.key_order(2 * SECOND)
+    run.drop(r.Outcome, "b")
+    run.history.append(r.Outcome(SECOND, "a", "x", "a/x/stray", "fulfilled"))
+    save(run, tmp_path)
+    for name in ("history.jsonl", "truth.jsonl"):  # the same again, on a link c:d
+        text = (tmp_path / name).read_text()
+        copy = text.replace('"a', '"c').replace('"b"', '"d"').replace(":b", ":d")
+        copy = copy.replace('"cpp"', '"app"').replace('"cck', '"ack')
+        (tmp_path / name).write_text(text + copy)
+    (link,) = SCENARIO.links
+    links = [link, msgspec.structs.replace(link, a="c", b="d")]
+    scenario = Scenario(links, [msgspec.structs.replace(SCENARIO.orders[0], at_s=9)])
+    alone, shared = (audit_folder(tmp_path, scenario, jobs=jobs) for jobs in (1, 2))
+    assert len(alone.violations) == 6
+    for report in (alone, shared):
+        report.violations.sort(key=str)
+        report.orders.sort(key=lambda order: order.name)
+    assert alone == shared

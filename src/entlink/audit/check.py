@@ -1,7 +1,12 @@
 """The audit itself: records in, report out."""
 
+import gc
+import os
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
 from entlink.audit.agreement import check_agreement
@@ -17,10 +22,16 @@ from entlink.audit.pairs import PairChecker, check_minimum_fidelity
 from entlink.audit.progress import ProgressChecker
 from entlink.audit.records import Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
-from entlink.audit.script import compare_with_order_book, links_of, schedule_of
+from entlink.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
+from entlink.audit.shards import Shard, merge, split
 from entlink.audit.stories import Story
 from entlink.audit.truth import Truth
 from entlink.scenario import Scenario, read_scenario
+
+HISTORY, TRUTH = "history.jsonl", "truth.jsonl"
+HISTORY_BYTES_PER_JOB = 50_000_000
+MAX_JOBS = 4
+"""Each job decodes both files whole, so more would gain little."""
 
 
 def audit(
@@ -28,11 +39,12 @@ def audit(
     truth: Iterable[TruthRecord],
     links: Mapping[str, LinkPhysics],
     faults: Sequence[Fault] = (),
+    last_order_ns: int | None = None,
 ) -> Report:
     """Check all five promises. Each iterable is read once, and no record is changed.
 
-    `faults` is the scenario's schedule, with times from the run's start.
-    Raises `RecordError` if the records are unusable.
+    `faults` and `last_order_ns` are the scenario's, with times from the run's start. Only the
+    count of heralds depends on the latter. Raises `RecordError` if the records are unusable.
     """
     clocks, findings = Clocks(), Findings()
     nature = Truth(links, clocks, findings)
@@ -57,7 +69,10 @@ def audit(
         if story.acknowledged_at is not None:
             admitted[story.link].append(story)
 
-    last_order_at = max((order.submitted for order in orders), default=disruptions.started)
+    if last_order_ns is None:
+        last_order_at = max((order.submitted for order in orders), default=disruptions.started)
+    else:
+        last_order_at = disruptions.started + last_order_ns
     heralds = 0
     for name, link in nature.links.items():
         check_chances(name, admitted[name], disruptions, findings)
@@ -84,18 +99,38 @@ def audit(
     )
 
 
-def audit_scenario(
-    history: Iterable[HistoryRecord], truth: Iterable[TruthRecord], scenario: Scenario
+def audit_folder(
+    folder: Path, scenario: Path | Scenario | None = None, *, jobs: int | None = None
 ) -> Report:
-    """`audit`, and also check that the orders on record are the scenario's."""
-    report = audit(history, truth, links_of(scenario), schedule_of(scenario))
+    """Audit a replay's folder, and check that its orders are the scenario's.
+
+    By default the scenario is the copy in its `scenario` subfolder, and a long record is shared
+    among several processes.
+    """
+    if not isinstance(scenario, Scenario):
+        scenario = read_scenario(scenario or folder / "scenario", virtual=True)
+    links = links_of(scenario)
+    if jobs is None:
+        wanted = 1 + (folder / HISTORY).stat().st_size // HISTORY_BYTES_PER_JOB
+        jobs = min(wanted, MAX_JOBS, len(os.sched_getaffinity(0)))
+    task = partial(_audit_files, folder, links, schedule_of(scenario), last_order_ns(scenario))
+    if jobs == 1:
+        report = task(None)
+    else:
+        with ProcessPoolExecutor(jobs, get_context("spawn"), initializer=gc.disable) as pool:
+            report = merge(list(pool.map(task, split(folder / HISTORY, links, jobs))))
     compare_with_order_book(report, scenario)
     return report
 
 
-def audit_folder(folder: Path, scenario: Path | Scenario | None = None) -> Report:
-    """Audit a replay's folder. By default the scenario is the copy in its `scenario` subfolder."""
-    if not isinstance(scenario, Scenario):
-        scenario = read_scenario(scenario or folder / "scenario", virtual=True)
-    history, truth = read_history(folder / "history.jsonl"), read_truth(folder / "truth.jsonl")
-    return audit_scenario(history, truth, scenario)
+def _audit_files(
+    folder: Path,
+    links: Mapping[str, LinkPhysics],
+    faults: Sequence[Fault],
+    last_order_ns: int,
+    shard: Shard | None,
+) -> Report:
+    history, truth = read_history(folder / HISTORY), read_truth(folder / TRUTH)
+    if shard is not None:
+        history, truth = shard.history(history), shard.truth(truth)
+    return audit(history, truth, links, faults, last_order_ns)

@@ -50,10 +50,7 @@ class PairChecker:
         self._waiting_for_clocks.clear()
 
     def _compare(self, story: Story, end: End, batch: Batch, at: int, epoch: Epoch) -> None:
-        if isinstance(batch, Stored):
-            if _stored_batch_is_faultless(story, end, batch, at, epoch):
-                return
-        elif isinstance(batch, Measured) and _measured_batch_is_faultless(story, end, batch, epoch):
+        if isinstance(batch, Measured) and _matches_in_bulk(story, end, batch, epoch):
             return
         modes, owners = epoch.modes, epoch.owners
         for i, seq in enumerate(batch.seqs):
@@ -183,35 +180,8 @@ def _note(end: End, batch: Batch, at: int, epoch: Epoch) -> None:
     end.progress.append((at, len(keys)))
 
 
-def _stored_batch_is_faultless(
-    story: Story, end: End, batch: Stored, at: int, epoch: Epoch
-) -> bool:
-    assert epoch.origin is not None
-    t, number, owners = batch.t, story.number, epoch.owners
-    if at - t != epoch.origin:
-        return False
-    fidelity_at, size = epoch.link.physics.fidelity_at, len(owners)
-    for seq, bell, claimed in zip(batch.seqs, batch.bells, batch.bounds):
-        if seq >= size or epoch.halves_ended[seq] != BOTH_HALVES or epoch.bells[seq] != bell:
-            return False
-        born = epoch.born[seq]
-        fidelity = fidelity_at(t - born)
-        if (
-            not born <= t < epoch.discarded[seq]
-            or claimed > fidelity
-            or owners[seq] not in (0, number)
-        ):
-            return False
-        owners[seq] = number
-        if fidelity < end.fidelity_at_most:
-            end.fidelity_at_most, end.worst_pair = fidelity, epoch.key_base + seq
-            end.fidelity_at_least = min(end.fidelity_at_least, fidelity)
-    end.last_born = epoch.origin + born
-    return True
-
-
-def _measured_batch_is_faultless(story: Story, end: End, batch: Measured, epoch: Epoch) -> bool:
-    """The usual case, at C speed. Any other batch is then checked pair by pair."""
+def _matches_in_bulk(story: Story, end: End, batch: Measured, epoch: Epoch) -> bool:
+    """The usual case, at C speed: a faultless batch. Any other is then checked pair by pair."""
     seqs = batch.seqs
     if len(seqs) < 2 or max(seqs) >= len(epoch.modes):
         return False

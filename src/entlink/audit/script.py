@@ -25,6 +25,10 @@ def schedule_of(scenario: Scenario) -> list[Fault]:
     ]
 
 
+def last_order_ns(scenario: Scenario) -> int:
+    return _ns(scenario.last_order_s)
+
+
 def compare_with_order_book(report: Report, scenario: Scenario) -> None:
     """A verdict on other orders than the scenario's would mean nothing."""
     rows = set()

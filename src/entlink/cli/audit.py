@@ -16,15 +16,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--scenario", type=Path, metavar="FOLDER", help="what was replayed; default: DIR/scenario"
     )
     parser.add_argument("--json", action="store_true", help="print every violation, as JSON")
+    parser.add_argument(
+        "--jobs", type=int, metavar="N", help="processes to use; default: up to 4, by size"
+    )
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.jobs is not None and args.jobs < 1:
+        raise CommandError("--jobs must be at least 1")
     if not args.out.is_dir():
         raise CommandError(f"{args.out} is not a folder")
     if args.scenario is None and not (args.out / "scenario").is_dir():
         raise CommandError(f"{args.out} has no copy of its scenario; name one with --scenario")
     try:
-        report = audit_folder(args.out, args.scenario)
+        report = audit_folder(args.out, args.scenario, jobs=args.jobs)
     except (RecordError, ScenarioError) as error:
         raise CommandError(str(error)) from None
     print(as_json(report) if args.json else as_text(report))
