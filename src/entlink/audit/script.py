@@ -3,8 +3,8 @@
 from entlink.audit.clocks import FOREVER
 from entlink.audit.links import SECOND, LinkPhysics, link_between
 from entlink.audit.records import Fault
-from entlink.audit.report import Doubt, RecordError, Report
-from entlink.scenario import Scenario
+from entlink.audit.report import Doubt, OrderFacts, RecordError, Report
+from entlink.scenario import Order, Scenario
 
 _LONGEST_S = FOREVER / SECOND / 4
 
@@ -31,20 +31,24 @@ def last_order_ns(scenario: Scenario) -> int:
 
 def compare_with_order_book(report: Report, scenario: Scenario) -> None:
     """A verdict on other orders than the scenario's would mean nothing."""
-    rows = set()
+    book, rows = scenario.orders, set()
     for order in report.orders:
         if order.row is None:
             continue
-        row = scenario.orders[order.row] if 0 <= order.row < len(scenario.orders) else None
-        terms = order.terms
-        if row is None or (
-            (order.link, order.app, terms.mode, terms.pairs, terms.min_fidelity, terms.deadline_ms)
-            != (row.link, row.app, row.mode, row.pairs, row.min_fidelity, row.deadline_ms)
-        ):
+        if not (0 <= order.row < len(book) and _is_row(order, book[order.row])):
             raise RecordError(f"{order.name} is not order {order.row} of this scenario")
         rows.add(order.row)
-    if missing := len(scenario.orders) - len(rows):
+    if missing := len(book) - len(rows):
         report.unverified[Doubt.SUBMISSION.value] = missing
+
+
+def _is_row(order: OrderFacts, row: Order) -> bool:
+    terms = order.terms
+    return (
+        order.link == link_between(row.node, row.peer)
+        and (order.app, terms.mode, terms.pairs) == (row.app, row.mode, row.pairs)
+        and (terms.min_fidelity, terms.deadline_ms) == (row.min_fidelity, row.deadline_ms)
+    )
 
 
 def _ns(seconds: float) -> int:
