@@ -9,7 +9,7 @@ import pytest
 
 from entlink.model.time import MS, SECOND
 from entlink.runtime import listener as limits
-from entlink.runtime.addresses import LOOPBACK, free_base_port
+from entlink.runtime.addresses import LOOPBACK, free_ports
 from entlink.runtime.certificates import self_signed
 from entlink.runtime.keyring import Identity
 from entlink.runtime.linux import now_ns
@@ -24,7 +24,7 @@ class Rig:
     def __init__(self, stack, tls=None):
         self.stack = stack
         self.loop = stack.enter_context(contextlib.closing(Loop()))
-        self.address = LOOPBACK, free_base_port([LOOPBACK], 1)
+        self.address = LOOPBACK, next(free_ports(LOOPBACK))
         self.listener = Listener(self.loop, self.address, self, tls)
         self.connected, self.closed, self.data = [], [], defaultdict(bytes)
 

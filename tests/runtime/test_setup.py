@@ -1,6 +1,7 @@
 import hashlib
 import json
 import random
+import socket
 import stat
 
 import pytest
@@ -177,10 +178,12 @@ def test_a_host_gets_its_own_secrets_and_no_others(tmp_path):
     }
 
 
-def test_loopback_ports_are_outside_the_ephemeral_range(layout):
+def test_loopback_ports_are_reserved_and_outside_the_ephemeral_range(layout):
     for at in load_network(layout).parts.values():
         assert at.host == "127.0.0.1"
         assert at.port in addresses.FREE_PORTS
+        with socket.socket() as probe, pytest.raises(OSError, match="in use"):
+            probe.bind((at.host, at.port))
 
 
 @pytest.mark.parametrize("size", [1, 3, None])

@@ -1,5 +1,6 @@
 """A small network of real processes."""
 
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,6 +20,16 @@ FAST = Calibration(
 """2,000 pairs a second that stay above 0.9 for over half a second, so a busy machine keeps up."""
 CHAIN = {("a", "b"): FAST, ("b", "c"): FAST}
 APPS = ("alice", "bob")
+PATIENCE_S = 30
+
+
+def eventually(condition):
+    """Wait until `condition()` is true, and return that value."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"still false after {PATIENCE_S} s"
+        time.sleep(0.01)
+    return value
 
 
 @dataclass

@@ -62,15 +62,14 @@ def wait_for(obstacles: Callable[[], list[str]], timeout_s: float, complaint: st
 def _in_use(client: Client) -> list[str]:
     """What a restart would spoil."""
     in_use = []
-    for neighbour in client.links():
-        (link,) = (
-            link for link in client.inspect(neighbour.peer).links if link.peer == neighbour.peer
-        )
-        in_use += [
-            f"the stored order {order.order}"
-            for order in link.queue
-            if order.state == "running" and order.terms and order.terms.mode == "keep"
-        ]
+    for link in client.inspect().links:
         if link.held_qubits:
             in_use.append(f"{link.held_qubits} qubits held on the link to {link.peer}")
+        if link.open_orders:
+            in_use += [
+                f"the stored order {order.order}"
+                for detailed in client.inspect(link.peer).links
+                for order in detailed.queue
+                if order.terms and order.terms.mode == "keep"
+            ]
     return in_use

@@ -11,7 +11,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.model.physics import Calibration
 from entlink.planner import policies
-from entlink.runtime import addresses, setup
+from entlink.runtime import addresses, files, setup
 from entlink.runtime.layout import Layout
 from entlink.runtime.network import Network, load_network
 from entlink.scenario import ScenarioError, read_links
@@ -98,7 +98,7 @@ def create(args: argparse.Namespace) -> Layout:
     weights = dict(args.weight or ())
     if unknown := weights.keys() - {app for apps in applications.values() for app in apps}:
         raise CommandError(f"--weight names {min(unknown)!r}, which no --app does")
-    return setup.create_network(
+    layout = setup.create_network(
         args.dir,
         links,
         applications,
@@ -110,6 +110,8 @@ def create(args: argparse.Namespace) -> Layout:
         policy=args.policy or setup.DEFAULT_POLICY,
         retention_s=setup.DEFAULT_RETENTION_S if args.retention is None else args.retention,
     )
+    files.flush(layout.settings())
+    return layout
 
 
 def read_calibrations(path: Path) -> dict[tuple[str, str], Calibration]:

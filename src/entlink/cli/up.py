@@ -42,7 +42,7 @@ def run(args: argparse.Namespace) -> int:
     print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
     try:
         with Supervisor(layout, args.host, args.seed, record_truth=args.truth) as supervisor:
-            signal.signal(signal.SIGHUP, lambda *_: supervisor.reload_soon())
+            _reload_on_sighup(supervisor)
             _await_links(supervisor)
             print(
                 f"Ready in {time.monotonic() - started_s:.1f} s. Credentials are in "
@@ -55,6 +55,17 @@ def run(args: argparse.Namespace) -> int:
         pass
     print("Stopped.")
     return 0
+
+
+def _reload_on_sighup(supervisor: Supervisor) -> None:
+    had_terminal = sys.stdout.isatty()
+
+    def hang_up(*_: object) -> None:
+        if had_terminal and not sys.stdout.isatty():
+            raise KeyboardInterrupt  # The terminal was closed: nobody asked for a reload.
+        supervisor.reload_soon()
+
+    signal.signal(signal.SIGHUP, hang_up)
 
 
 def _await_links(supervisor: Supervisor) -> None:

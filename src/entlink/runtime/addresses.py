@@ -2,10 +2,11 @@
 
 import errno
 import ipaddress
+import itertools
 import random
 import re
 import socket
-from collections.abc import Iterable
+from collections.abc import Iterator
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -18,7 +19,6 @@ DEFAULT_BASE_PORT = 7000
 """For separate machines, where we cannot see which ports are free."""
 FREE_PORTS = range(16384, 32768)
 """Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port."""
-PORT_SEARCHES = 200
 
 
 class Endpoint(Struct, forbid_unknown_fields=True):
@@ -75,27 +75,31 @@ class Resolver:
         return self._known[host], endpoint.port
 
 
-def free_base_port(hosts: Iterable[str], count: int) -> int:
-    """The first of `count` ports that are free now on each of these loopback hosts.
+def free_ports(host: str) -> Iterator[int]:
+    """Ports of a loopback host that are free now. No other search finds them for a minute."""
+    start = random.SystemRandom().randrange(len(FREE_PORTS))
+    for port in itertools.chain(FREE_PORTS[start:], FREE_PORTS[:start]):
+        try:
+            _reserve((host, port))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise NetworkError(f"cannot listen on {host}: {error.strerror}") from error
+        else:
+            yield port
+    raise NetworkError(f"{host} has too few free ports: give a base port")
 
-    The choice is random, so that networks which are set up together but not yet running are
-    unlikely to meet.
-    """
-    if count < len(FREE_PORTS):
-        for _ in range(PORT_SEARCHES):
-            base = random.SystemRandom().randrange(FREE_PORTS.start, FREE_PORTS.stop - count)
-            if all(is_free(host, port) for host in hosts for port in range(base, base + count)):
-                return base
-    raise NetworkError(f"found no run of {count} free ports: give a base port")
 
-
-def is_free(host: str, port: int) -> bool:
-    for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
-        with socket.socket(family_of(host), kind) as probe:
-            try:
-                probe.bind((host, port))
-            except OSError as error:
-                if error.errno != errno.EADDRINUSE:
-                    raise NetworkError(f"cannot listen on {host}: {error.strerror}") from error
-                return False
-    return True
+def _reserve(address: Address) -> None:
+    """Leave the port in TIME_WAIT. That fails the first bind here, but not a node's."""
+    family = family_of(address[0])
+    with (
+        socket.socket(family) as server,
+        socket.socket(family) as client,
+        socket.socket(family, socket.SOCK_DGRAM) as udp,
+    ):
+        server.bind(address)
+        udp.bind(address)
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        server.listen()
+        client.connect(address)
+        server.accept()[0].close()

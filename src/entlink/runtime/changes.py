@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
-from entlink.runtime import addresses, setup
+from entlink.runtime import addresses, files, setup
 from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
@@ -86,11 +86,12 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
 
 @contextlib.contextmanager
 def editing(layout: Layout) -> Iterator[Network]:
-    """The network, with other edits held off."""
+    """The network, with other edits held off. What is written meanwhile is then made durable."""
     fd = os.open(layout.directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(fd, fcntl.LOCK_EX)
         yield load_network(layout)
+        files.flush(layout.settings())
     finally:
         os.close(fd)
 
@@ -126,7 +127,10 @@ def _station_with_room(network: Network, host: str) -> str:
 def _new_endpoint(network: Network, host: str) -> Endpoint:
     endpoints = network.parts.values()
     taken = {endpoint.port for endpoint in endpoints if endpoint.host == host}
-    for port in range(min(endpoint.port for endpoint in endpoints), 65536):
-        if port not in taken and (not addresses.is_loopback(host) or addresses.is_free(host, port)):
+    ports: Iterable[int] = range(min(endpoint.port for endpoint in endpoints), 65536)
+    if addresses.is_loopback(host):
+        ports = addresses.free_ports(host)
+    for port in ports:
+        if port not in taken:
             return Endpoint(host, port)
     raise NetworkError(f"no port is left on {host}")

@@ -20,4 +20,5 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
         copy = directory / path.relative_to(layout.directory)
         files.write(copy, path.read_bytes(), files.PRIVATE)
     files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
+    files.flush(target.settings())
     return target

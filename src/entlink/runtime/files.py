@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -60,6 +61,16 @@ def write(path: Path, data: bytes, mode: int) -> None:
 
 def write_private(path: Path, content: msgspec.Struct) -> None:
     write(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", PRIVATE)
+
+
+def flush(paths: Iterable[Path]) -> None:
+    """Make these files and folders durable. After all the writes, they share the disk's commits."""
+    for path in paths:
+        fd = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(fd)
+        finally:
+            os.close(fd)
 
 
 def make_private_directory(path: Path) -> None:

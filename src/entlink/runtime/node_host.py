@@ -68,6 +68,7 @@ class NodeHost:
         """Darkness is the station's to apply."""
 
     def unready_links(self) -> list[str]:
+        self.turn()  # States are as of the last one.
         states = self._node.link_states().items()
         return [link_name(self._name, peer) for peer, state in states if state in UNREADY_STATES]
 

@@ -80,6 +80,7 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
     files.write_private(layout.rotation_file, Rotation(rotation.fresh, phase))
+    files.flush([layout.rotation_file, layout.directory])
     return rotation.fresh
 
 

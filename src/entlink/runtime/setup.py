@@ -146,11 +146,14 @@ def _station_groups(links: list[str], size: int, alone: Collection[str]) -> list
 def _move_ports(network: Network, base_port: int | None) -> None:
     endpoints = network.parts.values()
     hosts = {endpoint.host for endpoint in endpoints}
+    if base_port is None and all(map(addresses.is_loopback, hosts)):
+        free = {host: addresses.free_ports(host) for host in hosts}
+        for endpoint in endpoints:
+            endpoint.port = next(free[endpoint.host])
+        return
+    first = addresses.DEFAULT_BASE_PORT if base_port is None else base_port
     count = max(endpoint.port for endpoint in endpoints)
-    if base_port is None:
-        local = all(map(addresses.is_loopback, hosts))
-        base_port = addresses.free_base_port(hosts, count) if local else addresses.DEFAULT_BASE_PORT
-    if not 1 <= base_port <= 65536 - count:
-        raise NetworkError(f"{count} ports from {base_port} do not fit between 1 and 65535")
+    if not 1 <= first <= 65536 - count:
+        raise NetworkError(f"{count} ports from {first} do not fit between 1 and 65535")
     for endpoint in endpoints:
-        endpoint.port += base_port - 1
+        endpoint.port += first - 1

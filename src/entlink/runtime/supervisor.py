@@ -97,7 +97,10 @@ class Supervisor:
         return self._launcher.wait()
 
     def wait_ready(self, timeout_s: float = 60) -> float:
-        """Wait until every running node says that all its links serve. Returns the time taken."""
+        """Wait until every running node says that all its links serve. Returns the time taken.
+
+        Like `reload` and `set_faults`, it raises at once if a part has failed since the last call.
+        """
         started_s = time.monotonic()
         waiting = self._poll(lambda status: not status.unready_links, timeout_s)
         if waiting:

@@ -1,0 +1,151 @@
+"""The commands that run a network, as real processes."""
+
+import contextlib
+import os
+import select
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from entlink.cli import COMMANDS, main
+from entlink.runtime import locks
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import UNREADY_STATES
+from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.traffic import assert_serves, link_state
+
+LINKS = """\
+a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms
+a,b,20,20,2,100000,0.001,0.98,5000
+"""
+APPS = ("--app", "a/alice", "--app", "bob")
+
+
+@pytest.fixture
+def layout(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("ENTLINK_DIR", raising=False)
+    (tmp_path / "links.csv").write_text(LINKS)
+    return Layout(tmp_path / "network")
+
+
+@pytest.fixture
+def spawn():
+    with contextlib.ExitStack() as stack:
+
+        def spawn(*arguments):
+            command = [sys.executable, "-m", "entlink", *arguments]
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, process_group=0)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        yield spawn
+
+
+def await_ready(up):
+    assert any(line.startswith("Ready") for line in up.stdout)
+
+
+def ctrl_c(up, _layout):
+    os.killpg(up.pid, signal.SIGINT)
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        (ctrl_c, 0),
+        (lambda up, _: up.terminate(), 0),
+        (lambda up, _: up.kill(), -signal.SIGKILL),
+        (lambda _, layout: os.kill(locks.holder(layout, "supervisor.all"), signal.SIGKILL), 2),
+    ],
+    ids=["ctrl-c", "sigterm", "sigkill", "launcher killed"],
+)
+def test_up_leaves_nothing_behind_not_even_a_paused_node(layout, spawn, end, status):
+    up = spawn("up", "links.csv", *APPS)
+    await_ready(up)
+    running = locks.running(layout)
+    assert running.keys() == {"a", "b", "station.0", "supervisor.all"}
+    processes = [os.pidfd_open(pid) for pid in running.values()]
+    os.kill(running["b"], signal.SIGSTOP)
+    end(up, layout)
+    assert up.wait() == status
+    for process in processes:
+        assert select.select([process], [], [], PATIENCE_S)[0]
+        os.close(process)
+    assert locks.running(layout) == {}
+
+
+def test_up_carries_on_with_the_same_folder(layout, spawn):
+    for arguments in (("links.csv", *APPS), ("links.csv",), ()):
+        up = spawn("up", *arguments)
+        await_ready(up)
+        assert_serves(layout)
+        up.terminate()
+        assert up.wait() == 0
+
+
+def test_single_parts_run_from_their_own_exported_files(layout, spawn):
+    hosts = {"127.0.0.2": [("node", "a"), ("station", "b:a")], "127.0.0.3": [("node", "b")]}
+    assert main(["init", "links.csv", "--hosts", ",".join(hosts), "--tls", *APPS]) == 0
+    processes = []
+    for host, parts in hosts.items():
+        assert main(["export", host, host]) == 0
+        processes += [spawn(*part, "--dir", host) for part in parts]
+    for node, peer in ("ab", "ba"):
+        eventually(lambda n=node, p=peer: link_state(layout, n, p) not in UNREADY_STATES)
+    assert main(["reload", "--dir", "127.0.0.2"]) == 0
+    assert_serves(layout)
+    for process in processes:
+        process.terminate()
+    assert [process.wait() for process in processes] == [0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("frobnicate", "no command 'frobnicate'"),
+        ("up -d elsewhere", "holds no network"),
+        ("up other.csv", "other links"),
+        ("up links.csv --tls", "already set up"),
+        ("up --host 127.0.0.9", "nothing is placed on '127.0.0.9'"),
+        ("init links.csv", "already holds"),
+        ("init missing.csv -d new", "missing.csv"),
+        ("init wrong.csv -d new", "wrong.csv, row 2, column fidelity"),
+        ("init links.csv -d new --app z/x", "no node 'z'"),
+        ("init links.csv -d new --weight x=2", "no --app"),
+        ("station a", "a is a node"),
+        ("station a:z", "no node, link or station 'a:z'"),
+        ("link add links.csv", "already has the link a:b"),
+        ("link remove a:z", "no link 'a:z'"),
+        ("app remove nobody", "no node has"),
+        ("app remove operator", "needs its 'operator'"),
+        ("app add x -d elsewhere", "elsewhere"),
+        ("rotate retire", "no rotation"),
+        ("reload", "no process"),
+        ("restart a", "does not run"),
+        ("drain z", "credential"),
+    ],
+)
+def test_a_mistake_gets_one_clear_message(layout, tmp_path, capsys, arguments, message):
+    (tmp_path / "other.csv").write_text(LINKS.replace("a,b,20", "a,c,20"))
+    (tmp_path / "wrong.csv").write_text(LINKS.replace("0.98", "1.5"))
+    assert main(["init", "links.csv"]) == 0
+    handlers = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
+    try:
+        assert main(arguments.split()) == 2
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+    assert message in capsys.readouterr().err
+    assert not (tmp_path / "new").exists()
+
+
+@pytest.mark.parametrize("name", [name for group in COMMANDS.values() for name in group])
+def test_every_command_has_help(name, capsys):
+    with pytest.raises(SystemExit) as exit_:
+        main([name, "--help"])
+    assert exit_.value.code == 0
+    assert f"usage: entlink {name}" in capsys.readouterr().out
