@@ -71,6 +71,7 @@ def test_an_order_that_was_cancelled_or_disturbed_is_left_out(run, excuse):
     hundred_orders(run, 9)
     run.history.append(excuse)
     assert run.found() == set()
+    assert 90 < run.audit().chances_tested < 100
 
 
 def key_order_with_a_gap(run, gap_s):

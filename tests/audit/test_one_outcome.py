@@ -42,6 +42,13 @@ def test_only_the_requester_s_own_freeze_excuses_lateness(run, who, from_ms, unt
     assert run.audit().late_while_frozen == (not found)
 
 
+def test_a_brief_stall_excuses_no_more_than_its_own_length(run):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + 3 * MS)
+    run.history.append(r.Frozen(DEADLINE - 2 * MS, "*", "*", DEADLINE - MS))
+    assert run.found() == {"late_outcome"}
+
+
 def test_another_process_s_freeze_excuses_nothing(run):
     run.failed_order()
     run.change(r.Outcome, "a", t=DEADLINE + 100 * MS)

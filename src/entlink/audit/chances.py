@@ -22,6 +22,7 @@ def check_chances(
         elif (verdict := story.verdict) and _is_fair_trial(story, verdict.at, disruptions):
             risks.append(1 - story.chance)
             failures += verdict.state != "fulfilled"
+    findings.chances_tested += len(risks)
     expected = sum(risks)
     # The median is within one of the mean, so a smaller count is likelier than not.
     if failures and failures >= expected and (p := tail(risks, failures)) < SIGNIFICANCE:

@@ -84,6 +84,7 @@ def audit(
         violations=findings.violations(),
         unverified=dict(findings.unverified),
         late_while_frozen=findings.late_while_frozen,
+        chances_tested=findings.chances_tested,
         orders=orders,
         started=disruptions.started,
         ended=disruptions.ended,

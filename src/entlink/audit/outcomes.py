@@ -8,7 +8,7 @@ from entlink.audit.report import Doubt, Findings, Kind
 from entlink.audit.stories import Story, Told
 
 THAW_NS = 5 * MS
-"""The running time that a process gets, after a freeze, to tell an overdue outcome."""
+"""The most running time that a process gets, after a longer freeze, to tell an overdue outcome."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -81,7 +81,7 @@ def _was_frozen(story: Story, until: int, disruptions: Disruptions) -> bool:
     start = story.deadline - THAW_NS
     freezes = disruptions.freezes(story.requester, start, until)
     running_ns = until - story.deadline - freezes.length_within(story.deadline, until)
-    return freezes.touch(start, until) and running_ns <= THAW_NS
+    return running_ns <= min(THAW_NS, freezes.length_within(start, until))
 
 
 def _check_single(

@@ -101,6 +101,7 @@ class Findings:
         self._violations: dict[tuple[Kind, str | None], Violation] = {}
         self.unverified: Counter[str] = Counter()
         self.late_while_frozen = 0
+        self.chances_tested = 0
 
     def violation(
         self, kind: Kind, detail: str, order: str | None = None, link: str | None = None
@@ -146,6 +147,8 @@ class Report(Struct):
     unverified: dict[str, int]
     late_while_frozen: int
     """Outcomes that came late only because the application's process was not running."""
+    chances_tested: int
+    """The admitted orders that nothing disturbed, on which the test of stated chances rests."""
     orders: list[OrderFacts]
     started: int
     ended: int

@@ -73,6 +73,7 @@ def merge(reports: Sequence[Report]) -> Report:
         violations=sorted(violations, key=lambda violation: violation.promise),
         unverified=dict(sum((Counter(report.unverified) for report in reports), Counter())),
         late_while_frozen=sum(report.late_while_frozen for report in reports),
+        chances_tested=sum(report.chances_tested for report in reports),
         orders=[order for report in reports for order in report.orders],
         pairs_delivered=sum(report.pairs_delivered for report in reports),
         pairs_one_sided=sum(report.pairs_one_sided for report in reports),

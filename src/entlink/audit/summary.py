@@ -30,6 +30,7 @@ def as_text(report: Report) -> str:
             lines.append(f"  {kind}: {count:,}")
             examples = [v for v in broken if v.kind is kind][:EXAMPLES_PER_KIND]
             lines += (f"    {v.order or v.link}: {v.detail}" for v in examples)
+    lines.append(f"stated chances were tested on {report.chances_tested:,} undisturbed orders")
     for doubt, count in sorted(report.unverified.items()):
         lines.append(f"unverified: {count:,} {doubt.replace('_', ' ')}")
     if report.late_while_frozen:
@@ -43,6 +44,7 @@ def as_json(report: Report) -> str:
         "violations": report.violations,
         "unverified": report.unverified,
         "late_while_frozen": report.late_while_frozen,
+        "chances_tested": report.chances_tested,
         "orders": dict(Counter(order.outcome for order in report.orders)),
         "pairs_delivered": report.pairs_delivered,
         "pairs_one_sided": report.pairs_one_sided,
