@@ -47,10 +47,10 @@ def test_a_new_connection_is_told_everything_that_is_unsettled():
 
     said = script.connect()
     assert [type(r).__name__ for r in said] == [
-        "Resume", "Resume", "Order", "Verdict", "GetLinks", "Release", "Accept",
+        "Resume", "Order", "Resume", "Verdict", "GetLinks", "Release", "Accept",
     ]  # fmt: skip
-    assert (said[1].through, said[1].send_from) == (2, 4)
-    assert said[2].submitted == unanswered.submitted_ns
+    assert (said[0].through, said[0].send_from) == (2, 4)
+    assert said[1].submitted == unanswered.submitted_ns
     assert {request.now for request in said} == {script.now}
 
 
@@ -191,3 +191,18 @@ def test_verdicts_for_a_dead_node_are_bounded(monkeypatch):
     script.disconnect()
     assert len(script.outcomes()) == 300
     assert sum(isinstance(request, wire.Verdict) for request in script.connect()) == 10
+
+
+def test_a_backlog_of_verdicts_is_repeated_a_window_at_a_time():
+    """All at once would be over the node's limits, on every new connection."""
+    script = Script()
+    names = [script.session.place("b", "bob", KEEP, script.now).name for _ in range(1000)]
+    script.disconnect()
+    script.wait(500 * MS)
+    said, repeated = script.connect(), []
+    while window := [r.order for r in said if isinstance(r, wire.Verdict)]:
+        assert len(window) <= book.MAX_REPEATING
+        repeated += window
+        script.say(*map(wire.Recorded, window))
+        said = script.sent()
+    assert repeated == names and script.session.settled

@@ -1,7 +1,7 @@
 """The orders that a session knows of, and which of them next needs the clock."""
 
 import heapq
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterator
 
 from entlink.client.order import Order
@@ -9,6 +9,8 @@ from entlink.model.time import NEVER
 
 MAX_UNRECORDED = 16_384
 """Verdicts that wait for a dead node. Past this the oldest is left `unconfirmed`."""
+MAX_REPEATING = 256
+"""Verdicts that are repeated at a time. A node hangs up on a client that sends all of them."""
 MAX_FINISHED = 256
 """Finished orders that are remembered, because a restarted node may repeat their pairs."""
 
@@ -18,6 +20,8 @@ class OrderBook:
         self.open: dict[str, Order] = {}
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
+        self._to_repeat: deque[Order] = deque()
+        self._repeating: set[str] = set()
         self._timers: list[tuple[int, int, Order]] = []
         self._timers_set = 0
 
@@ -41,6 +45,18 @@ class OrderBook:
             order.scheduled_at = wake_at
             if wake_at < NEVER:
                 self._set_timer(wake_at, order)
+
+    def restart_verdicts(self) -> None:
+        self._to_repeat = deque(self.unrecorded.values())
+        self._repeating.clear()
+
+    def verdicts_to_repeat(self) -> Iterator[Order]:
+        """The next few since `restart_verdicts`, as earlier ones are recorded."""
+        while self._to_repeat and len(self._repeating) < MAX_REPEATING:
+            order = self._to_repeat.popleft()
+            if order.name in self.unrecorded:
+                self._repeating.add(order.name)
+                yield order
 
     @property
     def wake_at(self) -> int:
@@ -67,15 +83,17 @@ class OrderBook:
         if self.open.get(name) is order:
             self.remove(order)
             if order.unrecorded:
-                _keep(self.unrecorded, order, MAX_UNRECORDED)
+                self.unrecorded[name] = order
+                if len(self.unrecorded) > MAX_UNRECORDED:
+                    self._finish(next(iter(self.unrecorded.values())))
             elif order.may_be_admitted:
-                _keep(self.finished, order, MAX_FINISHED)
+                self._finish(order)
         elif not order.unrecorded and self.unrecorded.get(name) is order:
-            del self.unrecorded[name]
-            _keep(self.finished, order, MAX_FINISHED)
+            self._finish(order)
 
-
-def _keep(orders: OrderedDict[str, Order], order: Order, limit: int) -> None:
-    orders[order.name] = order
-    if len(orders) > limit:
-        orders.popitem(last=False)
+    def _finish(self, order: Order) -> None:
+        self.unrecorded.pop(order.name, None)
+        self._repeating.discard(order.name)
+        self.finished[order.name] = order
+        if len(self.finished) > MAX_FINISHED:
+            self.finished.popitem(last=False)

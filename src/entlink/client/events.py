@@ -75,11 +75,15 @@ class OrderKnown(OrderEvent, frozen=True):
 
 
 class OrderIncoming(OrderEvent, frozen=True):
-    pass
+    position: int
+    """Where this client's pairs start: past 0 if an earlier one acknowledged some."""
 
 
 class OrderResumed(OrderEvent, frozen=True):
     """The node has answered a resumption from a saved cursor."""
+
+    position: int
+    """Where this client's pairs start: the cursor's place, or the node's if that is later."""
 
 
 class OrderDetached(OrderEvent, frozen=True):

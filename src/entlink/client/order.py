@@ -245,8 +245,9 @@ class Order:
         if status.state == "catching_up":
             return
         if self.outcome:
+            self.unrecorded &= status.state != "unknown"
             self._receive_void(status.void, now)
-        elif self._request or (self.resuming and status.state == "running" and not status.holding):
+        elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)
             self._out.events.append(events.OrderKnown(now, self, status))
         elif status.state == "unknown":
@@ -275,7 +276,7 @@ class Order:
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
             self._hold_until(self._resumed_at + int(remaining_ns))
-        self._out.events.append(events.OrderResumed(now, self))
+        self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
 
     # Pairs
 
@@ -349,3 +350,8 @@ class Order:
     def _let_go(self) -> None:
         self.holding = self.resuming = False
         self._deadline = self._fail_at = NEVER
+
+
+def _is_closed_to_us(status: wire.Status) -> bool:
+    """A client that does not hold an order may still read what is left of a measured one."""
+    return status.state == "running" or (status.terms is not None and status.terms.mode == "keep")

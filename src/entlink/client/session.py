@@ -34,8 +34,8 @@ from entlink.wire import client_messages as wire
 
 logger = logging.getLogger("entlink.client")
 
-MAX_OPEN_ORDERS = 65_536
-MAX_QUESTIONS = 4_096
+MAX_OPEN_ORDERS = 8_192
+MAX_QUESTIONS = 1_024
 MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
@@ -86,13 +86,12 @@ class Session:
             fulfilled = order.outcome is not None and order.outcome.fulfilled
             if not fulfilled and order.acked_at > self._disconnected_at - ACK_DOUBT_NS:
                 order.repeat(now)
-        for order in (*orders.unrecorded.values(), *orders.open.values()):
-            order.repeat(now)
-        for order in orders.unrecorded.values():
-            order.send_verdict(now, hurry=self.closed)
         for order in orders.open.values():
+            order.repeat(now)
             if order.cancelling:
                 self._send_cancel(order, now)
+        orders.restart_verdicts()
+        self._repeat_verdicts(now)
         for question in self._questions.values():
             if question is not self._accepting:
                 self._send(question, now)
@@ -112,6 +111,7 @@ class Session:
         """Raises ProtocolError, after which the host drops the connection."""
         for message in self._reader.feed(data):
             self._receive(message, now)
+        self._repeat_verdicts(now)
 
     def advance(self, now: int) -> None:
         for order in self._orders.due(now):
@@ -242,8 +242,8 @@ class Session:
     def close(self, now: int) -> None:
         """Cancel the orders that this client holds. The host then lingers until `settled`."""
         self._shut(Reason.CANCELLED, now)
-        for order in self._orders.unrecorded.values():
-            order.send_verdict(now, hurry=True)
+        self._orders.restart_verdicts()
+        self._repeat_verdicts(now)
 
     def ensure_open(self) -> None:
         if self.closed:
@@ -300,7 +300,7 @@ class Session:
         order = Order(incoming.order, incoming.peer, False, self._out)
         order.offered(incoming)
         self._orders.add(order)
-        self._out.events.append(events.OrderIncoming(now, order))
+        self._out.events.append(events.OrderIncoming(now, order, order.stream.reported))
         return order
 
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
@@ -337,6 +337,11 @@ class Session:
     def _send(self, question: Question, now: int) -> None:
         question.now = now
         self._out.send(question)
+
+    def _repeat_verdicts(self, now: int) -> None:
+        for order in self._orders.verdicts_to_repeat():
+            order.repeat(now)
+            order.send_verdict(now, hurry=self.closed)
 
     def _send_cancel(self, order: Order, now: int) -> None:
         self._last_ref += 1

@@ -1,0 +1,100 @@
+"""The examples and the two commands, run as a user would, against real nodes."""
+
+import json
+import re
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+ENTLINK = sys.executable, "-m", "entlink"
+
+
+@contextmanager
+def started(*command):
+    with subprocess.Popen(map(str, command), stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def example(cluster, name, *options):
+    credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
+    return started(sys.executable, EXAMPLES / name, *credentials, *options)
+
+
+def output_of(process, status=0):
+    output = process.stdout.read()
+    assert process.wait() == status, output
+    return output
+
+
+def numbers(pattern, text):
+    return [float(number) for number in re.search(pattern.replace("#", r"([\d.]+)"), text).groups()]
+
+
+@contextmanager
+def receiver(cluster):
+    options = "-d", cluster.layout.directory, "--as", "b/bob", "--orders", 1, "--json"
+    with started(*ENTLINK, "receive", *options) as process:
+        assert json.loads(process.stdout.readline())["type"] == "accepting"
+        yield process
+
+
+def test_the_sensing_loop_finds_the_phase(cluster):
+    with example(cluster, "sensing.py", "--rounds", 50) as process:
+        estimate, true = numbers(r"= # rad \(true: #", output_of(process))
+    assert estimate == pytest.approx(true, abs=0.3)  # five standard deviations
+
+
+def test_chsh_finds_the_violation_that_the_fidelity_predicts(cluster):
+    with example(cluster, "chsh.py", "--pairs", 1500) as process:
+        s, deviation, predicted = numbers("S = # ± #, predicted #", output_of(process))
+    assert s > 2 + 4 * deviation
+    assert s == pytest.approx(predicted, abs=5 * deviation)
+
+
+def test_bbm92_makes_a_key_across_a_restart_of_each_node(cluster):
+    with example(cluster, "bbm92.py", "--pairs", 5000) as process:
+        for node in "ab":
+            assert "so far" in process.stdout.readline()
+            cluster.kill_and_restart(node)
+        output = output_of(process)
+    assert "fulfilled" in output and "5000 pairs at both ends" in output
+    assert numbers("error rate = #", output)[0] < 0.04  # 0.013 at a fidelity of 0.98
+    assert numbers("key length = #", output)[0] > 0
+
+
+@pytest.mark.skipif(not shutil.which("node"), reason="Node.js is not installed")
+def test_the_javascript_client_gets_the_same_pairs(cluster):
+    command = "node", EXAMPLES / "order.mjs", cluster.credential("a", "alice"), "b", "bob"
+    with receiver(cluster) as far, started(*command) as near:
+        ours = re.findall(r"^(a:b/\S+) \S+ [01]$", output_of(near), re.MULTILINE)
+        *theirs, outcome = map(json.loads, output_of(far).splitlines())
+    assert len(ours) == 4
+    assert ours == [line["id"] for line in theirs if line["type"] == "pair"]
+    assert outcome["state"] == "fulfilled"
+
+
+@pytest.mark.parametrize("options", [["--together"], ["--measure", "--bases", "Z,45:90"]])
+def test_order_and_receive_print_the_same_pairs(cluster, options):
+    order = *ENTLINK, "order", "--credential", cluster.credential("a", "alice"), "b/bob", "-n", 5
+    with receiver(cluster) as far, started(*order, *options) as near:
+        _, *pairs, outcome = output_of(near).splitlines()
+        theirs = [json.loads(line) for line in output_of(far).splitlines()]
+    assert outcome.endswith("fulfilled")
+    assert [line.split()[0] for line in pairs] == [line["id"] for line in theirs[1:6]]
+
+
+def test_order_explains_a_refusal_and_a_mistake(cluster):
+    order = *ENTLINK, "order", "-d", cluster.layout.directory, "--as", "a/alice", "b/bob"
+    with started(*order, "--quote", "-n", 500, "--deadline-ms", 10) as process:
+        assert re.match(r"refused: hopeless.*\n  or ask for", output_of(process, 1))
+    mistake = subprocess.run([*map(str, order), "-n", "0"], capture_output=True, text=True)
+    assert mistake.returncode == 2
+    assert re.fullmatch(r"entlink order: .*terms\.pairs.*\n", mistake.stderr)

@@ -1,0 +1,85 @@
+"""The adapter, with qlink-interface's own types, against real nodes."""
+
+import asyncio
+import math
+
+import pytest
+import qlink_interface as qlink
+
+from entlink import AsyncClient
+from entlink.client.qlink import QlinkAdapter
+
+NODES = {1: "a", 2: "b"}
+COMMON = {"remote_node_id": 2, "purpose_id": 7, "minimum_fidelity": 0.9, "time_unit": 2}
+ODD_PARITY = {  # the states whose outcomes differ when both ends measure along this axis
+    "Z": {"PSI_PLUS", "PSI_MINUS"},
+    "X": {"PHI_MINUS", "PSI_MINUS"},
+    "Y": {"PHI_PLUS", "PSI_MINUS"},
+}
+
+
+async def flatten(responses):
+    return [response async for batch in responses for response in batch]
+
+
+def with_adapters(cluster, scenario, receiver_basis=qlink.RandomBasis.NONE):
+    async def main():
+        async with (
+            AsyncClient(cluster.credential("a", "alice")) as here,
+            AsyncClient(cluster.credential("b", "alice")) as there,
+        ):
+            ends = [QlinkAdapter(c, NODES, receiver_basis=receiver_basis) for c in (here, there)]
+            await ends[1].put(qlink.ReqReceive(remote_node_id=1, purpose_id=7))
+            return await scenario(*ends)
+
+    return asyncio.run(main())
+
+
+def exchange(creator, receiver, request):
+    return asyncio.gather(flatten(creator.create(request)), flatten(receiver.receive()))
+
+
+def test_create_and_keep_and_its_errors(cluster):
+    async def scenario(creator, receiver):
+        request = qlink.ReqCreateAndKeep(**COMMON, max_time=20, number=8, atomic=True)
+        ours, theirs = await exchange(creator, receiver, request)
+        assert [type(response) for response in ours + theirs] == [qlink.ResCreateAndKeep] * 16
+        for a, b in zip(ours, theirs, strict=True):
+            pair = creator.claim(a.logical_qubit_id)
+            assert pair.id == receiver.claim(b.logical_qubit_id).id
+            assert a.bell_state is b.bell_state is qlink.BellState[pair.bell.name]
+            assert (a.create_id, a.sequence_number, 7) == (b.create_id, pair.position, b.purpose_id)
+            assert qlink.get_creator_node_id(1, a) == qlink.get_creator_node_id(2, b) == 1
+            assert min(a.goodness, b.goodness) >= 0.9
+
+        await receiver.put(qlink.ReqStopReceive(remote_node_id=1, purpose_id=7))
+        for bad, code in [
+            (request, "REJECTED"),
+            (qlink.ReqRemoteStatePrep(**COMMON), "UNSUPP"),
+            (qlink.ReqMeasureDirectly(**COMMON, y_rotation_angle_remote=1), "UNSUPP"),
+        ]:
+            (error,) = await flatten(creator.create(bad))
+            assert error.error_code is qlink.ErrorCode[code]
+
+    with_adapters(cluster, scenario)
+
+
+@pytest.mark.parametrize(
+    ("local", "true_axis"),
+    [
+        ({"random_basis_local": qlink.RandomBasis.XYZ}, None),
+        ({"y_rotation_angle_local": -math.pi / 2}, "X"),
+        ({"x_rotation_angle_local_1": math.pi / 2, "y_rotation_angle_local": 0}, "Y"),
+    ],
+)
+def test_measured_outcomes_fit_the_named_bell_states(cluster, local, true_axis):
+    remote = qlink.RandomBasis.XYZ
+    request = qlink.ReqMeasureDirectly(**COMMON, **local, number=600, random_basis_remote=remote)
+    ours, theirs = with_adapters(cluster, lambda a, b: exchange(a, b, request), remote)
+    fits = [
+        a.measurement_outcome ^ b.measurement_outcome == (a.bell_state.name in ODD_PARITY[axis])
+        for a, b in zip(ours, theirs, strict=True)
+        if (axis := true_axis or a.measurement_basis.name) == b.measurement_basis.name
+    ]
+    assert len(fits) > 120
+    assert sum(fits) / len(fits) > 0.92
