@@ -27,6 +27,11 @@ COMMANDS = {
         "station": "run one station process",
         "export": "copy the files that one host needs",
     },
+    "Watch a running network": {
+        "status": "show the state of every node and link",
+        "explain": "tell an order's story: why it was refused, or why it failed",
+        "dashboard": "serve a live page, Prometheus metrics and a health check",
+    },
     "Change a running network": {
         "link": "add or remove links",
         "app": "add or remove an application",

@@ -23,12 +23,13 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         end.book.epoch,
         len(running),
         {**link.tally.counters, "datagrams_rejected": rejected},
-        link.tally.wait_ms_buckets,
+        dict(link.tally.wait_ms_buckets),
+        link.tally.wait_ms_sum,
         held_qubits=end.memory.qubits,
     )
     if detailed:
         report.queue = [status(end, order, now) for order in running[:_MAX_QUEUE_SHOWN]]
-        if link.lead and link.lead.queue.attempts:
+        if link.lead and link.lead.queue:
             link_now = end.clock.at_least(now)
             report.spare_ages_ms = [(link_now - at) / MS for at in link.lead.queue.attempts.spare]
     return report

@@ -330,6 +330,10 @@ class Links(_Event):
     links: list[Neighbour]
 
 
+WAIT_EDGES_MS = (2, 5, 10, 20, 35, 50, 75, 100, 125, 150, 200, 500, 1000, 5000)
+WAIT_BUCKETS = (*map(str, WAIT_EDGES_MS), "+Inf")
+
+
 class LinkReport(Struct):
     """Counters run from the node's start, and count the orders placed at this end."""
 
@@ -341,7 +345,11 @@ class LinkReport(Struct):
     counters: dict[str, int]
     """`acknowledged`, `fulfilled`, `pairs`, `refused:REASON` and `failed:REASON`."""
     wait_ms_buckets: dict[str, int]
-    """Fulfilled stored orders by the time that they took, keyed by each bucket's upper edge."""
+    """Fulfilled stored orders by the time that they took, keyed by each bucket's upper edge.
+
+    Empty buckets are left out.
+    """
+    wait_ms_sum: float = 0
     queue: list[Status] = []
     spare_ages_ms: list[float] = []
     """At the lead, the stored halves that no order has yet."""

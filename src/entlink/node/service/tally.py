@@ -6,10 +6,9 @@ from collections import Counter
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.service.connection import Connection
-from entlink.wire.client_messages import Refused
+from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
 from entlink.wire.records import Ticket, Verdict
 
-_WAIT_EDGES_MS = (5, 10, 20, 50, 100, 150, 200, 500, 1000, 5000)
 _REMEMBERED_REFUSALS = 256
 
 
@@ -17,12 +16,9 @@ class Tally:
     def __init__(self) -> None:
         self.counters: Counter[str] = Counter()
         self.refusals: dict[str, tuple[Ticket, Quote]] = {}
-        self._waits = [0] * (len(_WAIT_EDGES_MS) + 1)
+        self.wait_ms_buckets: Counter[str] = Counter()
+        self.wait_ms_sum = 0.0
         self._overloaded_at = -NEVER
-
-    @property
-    def wait_ms_buckets(self) -> dict[str, int]:
-        return dict(zip([*map(str, _WAIT_EDGES_MS), "+Inf"], self._waits, strict=True))
 
     def is_overloaded(self, now: int) -> bool:
         return now - self._overloaded_at < SECOND
@@ -43,4 +39,6 @@ class Tally:
         fulfilled = verdict.state == "fulfilled"
         self.counters["fulfilled" if fulfilled else f"failed:{verdict.reason}"] += 1
         if fulfilled and wait_ns is not None:
-            self._waits[bisect_left(_WAIT_EDGES_MS, wait_ns / MS)] += 1
+            wait_ms = wait_ns / MS
+            self.wait_ms_buckets[WAIT_BUCKETS[bisect_left(WAIT_EDGES_MS, wait_ms)]] += 1
+            self.wait_ms_sum += wait_ms

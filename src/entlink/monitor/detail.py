@@ -1,0 +1,55 @@
+"""One link from close up: its queue, and the qubits at each end."""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from entlink.model.physics import Calibration, werner_fidelity
+from entlink.model.time import MS
+from entlink.monitor.overview import VERSION, LinkView, assess
+from entlink.monitor.probe import Reading
+from entlink.runtime.network import Network, ends_of
+from entlink.wire.client_messages import LinkReport, Report, Status
+
+
+class EndDetail(Struct, frozen=True):
+    node: str
+    held_qubits: int | None
+    """Those that applications hold; None if this end has not answered."""
+
+
+class LinkDetail(Struct, frozen=True):
+    link: LinkView
+    calibration: Calibration
+    queue: list[Status]
+    """The first of the open orders, oldest first."""
+    spare_fidelities: list[float]
+    """Of the stored pairs that no order has yet. Each takes a qubit at both ends."""
+    ends: list[EndDetail]
+    version: int = VERSION
+
+
+def link_detail(network: Network, name: str, readings: Mapping[str, Reading]) -> LinkDetail:
+    """`readings` are from the link's watched ends, each asked about the other."""
+    lead, follower = ends_of(name)
+    reports = {
+        lead: _report_on(follower, readings.get(lead)),
+        follower: _report_on(lead, readings.get(follower)),
+    }
+    best = reports[lead] or reports[follower]
+    hardware = network.links[name].calibration
+    return LinkDetail(
+        next(link for link in assess(network, readings).links if link.name == name),
+        hardware,
+        best.queue if best else [],
+        [
+            werner_fidelity(hardware.fidelity, hardware.decay_ms, max(0, age_ms) * MS)
+            for age_ms in (best.spare_ages_ms if best else ())
+        ],
+        [EndDetail(node, end.held_qubits if end else None) for node, end in reports.items()],
+    )
+
+
+def _report_on(peer: str, reading: Reading | None) -> LinkReport | None:
+    links = reading.links if isinstance(reading, Report) else []
+    return next((link for link in links if link.peer == peer), None)

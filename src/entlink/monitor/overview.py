@@ -1,0 +1,161 @@
+"""One state for each node and link, from what the nodes have said."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from typing import Literal, TypeVar
+
+from msgspec import Struct
+
+from entlink.model.names import link_name
+from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import OPERATOR, Network, ends_of, load_network
+from entlink.wire.client_messages import LinkReport, LinkState, Report
+
+VERSION = 1
+"""Of the JSON that the monitor's commands and pages give."""
+
+NodeState = Literal["idle", "busy", "overloaded", "catching_up", "draining", "disk_trouble", "down"]
+Health = Literal["ok", "degraded", "down"]
+Number = TypeVar("Number", int, float)
+
+SERVING = ("idle", "busy", "overloaded")
+"""An overloaded link is healthy: it refuses what it could not deliver, and delivers the rest."""
+
+
+class NodeView(Struct, frozen=True):
+    name: str
+    state: NodeState
+    why: str | None = None
+    uptime_s: float | None = None
+    clients: int | None = None
+
+
+class LinkView(Struct, frozen=True):
+    name: str
+    state: LinkState
+    why: str | None
+    open_orders: int
+    counters: dict[str, int]
+    """Both ends' counters added up, each since its own node started."""
+
+
+class Overview(Struct, frozen=True):
+    health: Health
+    nodes: list[NodeView]
+    links: list[LinkView]
+    unwatched: list[str]
+    """Nodes that were not asked. A link to one is judged by its other end alone."""
+    version: int = VERSION
+
+    def around(self, names: Collection[str]) -> "Overview":
+        """Only these nodes and their links, with the health of just those."""
+        nodes = [node for node in self.nodes if node.name in names]
+        links = [link for link in self.links if any(end in names for end in ends_of(link.name))]
+        return Overview(_health(nodes, links), nodes, links, [])
+
+
+async def survey(layout: Layout, nodes: Collection[str], timeout_s: float) -> Overview:
+    """Ask once about these nodes and their links; with no nodes, about the whole network."""
+    network = load_network(layout)
+    asked = watched_nodes(layout, network)
+    for node in nodes:
+        network.node(node)
+        if node not in asked:
+            raise NetworkError(
+                f"there is no {layout.credential(node, OPERATOR)} to ask {node} with"
+            )
+    if nodes:
+        near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
+        asked = [node for node in asked if node in near or node in nodes]
+    overview = assess(network, await ask_each(layout, asked, Probe.inspect, timeout_s))
+    return overview.around(nodes) if nodes else overview
+
+
+def assess(network: Network, readings: Mapping[str, Reading]) -> Overview:
+    reports = {
+        (node, link.peer): link
+        for node, reading in readings.items()
+        if isinstance(reading, Report)
+        for link in reading.links
+    }
+    links = {
+        name: _link(name, readings, reports)
+        for name in sorted(network.links)
+        if any(end in readings for end in ends_of(name))
+    }
+    nodes = [_node(name, readings[name], links) for name in sorted(readings)]
+    unwatched = sorted(network.nodes.keys() - readings.keys())
+    return Overview(_health(nodes, links.values()), nodes, list(links.values()), unwatched)
+
+
+def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:
+    """The `kind:REASON` counters."""
+    prefix = f"{kind}:"
+    return {key.removeprefix(prefix): n for key, n in counters.items() if key.startswith(prefix)}
+
+
+def _link(
+    name: str, readings: Mapping[str, Reading], reports: Mapping[tuple[str, str], LinkReport]
+) -> LinkView:
+    lead, follower = ends_of(name)
+    ends = {
+        node: reports.get((node, peer))
+        for node, peer in ((lead, follower), (follower, lead))
+        if node in readings
+    }
+    counters: Counter[str] = Counter()
+    for report in filter(None, ends.values()):
+        counters.update(report.counters)
+    open_orders = next((report.open_orders for report in ends.values() if report), 0)
+    return LinkView(name, *_link_state(ends, readings), open_orders, dict(counters))
+
+
+def _link_state(
+    ends: Mapping[str, LinkReport | None], readings: Mapping[str, Reading]
+) -> tuple[LinkState, str | None]:
+    """Either end can stop a link. Only the lead, which comes first, knows dark and overloaded."""
+    states: dict[str, LinkState] = {}
+    for node, report in ends.items():
+        reading = readings[node]
+        if isinstance(reading, NoAnswer):
+            return "down", f"{node} does not answer"
+        if reading.disk_trouble:
+            return "down", f"{node} cannot write to its disk"
+        if report is None:
+            return "down", f"{node} has not loaded this link: reload it"
+        states[node] = report.state
+    for state, why in (
+        ("catching_up", "{} must first learn what it missed"),
+        ("down", "{} cannot reach the other end or the station"),
+    ):
+        if nodes := [node for node in states if states[node] == state]:
+            return states[nodes[0]], why.format(" and ".join(nodes))
+    decisive = next(iter(states.values()))
+    return decisive, "the station heralds no photons" if decisive == "dark" else None
+
+
+def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:
+    if isinstance(reading, NoAnswer):
+        return NodeView(name, "down", reading.why)
+    own = [links.get(link_name(name, link.peer)) for link in reading.links]
+    state: NodeState
+    if reading.disk_trouble:
+        state = "disk_trouble"
+    elif reading.draining:
+        state = "draining"
+    elif any(link.state == "catching_up" for link in reading.links):
+        state = "catching_up"
+    elif any(link and link.state == "overloaded" for link in own):
+        state = "overloaded"
+    else:
+        state = "busy" if any(link.open_orders for link in reading.links) else "idle"
+    return NodeView(name, state, reading.disk_trouble, reading.uptime_s, reading.clients)
+
+
+def _health(nodes: Collection[NodeView], links: Collection[LinkView]) -> Health:
+    if all(node.state == "down" for node in nodes):
+        return "down"
+    states = {node.state for node in nodes} | {link.state for link in links}
+    return "ok" if states.issubset(SERVING) else "degraded"

@@ -1,0 +1,81 @@
+"""Asks nodes questions as their operator. A silent node is an answer too, not an error."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import aclosing
+from typing import TypeVar
+
+from msgspec import Struct
+
+from entlink.client.aio import AsyncClient
+from entlink.client.errors import EntlinkError
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import OPERATOR, Network
+from entlink.wire.client_messages import Report, Status
+
+DEFAULT_TIMEOUT_S = 2.0
+
+T = TypeVar("T")
+
+
+class NoAnswer(Struct, frozen=True):
+    why: str
+
+
+Reading = Report | NoAnswer
+
+
+class Probe:
+    """One connection to one node. After a failure it stays closed until the next question."""
+
+    def __init__(self, layout: Layout, node: str, timeout_s: float) -> None:
+        self._credential = layout.credential(node, OPERATOR)
+        self._timeout_s = timeout_s
+        self._client: AsyncClient | None = None
+        self._turn = asyncio.Lock()
+
+    async def inspect(self, peer: str | None = None) -> Reading:
+        return await self._ask(lambda client: client.inspect(peer))
+
+    async def look_up(self, order: str) -> Status | NoAnswer:
+        return await self._ask(lambda client: client.look_up(order))
+
+    async def aclose(self) -> None:
+        client, self._client = self._client, None
+        if client:
+            await client.close()
+
+    async def _ask(self, question: Callable[[AsyncClient], Awaitable[T]]) -> T | NoAnswer:
+        async with self._turn:
+            try:
+                if self._client is None:
+                    client = AsyncClient(self._credential, timeout_s=self._timeout_s)
+                    self._client = await client.connect()
+                return await question(self._client)
+            except EntlinkError as error:
+                await self.aclose()  # or the client would redial a dead node ten times a second
+                return NoAnswer(str(error))
+
+
+def watched_nodes(layout: Layout, network: Network) -> list[str]:
+    """Those whose operator's credential is here: in a folder exported for a host, its own."""
+    nodes = [node for node in network.nodes if layout.credential(node, OPERATOR).exists()]
+    if not nodes:
+        raise NetworkError(f"{layout.directory} holds no credential of any node's {OPERATOR}")
+    return nodes
+
+
+async def ask_each(
+    layout: Layout,
+    nodes: Iterable[str],
+    question: Callable[[Probe], Awaitable[T]],
+    timeout_s: float,
+) -> dict[str, T]:
+    """Ask all at once, so that any number of silent nodes costs one timeout."""
+
+    async def ask(node: str) -> tuple[str, T]:
+        async with aclosing(Probe(layout, node, timeout_s)) as probe:
+            return node, await question(probe)
+
+    return dict(await asyncio.gather(*map(ask, nodes)))

@@ -1,0 +1,100 @@
+"""What each of the dashboard's addresses answers. All of them only read."""
+
+from collections.abc import Callable
+from http import HTTPStatus
+from importlib import resources
+from pathlib import PurePath
+from typing import NamedTuple
+
+import msgspec
+
+from entlink.monitor import metrics
+from entlink.monitor.detail import LinkDetail
+from entlink.monitor.overview import SERVING, VERSION, Overview
+from entlink.monitor.watch import Snapshot, TooManyDetails
+
+_CONTENT_TYPES = {
+    ".html": "text/html; charset=utf-8",
+    ".css": "text/css; charset=utf-8",
+    ".js": "text/javascript; charset=utf-8",
+    ".svg": "image/svg+xml",
+}
+
+
+class Response(NamedTuple):
+    status: HTTPStatus
+    content_type: str
+    body: bytes
+
+
+class Routes:
+    def __init__(
+        self, snapshot: Callable[[], Snapshot | None], detail: Callable[[str], LinkDetail | None]
+    ) -> None:
+        self._snapshot = snapshot
+        self._detail = detail
+        self._assets = {
+            f"/{file.name}": Response(HTTPStatus.OK, content_type, file.read_bytes())
+            for file in (resources.files(__package__) / "static").iterdir()
+            if (content_type := _CONTENT_TYPES.get(PurePath(file.name).suffix))
+        }
+        self._assets["/"] = self._assets["/index.html"]
+
+    def get(self, path: str) -> Response:
+        if asset := self._assets.get(path):
+            return asset
+        snapshot = self._snapshot()
+        if snapshot is None:
+            return error(HTTPStatus.SERVICE_UNAVAILABLE, "the first round of polls is not over")
+        match path.split("/")[1:]:
+            case ["metrics"]:
+                text = metrics.exposition(snapshot)
+                return Response(HTTPStatus.OK, metrics.CONTENT_TYPE, text.encode())
+            case ["healthz"]:
+                return _health(snapshot.overview)
+            case ["healthz", node] if node in snapshot.readings:
+                return _health(snapshot.overview.around([node]))
+            case ["api", "network"]:
+                return _network(snapshot)
+            case ["api", "links", link]:
+                return self._link(link)
+        return error(HTTPStatus.NOT_FOUND, f"there is nothing at {path}")
+
+    def _link(self, link: str) -> Response:
+        try:
+            detail = self._detail(link)
+        except TooManyDetails as refusal:
+            return error(HTTPStatus.TOO_MANY_REQUESTS, str(refusal))
+        return (
+            _json(detail) if detail else error(HTTPStatus.NOT_FOUND, f"no link {link} is watched")
+        )
+
+
+def error(status: HTTPStatus, message: str) -> Response:
+    return _json({"error": message}, status)
+
+
+def _network(snapshot: Snapshot) -> Response:
+    return _json(
+        {
+            "version": VERSION,
+            "time_s": snapshot.time_s,
+            "interval_s": snapshot.interval_s,
+            "overview": snapshot.overview,
+            "rates": snapshot.rates,
+            "history": snapshot.history,
+        }
+    )
+
+
+def _health(overview: Overview) -> Response:
+    body = {
+        "health": overview.health,
+        "nodes": {node.name: node.state for node in overview.nodes if node.state not in SERVING},
+        "links": {link.name: link.state for link in overview.links if link.state not in SERVING},
+    }
+    return _json(body, HTTPStatus.OK if overview.health == "ok" else HTTPStatus.SERVICE_UNAVAILABLE)
+
+
+def _json(body: object, status: HTTPStatus = HTTPStatus.OK) -> Response:
+    return Response(status, "application/json", msgspec.json.encode(body))

@@ -1,0 +1,121 @@
+"""Serves a watcher over HTTP, on the standard library's server."""
+
+import asyncio
+import ipaddress
+import socket
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+from entlink.monitor.detail import LinkDetail
+from entlink.monitor.routes import Response, Routes, error
+from entlink.monitor.watch import Watcher
+from entlink.runtime.errors import NetworkError
+
+MAX_CONNECTIONS = 64
+SILENT_CLIENT_S = 10
+
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+async def serve(watcher: Watcher, host: str, port: int, announce: Callable[[str], object]) -> None:
+    """Poll and answer until cancelled. `announce` is given the page's address."""
+    loop = asyncio.get_running_loop()
+
+    def detail(link: str) -> LinkDetail | None:
+        return asyncio.run_coroutine_threadsafe(watcher.detail(link), loop).result()
+
+    try:
+        server = _Server(host, port, Routes(lambda: watcher.snapshot, detail))
+    except OSError as failure:
+        raise NetworkError(f"cannot listen on {host} port {port}: {failure.strerror}") from failure
+    with server:
+        threading.Thread(target=server.serve_forever, name="http", daemon=True).start()
+        try:
+            announce(server.url)
+            await watcher.run()
+        finally:
+            server.shutdown()
+
+
+class _Server(ThreadingTCPServer):
+    allow_reuse_address = True
+    daemon_threads = True
+    request_queue_size = MAX_CONNECTIONS
+
+    def __init__(self, host: str, port: int, routes: Routes) -> None:
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        super().__init__((host, port), _Handler)
+        address, port = self.socket.getsockname()[:2]
+        self.url = f"http://[{address}]:{port}/" if ":" in address else f"http://{address}:{port}/"
+        self.routes = routes
+        self.is_local = _is_loopback(address)
+        self._seats = threading.BoundedSemaphore(MAX_CONNECTIONS)
+
+    def verify_request(self, request: Any, client_address: Any) -> bool:
+        return self._seats.acquire(blocking=False)
+
+    def process_request_thread(self, request: Any, client_address: Any) -> None:
+        try:
+            super().process_request_thread(request, client_address)
+        finally:
+            self._seats.release()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        if not isinstance(sys.exception(), ConnectionError):  # a closed tab is no news
+            super().handle_error(request, client_address)
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: _Server
+    timeout = SILENT_CLIENT_S
+
+    def do_GET(self) -> None:
+        self.wfile.write(self._send_head())
+
+    def do_HEAD(self) -> None:
+        self._send_head()
+
+    def version_string(self) -> str:
+        return "entlink"
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """A line for each poll of each open page would drown the log."""
+
+    def _send_head(self) -> bytes:
+        status, content_type, body = self._respond()
+        self.send_response(status)
+        self.send_header("Content-Type", content_type)
+        self.send_header("Content-Length", str(len(body)))
+        for name, value in _HEADERS.items():
+            self.send_header(name, value)
+        self.end_headers()
+        return body
+
+    def _respond(self) -> Response:
+        # Or any web page could read a local dashboard, by pointing a name of its own at it.
+        if self.server.is_local and not _is_loopback(_host_of(self.headers.get("Host", ""))):
+            return error(HTTPStatus.FORBIDDEN, "call this dashboard localhost, or by its address")
+        return self.server.routes.get(unquote(self.path.partition("?")[0]))
+
+
+def _host_of(header: str) -> str:
+    with suppress(ValueError):
+        return urlsplit(f"//{header}").hostname or "localhost"
+    return header
+
+
+def _is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"

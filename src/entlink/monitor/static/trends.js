@@ -1,0 +1,65 @@
+// The headline figures and the three charts, from the history of the whole network.
+
+import { Chart } from "./chart.js";
+import { byId, figure, words } from "./dom.js";
+import { number, sum } from "./numbers.js";
+
+const NAMED_REASONS = 3;
+const REASON_COLOURS = {
+  overloaded: "overloaded",
+  over_share: "rose",
+  link_down: "down",
+  link_dark: "dark",
+  catching_up: "catching_up",
+  too_few_qubits: "steel",
+  hopeless: "sand",
+};
+
+const all = (rates) => sum(Object.values(rates));
+
+export class Trends {
+  #goodput = new Chart(byId("goodput"), "Goodput", "orders/s", { filled: true });
+  #refusals = new Chart(byId("refusals"), "Refusals", "per s", { stacked: true, empty: "None" });
+  #waits = new Chart(byId("waits"), "Waits", "ms, stored orders", { empty: "None fulfilled" });
+
+  show(history) {
+    const times = history.map((sample) => sample.time_s);
+    const series = (name, colour, read) => ({ name, colour, values: history.map(read) });
+    this.#goodput.show(times, [
+      series("fulfilled", "busy", (sample) => sample.fulfilled),
+      series("failed", "down", (sample) => all(sample.failed)),
+    ]);
+
+    const reasons = commonestReasons(history), named = reasons.slice(0, NAMED_REASONS);
+    const count = (sample, some) => sum(some.map((reason) => sample.refused[reason] ?? 0));
+    const others = series("other", "idle", (sample) => count(sample, reasons.slice(NAMED_REASONS)));
+    this.#refusals.show(times, [
+      ...named.map((r) => series(words(r), REASON_COLOURS[r] ?? "lime", (s) => count(s, [r]))),
+      ...(reasons.length > NAMED_REASONS ? [others] : []),
+    ]);
+
+    const percentiles = [["median", "busy"], ["p90", "catching_up"], ["p99", "rose"]];
+    const wait = ([name, colour], i) => series(name, colour, (s) => s.wait_ms?.[i] ?? null);
+    this.#waits.show(times, percentiles.map(wait));
+    if (history.length) showFigures(history.at(-1));
+  }
+}
+
+function commonestReasons(history) {
+  const totals = new Map();
+  for (const [reason, rate] of history.flatMap((sample) => Object.entries(sample.refused))) {
+    totals.set(reason, (totals.get(reason) ?? 0) + rate);
+  }
+  return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
+}
+
+function showFigures({ fulfilled, pairs, refused, failed, wait_ms }) {
+  const ended = fulfilled + all(failed);
+  byId("figures").replaceChildren(
+    figure("Fulfilled", number(fulfilled), "orders/s"),
+    figure("Delivered", number(pairs), "pairs/s"),
+    figure("Refused", number(all(refused)), "orders/s"),
+    figure("Promises kept", ended ? String(Math.floor((1000 * fulfilled) / ended) / 10) : "–", "%"),
+    figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),
+  );
+}

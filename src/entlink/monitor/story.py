@@ -1,0 +1,94 @@
+"""An order's story, pieced together from what both of its ends know."""
+
+import re
+from collections.abc import Mapping
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.orders import Reason
+from entlink.monitor.overview import VERSION
+from entlink.monitor.probe import NoAnswer, ask_each
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import ends_of, links_at, load_network
+from entlink.wire.client_messages import Status
+
+Outcome = Literal["fulfilled", "failed", "refused", "unconfirmed", "running", "unknown"]
+Role = Literal["requester", "receiver", "neighbour"]
+
+_BY_FINALITY: tuple[Outcome, ...] = ("fulfilled", "failed", "unconfirmed", "running", "refused")
+"""A verdict reaches the two ends at different times, and a refused ID may be used again."""
+_LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, Reason.LINK_DOWN)
+"""The nodes record these as failures, but the application was never acknowledged."""
+
+
+class Testimony(Struct, frozen=True):
+    node: str
+    role: Role
+    """A neighbour is a node that might be the receiver's, and cannot say."""
+    status: Status | None
+    no_answer: str | None = None
+
+
+class Story(Struct, frozen=True):
+    order: str
+    outcome: Outcome
+    reason: Reason | None
+    status: Status | None
+    """From the end that knows most."""
+    ends: list[Testimony]
+    version: int = VERSION
+
+
+async def investigate(layout: Layout, order: str, timeout_s: float) -> Story:
+    """Ask the requester's node. Then ask the peer that it names, or else all of its neighbours."""
+    origin = _origin_of(order)
+    network = load_network(layout)
+    network.node(origin)
+    answers = await ask_each(layout, [origin], lambda probe: probe.look_up(order), timeout_s)
+    first = answers[origin]
+    if isinstance(first, Status) and first.peer:
+        others = [first.peer]
+    else:
+        ends = (end for link in links_at(origin, network.links) for end in ends_of(link))
+        others = [end for end in ends if end != origin]
+    answers |= await ask_each(layout, others, lambda probe: probe.look_up(order), timeout_s)
+    return piece_together(order, answers)
+
+
+def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Story:
+    origin = _origin_of(order)
+    known = {node: a for node, a in answers.items() if isinstance(a, Status) and a.terms}
+    receiver = known[origin].peer if origin in known else next(iter(known), None)
+    ends = []
+    for node, answer in answers.items():
+        if node in (origin, receiver):
+            ends.append(_testimony(node, "requester" if node == origin else "receiver", answer))
+        elif receiver is None and (isinstance(answer, NoAnswer) or answer.state != "unknown"):
+            ends.append(_testimony(node, "neighbour", answer))
+    if not known:
+        return Story(order, "unknown", None, None, ends)
+    best = min(known.values(), key=lambda status: _BY_FINALITY.index(outcome_of(status)))
+    reason = best.refusal.reason if best.refusal else best.reason
+    return Story(order, outcome_of(best), reason, best, ends)
+
+
+def outcome_of(status: Status) -> Outcome:
+    if status.refusal or (status.state == "failed" and status.reason in _LATE_REFUSALS):
+        return "refused"
+    return "unknown" if status.state == "catching_up" else status.state
+
+
+def _testimony(node: str, role: Role, answer: Status | NoAnswer) -> Testimony:
+    if isinstance(answer, NoAnswer):
+        return Testimony(node, role, None, answer.why)
+    return Testimony(node, role, answer)
+
+
+def _origin_of(order: str) -> str:
+    parts, patterns = order.split("/"), (NAME_PATTERN, NAME_PATTERN, ORDER_ID_PATTERN)
+    if len(parts) != len(patterns) or not all(map(re.match, patterns, parts)):
+        raise NetworkError(f"an order's name is NODE/APPLICATION/ID, not {order!r}")
+    return parts[0]

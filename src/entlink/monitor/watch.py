@@ -1,0 +1,148 @@
+"""Polls a network's nodes, one at a time and evenly, and keeps a bounded history."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from contextlib import aclosing
+
+from msgspec import Struct
+
+from entlink.monitor import activity
+from entlink.monitor.activity import Activity, Rates, Sample
+from entlink.monitor.detail import LinkDetail, link_detail
+from entlink.monitor.overview import Overview, assess
+from entlink.monitor.probe import Probe, Reading, watched_nodes
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.layout import Layout
+from entlink.runtime.network import ends_of, load_network
+from entlink.wire.client_messages import Report
+
+POLLS_PER_S = 100
+"""By default, over all nodes."""
+SHORTEST_DEFAULT_INTERVAL_S = 1.0
+HISTORY_SAMPLES = 300
+DETAIL_LIFE_S = 0.5
+"""Everyone who looks at a link within this time shares one poll."""
+MAX_DETAILS = 16
+"""Links polled closely in that time."""
+
+logger = logging.getLogger("entlink.monitor")
+
+
+class Snapshot(Struct, frozen=True):
+    """Never changed once made, so other threads may read it."""
+
+    time_s: float
+    interval_s: float
+    overview: Overview
+    rates: dict[str, Rates]
+    """By link, for those on which anything happened."""
+    history: tuple[Sample, ...]
+    readings: dict[str, Reading]
+
+
+class TooManyDetails(Exception):
+    """Too many different links are being looked at."""
+
+
+class Watcher:
+    def __init__(self, layout: Layout, interval_s: float | None, timeout_s: float) -> None:
+        self.snapshot: Snapshot | None = None
+        """None until every node has answered or timed out once."""
+        self._layout = layout
+        self._network_stamp = self._stamp()
+        self._network = load_network(layout)
+        self._watched = watched_nodes(layout, self._network)
+        self._chosen_interval_s = interval_s
+        self._timeout_s = timeout_s
+        self._probes: dict[str, Probe] = {}
+        self._pollers: dict[str, asyncio.Task[None]] = {}
+        self._readings: dict[str, Reading] = {}
+        self._activities: dict[str, Activity] = {}
+        self._history: deque[Sample] = deque(maxlen=HISTORY_SAMPLES)
+        self._details: dict[str, asyncio.Task[LinkDetail]] = {}
+
+    @property
+    def interval_s(self) -> float:
+        gentle_s = max(SHORTEST_DEFAULT_INTERVAL_S, len(self._watched) / POLLS_PER_S)
+        return self._chosen_interval_s or gentle_s
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._match_pollers(group)
+                await asyncio.sleep(self.interval_s)
+                if self.snapshot or self._readings.keys() == self._pollers.keys():
+                    self._publish()
+                self._follow_network_file()
+
+    async def detail(self, link: str) -> LinkDetail | None:
+        """None if no such link is watched."""
+        if link not in self._network.links or self._probes.keys().isdisjoint(ends_of(link)):
+            return None
+        if link not in self._details:
+            if len(self._details) >= MAX_DETAILS:
+                raise TooManyDetails(f"over {MAX_DETAILS} links are being looked at")
+            loop = asyncio.get_running_loop()
+            task = self._details[link] = loop.create_task(self._poll_link(link))
+            task.add_done_callback(
+                lambda _: loop.call_later(DETAIL_LIFE_S, self._details.pop, link)
+            )
+        return await asyncio.shield(self._details[link])
+
+    async def _poll_link(self, link: str) -> LinkDetail:
+        network, (lead, follower) = self._network, ends_of(link)
+        peers = {a: b for a, b in ((lead, follower), (follower, lead)) if a in self._probes}
+        readings = await asyncio.gather(*(self._probes[a].inspect(b) for a, b in peers.items()))
+        return link_detail(network, link, dict(zip(peers, readings, strict=True)))
+
+    def _match_pollers(self, group: asyncio.TaskGroup) -> None:
+        for node in self._pollers.keys() - self._watched:
+            self._pollers.pop(node).cancel()
+            for table in (self._probes, self._readings, self._activities):
+                table.pop(node, None)
+        for index, node in enumerate(self._watched):
+            if node not in self._pollers:
+                self._probes[node] = probe = Probe(self._layout, node, self._timeout_s)
+                delay_s = 0.9 * self.interval_s * index / len(self._watched)
+                self._pollers[node] = group.create_task(self._poll(node, probe, delay_s))
+
+    async def _poll(self, node: str, probe: Probe, delay_s: float) -> None:
+        async with aclosing(probe):
+            await asyncio.sleep(delay_s)
+            while True:
+                new, old = await probe.inspect(), self._readings.get(node)
+                self._readings[node] = new
+                if isinstance(old, Report) and isinstance(new, Report):
+                    self._activities[node] = activity.between(old, new)
+                else:
+                    self._activities.pop(node, None)
+                await asyncio.sleep(self.interval_s)
+
+    def _publish(self) -> None:
+        now_s, activities = time.time(), self._activities.values()
+        if self.snapshot:  # a rate takes two rounds
+            self._history.append(activity.sample(now_s, activities))
+        rates: dict[str, Rates] = {}
+        for end in activities:
+            for link, part in end.by_link.items():
+                rates[link] = activity.add_up((rates[link], part)) if link in rates else part
+        overview = assess(self._network, self._readings)
+        history, readings = tuple(self._history), dict(self._readings)
+        self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, history, readings)
+
+    def _follow_network_file(self) -> None:
+        try:
+            if (stamp := self._stamp()) != self._network_stamp:
+                self._network_stamp, network = stamp, load_network(self._layout)
+                self._watched, self._network = watched_nodes(self._layout, network), network
+        except NetworkError as error:
+            logger.error("still watching the network as it was: %s", error)
+
+    def _stamp(self) -> int | None:
+        try:
+            return self._layout.network_file.stat().st_mtime_ns
+        except OSError:
+            return None  # reading the file will say why

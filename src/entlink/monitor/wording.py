@@ -1,0 +1,138 @@
+"""Orders and their fates in plain words."""
+
+import textwrap
+from collections.abc import Iterable
+
+from entlink.model.orders import Lost, Quote, Reason, Terms
+from entlink.monitor.story import Story, Testimony, outcome_of
+from entlink.wire.client_messages import Status
+
+WIDTH = 96
+
+MEANINGS = {
+    Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
+    Reason.TOO_FEW_QUBITS: "the link has too few qubits to hold that many pairs at once",
+    Reason.HOPELESS: "even with nothing else to do, the link would too seldom finish it in time",
+    Reason.OVERLOADED: "the link had already promised too much to other orders",
+    Reason.OVER_SHARE: "the link was contended, and this application had used up its share",
+    Reason.LINK_DARK: "the station was heralding no photons",
+    Reason.LINK_DOWN: "the other end or the station could not be reached",
+    Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
+    Reason.DISK_TROUBLE: "a node could not write to its disk",
+    Reason.DRAINING: "an operator had told a node to take no new orders",
+    Reason.TOO_MANY_ORDERS: "the link or the application had too many orders open",
+    Reason.NO_SUCH_LINK: "the node has no link to that peer",
+    Reason.NOT_ACCEPTING: "no client of the receiving application was accepting this sender",
+    Reason.OVER_RECEIVER_LIMIT: "it exceeded a limit that the receiving application had set",
+    Reason.ID_IN_USE: "its ID belongs to another order",
+    Reason.DEADLINE: "its deadline came before both applications had all the pairs",
+    Reason.HANDOVER_MISSED: "pairs were committed, but did not reach an application in time",
+    Reason.CANCELLED: "an application or an operator cancelled it, or its client closed",
+    Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
+    Reason.HISTORY_LOST: "both ends lost their record of its pairs",
+}
+
+_VERDICTS = {
+    "fulfilled": "Both applications got every pair, in time.",
+    "unconfirmed": "Only the requesting client could know the outcome, and it left without saying.",
+    "unknown": "No node that answered knows it. It was never placed, or it ended longer ago than "
+    "the network keeps outcomes, or it was refused: a node remembers only each link's latest "
+    "refusals, and none from before its restart.",
+}
+
+
+def describe(terms: Terms) -> str:
+    kind = "measured" if terms.mode == "measure" else "stored"
+    pairs = f"{terms.pairs} {kind} pair{'s' * (terms.pairs > 1)}{' together' * terms.together}"
+    return f"{pairs} of fidelity {terms.min_fidelity:g} within {terms.deadline_ms:g} ms"
+
+
+def tell(story: Story) -> str:
+    headline = f"{story.order}: {story.outcome}" + (f" ({story.reason})" if story.reason else "")
+    sections = [[headline], [*_request(story), *_fate(story)], [*map(_account, story.ends)]]
+    return "\n\n".join("\n".join(map(_wrap, lines)) for lines in sections)
+
+
+def _request(story: Story) -> Iterable[str]:
+    status = story.status
+    if status and status.terms:
+        node, app, _ = story.order.split("/")
+        peer = next(end.node for end in story.ends if end.role == "receiver")
+        whom = f"{status.receiver} at {peer}" if status.receiver else peer
+        yield f"{app} at {node} asked {whom} for {describe(status.terms)}."
+        if story.outcome != "refused" and status.chance is not None:
+            yield f"It was admitted with a chance of {_percent(status.chance)}."
+
+
+def _fate(story: Story) -> Iterable[str]:
+    status = story.status
+    because = f" because {MEANINGS[story.reason]}" if story.reason else ""
+    if story.outcome in _VERDICTS:
+        yield _VERDICTS[story.outcome]
+    elif status and status.terms:
+        made = f"{status.committed} of its {status.terms.pairs} pairs"
+        if story.outcome == "refused":
+            yield f"It was refused{because}."
+            yield from _advice(status.refusal, status.terms) if status.refusal else ()
+        elif story.outcome == "failed":
+            yield f"It failed{because}. The link had made {made}."
+        elif status.committed >= status.terms.pairs:
+            yield f"The link has made {made}. The requesting client has yet to give its verdict."
+        else:
+            left_s = (status.remaining_ms or 0) / 1000
+            yield f"The link has made {made}, with {left_s:,.1f} s to go."
+
+
+def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
+    if quote.chance > 0 or quote.counter_offers:
+        yield (
+            f"Its chance was {_percent(quote.chance)}, "
+            f"and it asked for {_percent(terms.confidence)}."
+        )
+    if quote.retry_after_ms is None:
+        yield "The same order is not worth trying again."
+    else:
+        yield f"The same order was worth trying again after {quote.retry_after_ms:,.0f} ms."
+    if quote.counter_offers:
+        yield "The link offered instead:"
+    for offer in quote.counter_offers:
+        yield f"- {describe(offer.terms)} (chance {_percent(offer.chance)})"
+
+
+def _account(end: Testimony) -> str:
+    who, status = f"{end.node} ({end.role})", end.status
+    if status is None:
+        return f"{who} could not be asked: {end.no_answer}."
+    if status.state == "catching_up":
+        return f"{who} cannot say until it has caught up with its neighbours."
+    outcome = outcome_of(status)
+    if outcome == "unknown":
+        return f"{who} has no record of it."
+    if outcome == "refused":
+        return f"{who} says refused."
+    return f"{who} says {outcome}: {_receipts(status, end)}."
+
+
+def _receipts(status: Status, end: Testimony) -> str:
+    through = status.acknowledged[end.role == "receiver"]
+    lost = sum(run.count for run in status.lost)
+    text = f"{status.committed} committed; its application confirmed {max(0, through - lost)}"
+    return f"{text} and lost {lost} ({_runs(status.lost)})" if lost else text
+
+
+def _runs(runs: tuple[Lost, ...]) -> str:
+    first, last = runs[0].first_pair, runs[-1].last_pair
+    return first if first == last else f"from {first} to {last}"
+
+
+def _percent(chance: float) -> str:
+    """Rounded, but never to a certainty that was not given."""
+    if 0 < chance < 0.001:
+        return "under 0.1%"
+    return "over 99.9%" if 0.999 < chance < 1 else f"{100 * chance:.3g}%"
+
+
+def _wrap(line: str) -> str:
+    return textwrap.fill(
+        line, WIDTH, subsequent_indent="  ", break_long_words=False, break_on_hyphens=False
+    )
