@@ -1,13 +1,13 @@
 """One end of a link, put together: it routes each message to the part that acts on it."""
 
 from collections.abc import Callable
-from random import Random
 from typing import Any
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import NEVER
 from entlink.node.end import End
 from entlink.node.hardware.hardware import is_silent
+from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.lead.lead import Lead
@@ -19,13 +19,12 @@ from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
-from entlink.planner import policies
 from entlink.wire import peer_messages as peer
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.client_messages import LinkState
 from entlink.wire.datagram import Datagram
 from entlink.wire.device_messages import Done
-from entlink.wire.records import Committed, Decided, Ended, Epoch, Fact, Held, Known
+from entlink.wire.records import Committed, Decided, Ended, Epoch, Fact, Held, Known, Retimed
 from entlink.wire.station_messages import Arm
 
 _SHORT_HOLD_MS = 50
@@ -43,15 +42,13 @@ class Link:
         self.receiving = Receiving(end, self.readers, clients)
         self.lead: Lead | None = None
         if end.leads:
-            random = Random(random_bytes(8))
-            policy = policies.create(clients.config.policy, end.config.calibration, random)
-            self.lead = Lead(end, policy, random_bytes)
+            self.lead = Lead(end, clients.config.policy, random_bytes)
         self.channels = (end.peer, end.hardware.station, end.hardware.device)
         self.draining = False
         self.just_caught_up = False
         self._log = log
         self._peer_session = self._device_session = 0
-        self._condition: peer.Condition | None = None  # as the lead last heard it
+        self._condition: tuple[int, Reason | None] | None = None  # as the lead last heard it
         self._alarm_at = NEVER
 
     def trouble(self, now: int) -> Reason | None:
@@ -148,12 +145,12 @@ class Link:
                     self.progress.recorded(fact)
                 case Known(record):
                     self._order_is_safer(record.ticket.name, fact, now)
-                case Committed(name) | Ended(name) | Held(name):
+                case Committed(name) | Ended(name) | Held(name) | Retimed(name):
                     self._order_is_safer(name, fact, now)
 
     def _order_is_safer(self, name: str, fact: Fact, now: int) -> None:
         end = self.end
-        if self.lead:
+        if self.lead and self.lead.queue:
             self.lead.queue.delays.safe_through(end.replica.safe_stamp, now)
         if order := end.book.open.get(name):
             end.replica.touched[order] = None
@@ -189,6 +186,7 @@ class Link:
                 self._review(order, now)
 
     def _review(self, order: Order, now: int) -> None:
+        deadlines.note(order, self.end.clock)
         self.placing.review(order)
         self.receiving.review(order)
         self.progress.review(order, now)
@@ -273,10 +271,12 @@ class Link:
         return Reason.LINK_DOWN if hardware.is_silent(now) or not hardware.generation(now) else None
 
     def _report_condition(self, now: int) -> None:
-        condition = peer.Condition(self.end.hardware.generation(now), self._own_trouble(now))
+        end = self.end
+        condition = (end.hardware.generation(now), self._own_trouble(now))
         if condition != self._condition:
             self._condition = condition
-            self.end.peer.send(condition)
+            moved = deadlines.corrections(end.book.open.values(), end.clock)
+            end.peer.send(peer.Condition(*condition, moved))
 
     def _pass_on_freed(self, now: int) -> None:
         for hold in self.end.memory.freed:

@@ -188,7 +188,8 @@ class Node:
 
     def _handle(self, connection: Connection, request: client.Request, now: int) -> None:
         if not connection.app:
-            self._clients.greet(connection, request)
+            if replaced := self._clients.greet(connection, request):
+                self._desk.hang_up(replaced, now)
         elif isinstance(request, client.GetLinks):
             neighbours = [reports.neighbour(link, now) for link in self._links]
             connection.send(client.Links(request.ref, neighbours))

@@ -73,6 +73,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=45):
     hardware: int
     """Grows each time that the station or the device is reached anew; 0 while one is not."""
     trouble: Reason | None
+    deadlines: dict[str, int] = {}
+    """Corrections, if the link's clock has jumped."""
 
 
 # From the lead

@@ -64,11 +64,11 @@ class Record(Struct, array_like=True):
     ticket: Ticket
     chance: float
     opened: int
-    deadline: int
-    """On the link's clock, less the client's margin."""
 
     # Only the lead changes these. Of two copies, the higher revision is right.
     revision: int
+    deadline: int
+    """On the link's clock, less the client's margin."""
     holder: str
     committed: int = 0
     commits: tuple[Commit, ...] = ()
@@ -148,7 +148,15 @@ class Decided(Struct, frozen=True, array_like=True, tag=10):
     hurry: bool = False
 
 
-Change = Committed | Ended | Held | Accepted | Acked | Decided
+class Retimed(Struct, frozen=True, array_like=True, tag=11):
+    """The link's clock has jumped, and this is the order's deadline on it now."""
+
+    name: str
+    stamp: int
+    deadline: int
+
+
+Change = Committed | Ended | Held | Retimed | Accepted | Acked | Decided
 Fact = Known | Filed | Epoch | Change
 
 

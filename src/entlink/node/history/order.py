@@ -9,6 +9,7 @@ class Order:
     __slots__ = (
         "app",
         "cancelled",
+        "expires",
         "flow",
         "left_at",
         "limits",
@@ -18,6 +19,7 @@ class Order:
         "record",
         "side",
         "stored",
+        "timed_for",
     )
 
     def __init__(self, record: Record, node: str) -> None:
@@ -36,6 +38,8 @@ class Order:
         """By commit stamp: the local time before which stored pairs may be handed over."""
         self.cancelled: Reason | None = None
         """Why this end has asked the lead to fail the order."""
+        self.expires = self.timed_for = 0
+        """The deadline on this node's clock, and the record's deadline that it was taken from."""
         self.left_at = 0
         """When a client of this end last stopped reading the order."""
         self.quiet_since: int | None = None

@@ -21,9 +21,10 @@ from entlink.wire.records import (
     Fact,
     Held,
     Known,
+    Retimed,
 )
 
-_AWAITED = (Known, Committed, Ended, Held, Epoch)
+_AWAITED = (Known, Committed, Ended, Held, Retimed, Epoch)
 
 
 class _Facts:
@@ -122,7 +123,7 @@ class Replica:
                 self.safe_stamp = record.opened
             case Committed(_, commit):
                 self.safe_stamp = commit.stamp
-            case Ended(_, stamp) | Held(_, stamp):
+            case Ended(_, stamp) | Held(_, stamp) | Retimed(_, stamp):
                 self.safe_stamp = stamp
             case Epoch(number):
                 self.safe_stamp = number << STAMP_BITS

@@ -19,6 +19,7 @@ from entlink.wire.records import (
     Ended,
     Held,
     Record,
+    Retimed,
     Verdict,
 )
 
@@ -48,6 +49,8 @@ def apply(record: Record, change: Change) -> None:
             record.revision, record.ended, record.failure = stamp, True, failure
         case Held(_, stamp, holder) if stamp > record.revision:
             record.revision, record.holder = stamp, holder
+        case Retimed(_, stamp, deadline) if stamp > record.revision:
+            record.revision, record.deadline = stamp, deadline
 
 
 def merge(one: Record, other: Record) -> Record:

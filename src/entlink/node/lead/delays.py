@@ -26,10 +26,6 @@ class Delays:
             _, started = self._started.popleft()
             self._samples.append((started, now - started))
 
-    def clear(self) -> None:
-        self._started.clear()
-        self._samples.clear()
-
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
         """The usual hand-over time, and nearly the slowest. One outlier moves neither."""
         samples = self._samples

@@ -6,9 +6,11 @@ within one, the station's numbering is unbroken and neither end has reset its me
 
 from collections.abc import Callable
 
+from entlink.model.orders import Reason
 from entlink.node.end import End
+from entlink.node.history.order import Order
 from entlink.wire.peer_messages import Condition
-from entlink.wire.records import STAMP_BITS, Epoch
+from entlink.wire.records import STAMP_BITS, Ended, Epoch
 
 _LAST_COUNT = 1 << (STAMP_BITS - 1)
 
@@ -54,6 +56,11 @@ class Epochs:
         assert self.active
         self._stamp += 1
         return self._stamp
+
+    def end(self, order: Order, failure: Reason | None) -> None:
+        """Fail an order or, with no reason, seal it. Only the first ending counts."""
+        if not order.record.ended:
+            self._end.replica.publish(Ended(order.name, self.stamp(), failure))
 
     def _generations(self, now: int) -> tuple[int, int]:
         return self._end.hardware.generation(now), self.follower.hardware

@@ -1,60 +1,71 @@
 """The leading end of a link. It serves the requests of both ends in the same way."""
 
 from collections.abc import Callable
+from random import Random
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import NEVER
 from entlink.node.end import End
-from entlink.node.history import rules
+from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
-from entlink.node.lead.attempts import Attempts
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.queue import Queue
-from entlink.node.limits import LINGER_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
+from entlink.node.limits import (
+    LINGER_NS,
+    MAX_LOST_RUNS,
+    MAX_OPEN_PER_APPLICATION,
+    MAX_OPEN_PER_LINK,
+)
 from entlink.node.refusals import refusal
-from entlink.planner.interface import Policy
+from entlink.planner import policies
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Attendance, Cancel, Condition, Freed, Request, TakeOver
-from entlink.wire.records import Epoch, Filed, Held
+from entlink.wire.records import Epoch, Filed, Held, Retimed
 from entlink.wire.station_messages import FromStation, Light
 
 
 class Lead:
-    def __init__(self, end: End, policy: Policy, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(self, end: End, policy: str, random_bytes: Callable[[int], bytes]) -> None:
         self.epochs = Epochs(end, random_bytes)
-        self.queue = Queue(end, self.epochs, policy)
+        self.queue: Queue | None = None
+        """None unless both ends have their hardware in the present epoch."""
+        self._policy = policy
+        self._random = Random(random_bytes(8))
         self._end = end
         self._lit = True
         self._unattended: set[str] = set()  # by the follower's applications
 
     @property
     def wake_at(self) -> int:
-        return self.queue.wake_at if self._can_decide else NEVER
-
-    @property
-    def _can_decide(self) -> bool:
-        return self.epochs.active and self._end.clock.known
+        return self.queue.wake_at if self.queue else NEVER
 
     def trouble(self, now: int) -> Reason | None:
         """What stops the link from taking orders, that only the lead knows."""
         if self.epochs.follower.trouble:
             return self.epochs.follower.trouble
-        if self.queue.attempts is None or not self.epochs.is_equipped(now):
+        if self._working_queue(now) is None:
             return Reason.LINK_DOWN
         return None if self._lit else Reason.LINK_DARK
 
     def restart(self) -> None:
         """The session with the follower has changed."""
         self.epochs.restart()
-        self.queue.attempts = None
-        self.queue.delays.clear()
+        self.queue = None
 
     def epoch_is_safe(self, epoch: Epoch, now: int) -> None:
-        self.epochs.active = self.queue.stale = True
-        if not self._end.replica.in_step:
-            self._unattended = set(self._end.book.open)
-        if self.epochs.is_equipped(now):
-            self.queue.attempts = Attempts(self._end, epoch)
+        end = self._end
+        self.epochs.active = True
+        if not end.replica.in_step:
+            self._unattended = set(end.book.open)
+        if not self.epochs.is_equipped(now):
+            return
+        moved = deadlines.corrections(end.book.open.values(), end.clock)
+        for name, deadline in (self.epochs.follower.deadlines | moved).items():
+            order = end.book.open.get(name)
+            if order and not order.record.ended and order.record.deadline != deadline:
+                end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
+        policy = policies.create(self._policy, end.config.calibration, self._random)
+        self.queue = Queue(end, self.epochs, epoch, policy)
 
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name
@@ -64,7 +75,7 @@ class Lead:
             open_for_flow = book.open_by_flow[name.rpartition("/")[0]]
             if len(book.open) >= MAX_OPEN_PER_LINK or open_for_flow >= MAX_OPEN_PER_APPLICATION:
                 return refusal(Reason.TOO_MANY_ORDERS)
-        return self.queue.answer(request, now)
+        return self.queue.answer(request, now) if self.queue else refusal(Reason.LINK_DOWN)
 
     def receive(
         self, message: Cancel | TakeOver | Attendance | Freed | Condition, now: int
@@ -81,7 +92,7 @@ class Lead:
                     (self._unattended.discard if present else self._unattended.add)(order.name)
                     end.replica.touched[order] = None
             case Cancel(name, reason) if self.epochs.active and name in end.book.open:
-                self.queue.end(end.book.open[name], reason)
+                self.epochs.end(end.book.open[name], reason)
             case TakeOver(name, client) if self.epochs.active and name in end.book.open:
                 record = end.book.open[name].record
                 if not record.ended and record.verdict is None:
@@ -90,41 +101,54 @@ class Lead:
     def from_station(self, message: FromStation, now: int) -> None:
         if isinstance(message, Light):
             self._lit = message.lit
-        else:
-            self.queue.heralded(message, now)
+        elif queue := self._working_queue(now):
+            queue.heralded(message, now)
 
     def freed(self, stamp: int, now: int, *, here: bool) -> None:
-        clock = self._end.clock
-        link_now = clock.at_least(now) if clock.known else NEVER
-        self.queue.stale |= self.queue.occupancy.freed(stamp, link_now, here=here)
+        if queue := self.queue:
+            queue.stale |= queue.occupancy.freed(stamp, self._end.clock.at_least(now), here=here)
 
     def review(self, order: Order, now: int, *, attended_here: bool) -> None:
         if not self.epochs.active:
             return  # every order is reviewed once the next epoch is safe
-        attended = attended_here and order.name not in self._unattended
-        self.queue.review(order, now, attended=attended)
         record = order.record
+        if not record.ended and order.name in self._end.book.open:
+            self._end_if_over(order)
+        if queue := self._working_queue(now):
+            queue.review(order, now, attended=attended_here and order.name not in self._unattended)
         if record.verdict and rules.acknowledged(record) >= record.committed:
             self._file(order)
 
     def advance(self, now: int) -> None:
-        queue = self.queue
         if self.epochs.open_if_due(now):
-            queue.attempts = None
-        elif self._can_decide and (queue.stale or now >= queue.wake_at):
-            if not self.epochs.is_equipped(now):
-                queue.attempts = None
+            self.queue = None
+        elif (queue := self._working_queue(now)) and (queue.stale or now >= queue.wake_at):
             queue.decide(now)
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them."""
         for order in list(self._end.book.open.values()) if self.epochs.active else ():
             record = order.record
-            unsaved = not order.stored and rules.acknowledged(record) < record.committed
-            linger_ns = retention_ns if unsaved else min(LINGER_NS, retention_ns)
+            unreported = rules.acknowledged(record) < record.committed
+            linger_ns = (max if unreported else min)(LINGER_NS, retention_ns)
             lingered = order.quiet_since is not None and now - order.quiet_since >= linger_ns
             if lingered and (record.verdict or (record.failure and not record.doubted)):
                 self._file(order)
+
+    def _working_queue(self, now: int) -> Queue | None:
+        if self.queue and not self.epochs.is_equipped(now):
+            self.queue = None
+        return self.queue
+
+    def _end_if_over(self, order: Order) -> None:
+        record = order.record
+        lost_runs = max(len(record.cursors[0].lost), len(record.cursors[1].lost))
+        if record.verdict:
+            self.epochs.end(order, record.verdict.reason or Reason.HISTORY_LOST)
+        elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
+            self.epochs.end(order, Reason.HANDOVER_MISSED)
+        elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
+            self.epochs.end(order, None)
 
     def _file(self, order: Order) -> None:
         end, record = self._end, order.record

@@ -1,4 +1,4 @@
-"""The lead's queue: it admits orders, carries out the policy's decisions, and ends orders.
+"""The lead's queue for one epoch: it admits orders and carries out the policy's decisions.
 
 A herald only names a pair. A commit made here is the one thing that gives a pair to an order, so
 the ends cannot file it differently, whatever is lost on the way.
@@ -13,16 +13,16 @@ from entlink.node.lead.attempts import Attempts
 from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
-from entlink.node.limits import HANDOVER_LIMIT_NS, MAX_LOST_RUNS, WINDOW
+from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
 from entlink.planner.interface import Job, Policy, View
 from entlink.wire.peer_messages import Drop, Request
-from entlink.wire.records import Commit, Committed, Ended, Known, Record, Ticket
+from entlink.wire.records import Commit, Committed, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Measured, Stored
 
 
 class Queue:
-    def __init__(self, end: End, epochs: Epochs, policy: Policy) -> None:
-        self.attempts: Attempts | None = None
+    def __init__(self, end: End, epochs: Epochs, epoch: Epoch, policy: Policy) -> None:
+        self.attempts = Attempts(end, epoch)
         self.occupancy = Occupancy()
         self.delays = Delays()
         self.stale = False
@@ -33,10 +33,9 @@ class Queue:
         self._policy = policy
         self._running: dict[str, Order] = {}
         self._jobs: dict[str, Job] = {}  # those of the running orders that need pairs
-
-    @property
-    def is_idle(self) -> bool:
-        return not self._running
+        for hold in end.memory.holds.values():
+            free_at = end.clock.at_least(hold.reclaim_at)
+            self.occupancy.committed(hold.stamp, len(hold.halves), free_at)
 
     def answer(self, request: Request, now: int) -> Quote:
         """Quote the request or, if it has a holder, try to admit it."""
@@ -48,22 +47,19 @@ class Queue:
         self.stale = True  # even a refusal says something about demand
         if quote.reason is None:
             stamp = self._epochs.stamp()
-            record = Record(ticket, quote.chance, stamp, request.deadline, stamp, request.holder)
+            record = Record(ticket, quote.chance, stamp, stamp, request.deadline, request.holder)
             self._jobs[ticket.name] = job
             self.delays.decided(stamp, now)
             self._end.replica.publish(Known(record))
         return quote
 
     def review(self, order: Order, now: int, *, attended: bool) -> None:
-        """End the order if it is over, and otherwise tell the policy what it now needs."""
+        """Tell the policy what the order now needs."""
         record = order.record
-        if not record.ended and order.name in self._end.book.open:
-            self._end_if_over(order)
         if record.ended or order.name not in self._end.book.open:
             self._running.pop(order.name, None)
             self._unschedule(order)
-            if self.attempts:
-                self.attempts.measured.pop(record.opened, None)
+            self.attempts.measured.pop(record.opened, None)
             return
         self.stale |= order.name not in self._running
         self._running[order.name] = order
@@ -79,18 +75,13 @@ class Queue:
         if not known or (job.remaining, job.credit, job.ready) != (remaining, credit, ready):
             job.remaining, job.credit, job.ready = remaining, credit, ready
             self.stale = True
-        if not known and self._end.clock.known:
+        if not known:
             self._jobs[order.name] = job
             self._policy.restore(job, self._view(now))
 
-    def end(self, order: Order, failure: Reason | None) -> None:
-        if not order.record.ended:
-            self._end.replica.publish(Ended(order.name, self._epochs.stamp(), failure))
-            self._unschedule(order)
-
     def heralded(self, message: Stored | Measured, now: int) -> None:
         attempts = self.attempts
-        if attempts is None or message.nonce != attempts.epoch.nonce:
+        if message.nonce != attempts.epoch.nonce:
             return
         self.stale = True
         if isinstance(message, Stored):
@@ -110,33 +101,27 @@ class Queue:
         wake_at = NEVER
         for order in self._running.values():
             if order.record.deadline <= view.now:
-                self.end(order, Reason.DEADLINE)
+                self._fail(order, Reason.DEADLINE)
             else:
                 wake_at = min(wake_at, order.record.deadline)
-        if attempts := self.attempts:
-            decision = self._policy.decide(view)
-            for job, halves in decision.assign:
-                self._commit_stored(attempts, self._running[job.name], halves, view, now)
-            if decision.drop:
-                attempts.take(decision.drop)
-                self._end.memory.drop(decision.drop)
-                self._end.peer.send(Drop(decision.drop))
-            for job, reason in decision.fail:
-                self.end(self._running[job.name], reason)
-            decision.shares = [share for share in decision.shares if share.job.ready]
-            attempts.arm(decision, view.now)
-            wake_at = min(wake_at, decision.wake_at, attempts.renew_at)
+        attempts = self.attempts
+        decision = self._policy.decide(view)
+        for job, halves in decision.assign:
+            self._commit_stored(self._running[job.name], halves, view, now)
+        if decision.drop:
+            attempts.take(decision.drop)
+            self._end.memory.drop(decision.drop)
+            self._end.peer.send(Drop(decision.drop))
+        for job, reason in decision.fail:
+            self._fail(self._running[job.name], reason)
+        decision.shares = [share for share in decision.shares if share.job.ready]
+        attempts.arm(decision, view.now)
+        wake_at = min(wake_at, decision.wake_at, attempts.renew_at)
         self.wake_at = NEVER if wake_at == NEVER else self._end.clock.local_after(wake_at) + 1
 
-    def _end_if_over(self, order: Order) -> None:
-        record = order.record
-        lost_runs = max(len(cursor.lost) for cursor in record.cursors)
-        if record.verdict:
-            self.end(order, record.verdict.reason or Reason.HISTORY_LOST)
-        elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
-            self.end(order, Reason.HANDOVER_MISSED)
-        elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
-            self.end(order, None)
+    def _fail(self, order: Order, reason: Reason) -> None:
+        self._epochs.end(order, reason)
+        self._unschedule(order)
 
     def _unschedule(self, order: Order) -> None:
         if job := self._jobs.pop(order.name, None):
@@ -144,13 +129,11 @@ class Queue:
             # A decision already allows for the orders that it completes.
             self.stale |= not order.stored or rules.missing(order.record) > 0
 
-    def _commit_stored(
-        self, attempts: Attempts, order: Order, halves: list[int], view: View, now: int
-    ) -> None:
+    def _commit_stored(self, order: Order, halves: list[int], view: View, now: int) -> None:
         terms = order.record.ticket.terms
         life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
         limit = min(view.now + HANDOVER_LIMIT_NS, halves[0] + int(life_ns * (1 - MAX_DRIFT)))
-        heralds = attempts.take(halves)
+        heralds = self.attempts.take(halves)
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
         self.occupancy.committed(stamp, len(halves), view.now + view.handover_ns + terms.hold_ns)
@@ -158,7 +141,6 @@ class Queue:
     def _commit(
         self, order: Order, seqs: list[int], bells: bytes, attempts: list[int], limit: int, now: int
     ) -> int:
-        assert self.attempts is not None
         epoch, stamp = self.attempts.epoch, self._epochs.stamp()
         position = order.record.committed
         commit = Commit(stamp, position, epoch.number, epoch.nonce, seqs, bells, attempts, limit)
@@ -172,8 +154,8 @@ class Queue:
         link_now = end.clock.at_least(now)
         return View(
             link_now,
-            list(attempts.spare) if attempts else [],
-            attempts.heard_until(link_now) if attempts else link_now,
+            list(attempts.spare),
+            attempts.heard_until(link_now),
             self.occupancy.forecast(link_now),
             *self.delays.estimate(end.peer.rtt_ns, now),
         )

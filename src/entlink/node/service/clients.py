@@ -40,14 +40,20 @@ class Clients:
         if clients.get(connection.client) is connection:
             del clients[connection.client]
 
-    def greet(self, connection: Connection, hello: Request) -> None:
+    def greet(self, connection: Connection, hello: Request) -> Connection | None:
+        """Returns the same client's earlier connection, which this one replaces."""
+        digest = sha256(hello.token.encode()).digest() if isinstance(hello, Hello) else b""
         if not isinstance(hello, Hello):
-            return connection.reject(Error("denied", "the first request must be `hello`"))
-        if hello.version != VERSION:
-            return connection.reject(Error("version", f"this node speaks version {VERSION}"))
-        digest = sha256(hello.token.encode()).digest()
-        if not self._admits(hello.app, digest):
-            return connection.reject(Error("denied", "wrong application or token for this node"))
+            connection.reject(Error("denied", "the first request must be `hello`"))
+        elif hello.version != VERSION:
+            connection.reject(Error("version", f"this node speaks version {VERSION}"))
+        elif not self._admits(hello.app, digest):
+            connection.reject(Error("denied", "wrong application or token for this node"))
+        else:
+            return self._welcome(connection, hello, digest)
+        return None
+
+    def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
         connection.app, connection.client = hello.app, hello.client
         connection.token_digest, connection.greeted_at = digest, hello.now
         del self._strangers[connection]
@@ -55,7 +61,8 @@ class Clients:
         if stale := clients.get(hello.client):
             stale.reject(Error("busy", "this client has connected again"))
         clients[hello.client] = connection
-        return connection.send(Welcome(self.config.name, VERSION))
+        connection.send(Welcome(self.config.name, VERSION))
+        return stale
 
     def reconfigure(self, config: NodeConfig) -> None:
         self.config = config

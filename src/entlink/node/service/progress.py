@@ -2,11 +2,12 @@
 
 from entlink.model.orders import Lost, Reason
 from entlink.node.end import End
+from entlink.node.history import deadlines
 from entlink.node.history.order import Order
 from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS, WINDOW
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
-from entlink.node.service.status import remaining_ns, status
+from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
@@ -67,7 +68,7 @@ class Progress:
         if request.take_over and order.side == REQUESTER:
             if not (holding or record.ended) or not self._end.replica.is_safe(order):
                 return
-            if holding and not self._end.clock.known:
+            if holding and not order.timed_for:
                 return  # the new holder needs the time to its deadline
         del self._claims[order.name]
         if not connection.closed:
@@ -80,14 +81,15 @@ class Progress:
         end, record = self._end, order.record
         sealed = record.ended and record.failure is None
         if request.outcome == "fulfilled" and not (sealed or record.doubted):
-            connection.reject(client.Error("invalid", "`fulfilled` needs a `complete` order"))
+            end.cancel(order, Reason.HISTORY_LOST)  # it was never `complete`, by these disks
+            connection.send(client.Recorded(order.name))
             return
         verdict = Verdict(request.outcome, request.reason)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
-            wait_ns = allowed_ns - remaining_ns(end, order, now)
-            self._tally.decided(verdict, wait_ns if order.stored else None)
+            wait_ns = allowed_ns - (order.expires - now)
+            self._tally.decided(verdict, wait_ns if order.stored and order.timed_for else None)
         else:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
@@ -109,15 +111,13 @@ class Progress:
     def note_missing_verdicts(self, now: int) -> None:
         """Where only a holder that is gone could know the outcome, say that nobody does."""
         end = self._end
-        link_now = end.clock.at_least(now)
         for order in list(end.book.open.values()):
             record = order.record
             unknowable = record.ended and (record.failure is None or record.doubted)
             if order.side == REQUESTER and unknowable and record.verdict is None:
-                overdue_ns = link_now - record.deadline - record.ticket.terms.verdict_margin_ns
                 away_ns = now - max(order.left_at, self.caught_up_at)
                 gone = order not in self._readers and away_ns > VERDICT_GRACE_NS
-                if overdue_ns > (0 if gone else 2 * LINGER_NS):
+                if deadlines.overdue_ns(order, now) > (0 if gone else 2 * LINGER_NS):
                     end.replica.publish(Decided(order.name, Verdict("unconfirmed")), Pace.ONCE)
 
     def _pace(self, order: Order, through: int) -> Pace:

@@ -12,8 +12,9 @@ from entlink.node.service.connection import Connection
 from entlink.node.service.status import outcome
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Attendance
-from entlink.wire.records import RECEIVER, REQUESTER
+from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
 
 _STALE_CLOCK_NS = 2 * SECOND
 
@@ -89,6 +90,8 @@ class Readers:
         if record.receiver_bases is None:
             if record.failure and replica.is_safe(order):
                 self._tally.refuse(connection, record.ticket, refusal(record.failure), now)
+                # A refused client gives no verdict, and can never say `fulfilled`.
+                replica.publish(Decided(order.name, Verdict("failed", record.failure)), Pace.ONCE)
                 self._unlink(order.name)
             return False
         if order.side == REQUESTER:

@@ -1,8 +1,9 @@
 """What one end can truthfully say about an order."""
 
 from entlink.model.orders import Reason
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.time import MS
 from entlink.node.end import End
+from entlink.node.history import deadlines
 from entlink.node.history.order import Order
 from entlink.wire.client_messages import State, Status
 
@@ -15,12 +16,6 @@ def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
     if record.failure and not record.doubted and end.replica.is_safe(order):
         return "failed", record.failure
     return "running", None
-
-
-def remaining_ns(end: End, order: Order, now: int) -> int:
-    """A lower bound on the time to the deadline, on any clock."""
-    drift_ns = int(2 * MAX_DRIFT * order.record.ticket.terms.deadline_ns)
-    return max(0, order.record.deadline - end.clock.at_most(now) - drift_ns)
 
 
 def status(
@@ -39,7 +34,7 @@ def status(
         record.ticket.terms,
         order.bases,
         record.chance,
-        remaining_ns(end, order, now) / MS,
+        deadlines.remaining_ns(order, now) / MS,
         record.committed,
         (record.cursors[0].through, record.cursors[1].through),
         order.cursor.lost,
