@@ -91,6 +91,16 @@ def test_order_and_receive_print_the_same_pairs(cluster, options):
     assert [line.split()[0] for line in pairs] == [line["id"] for line in theirs[1:6]]
 
 
+def test_a_script_that_never_closes_its_client_still_passes_on_its_verdict(cluster):
+    script = (
+        f"import entlink; client = entlink.Client({str(cluster.credential('a', 'alice'))!r});"
+        "client.connect().create_measure('b', 'bob', pairs=999, min_fidelity=0.9, deadline_ms=1e6)"
+    )
+    with receiver(cluster) as far, started(sys.executable, "-c", script) as near:
+        output_of(near)
+        assert json.loads(output_of(far).splitlines()[-1])["reason"] == "cancelled"
+
+
 def test_order_explains_a_refusal_and_a_mistake(cluster):
     order = *ENTLINK, "order", "-d", cluster.layout.directory, "--as", "a/alice", "b/bob"
     with started(*order, "--quote", "-n", 500, "--deadline-ms", 10) as process:

@@ -132,6 +132,22 @@ def test_an_application_restarts_from_its_saved_cursor(cluster, alice, bob, rest
     assert len(ours) == 1500
 
 
+@pytest.mark.parametrize(("here", "there"), [("a", "b"), ("b", "a")])
+def test_a_requester_that_saved_its_last_pair_and_restarted_still_fulfils(cluster, here, there):
+    with Client(cluster.credential(there, "bob")) as bob:
+        bob.accept("*/alice")
+        with Client(cluster.credential(here, "alice")) as alice:
+            order = alice.create_measure(there, "bob", **MEASURE | {"pairs": 1}, auto_ack=False)
+            received = bob.receive_measure()
+            assert next(order).ids == next(received).ids
+            received.acknowledge()
+            bob.links()  # a round trip, so that its node has the acknowledgement
+            order.detach()
+        with Client(alice.credential) as successor:
+            assert successor.resume(order.cursor).outcome().fulfilled
+        assert received.outcome().fulfilled
+
+
 def test_an_order_ends_although_its_node_is_dead(cluster, alice, bob):
     order = alice.create_measure("b", "bob", pairs=10, min_fidelity=0.9, deadline_ms=1500, id="x")
     cluster.supervisor.kill("a")

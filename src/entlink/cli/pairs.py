@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import os
 import sys
 import threading
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import MeasuredPair, StoredBlock, StoredPair
+from entlink.client.credential import ENVIRONMENT_VARIABLE
 from entlink.client.errors import EntlinkError
 from entlink.client.events import Outcome
 from entlink.model.orders import Quote, Terms
@@ -48,6 +50,8 @@ def connected(args: argparse.Namespace) -> Iterator[Client]:
         if not app:
             raise CommandError(f"--as takes NODE/APP, not {args.who!r}")
         path = layout_of(args).credential(node, app)
+    elif not path and not os.environ.get(ENVIRONMENT_VARIABLE):
+        raise CommandError(f"say who you are: --as, --credential or ${ENVIRONMENT_VARIABLE}")
     try:
         with Client(path) as client:
             yield client

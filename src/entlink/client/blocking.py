@@ -5,6 +5,7 @@ application computes. Calls run in the caller's thread, under a lock, and any th
 """
 
 import asyncio
+import atexit
 import functools
 import threading
 from collections.abc import Callable, Iterator
@@ -123,11 +124,13 @@ class Client(BaseClient):
         except Exception:
             self._thread.join()
             raise
+        atexit.register(self.close)  # or the last verdicts would die with the thread
         return self
 
     def close(self) -> None:
         """Cancel the orders that this client still holds, and hang up."""
         if self._thread and self._session:
+            atexit.unregister(self.close)
             self._in_loop(self._closing.set)
             if threading.current_thread() is not self._thread:
                 self._thread.join()

@@ -1,0 +1,79 @@
+"""The code in the client's pages runs, and their tables are complete."""
+
+import re
+import shlex
+import signal
+import subprocess
+import sys
+import typing
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from entlink import Reason
+from entlink.wire import client_messages as wire
+
+ROOT = Path(__file__).parents[2]
+PROGRAMS = {"python": [sys.executable], "entlink": [sys.executable, "-m", "entlink"]}
+
+
+def page(name):
+    return (ROOT / "docs" / name).read_text()
+
+
+def blocks(name):
+    return re.findall(r"^```(\w+)\n(.*?)^```", page(name), re.MULTILINE | re.DOTALL)
+
+
+def shell(line, folder, jobs):
+    """Run a line, and return its output. One that ends in `&` runs on, once it is ready."""
+    program, *arguments = shlex.split(line.removesuffix("&"))
+    command = [*PROGRAMS[program], *arguments]
+    if not line.endswith("&"):
+        return subprocess.check_output(command, cwd=folder, text=True)
+    job = subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True)
+    jobs.enter_context(job)
+    jobs.callback(job.send_signal, signal.SIGTERM)
+    assert any(re.search("Ready|accepts", output) for output in job.stdout)
+    return ""
+
+
+def test_the_tutorial_works_from_an_empty_folder(tmp_path):
+    output = ""
+    with ExitStack() as jobs:
+        for language, text in blocks("tutorial.md"):
+            if language == "csv":
+                assert text == (ROOT / "examples" / "links.csv").read_text()
+                (tmp_path / "links.csv").write_text(text)
+            elif language == "python":
+                (tmp_path / text.split()[1]).write_text(text)
+            elif language == "sh":
+                output += "".join(shell(line, tmp_path, jobs) for line in text.splitlines())
+    assert output.count("fulfilled") == 3
+    assert "2000 outcomes" in output
+    assert re.search(r"refused: hopeless.*\n0\.\d+ for Terms", output)
+
+
+def test_the_reference_runs_as_one_program(cluster, tmp_path):
+    (tmp_path / "network").symlink_to(cluster.layout.directory)
+    code = "".join(text for language, text in blocks("client.md") if language == "python")
+    (tmp_path / "reference.py").write_text(code)
+    with ExitStack() as jobs:
+        shell("entlink receive --as b/bob --orders 2 &", tmp_path, jobs)
+        assert shell("python reference.py", tmp_path, jobs).endswith("fulfilled\n")
+
+
+def test_every_reason_and_message_has_its_row():
+    missing = [reason for reason in Reason if f"\n| `{reason}` |" not in page("client.md")]
+    for message in typing.get_args(wire.Request | wire.Event):
+        if f"\n| `{message.__struct_config__.tag}` |" not in page("client-protocol.md"):
+            missing.append(message)
+    assert missing == []
+
+
+def test_the_transcript_is_valid():
+    ((_, transcript),) = blocks("client-protocol.md")
+    types = {">": wire.Request, "<": wire.Event}
+    lines = [msgspec.json.decode(line[2:], type=types[line[0]]) for line in transcript.splitlines()]
+    assert isinstance(lines[-1], wire.Recorded)
