@@ -37,7 +37,8 @@ def _key_stream(order: OrderFacts, report: Report) -> Iterator[str]:
             )
             after = [at for at in report.deliveries.get(order.link, ()) if at > fault.until]
             if after:
-                yield f"pairs flowed again {(after[0] - fault.until) / MS:.0f} ms after that"
+                gap = _duration((after[0] - fault.until) / MS)
+                yield f"the next batch of pairs came {gap} after that"
     yield from outcome
 
 

@@ -5,6 +5,7 @@ import gc
 import heapq
 import os
 import signal
+import sys
 import time
 from collections import Counter
 from multiprocessing.connection import Connection as Pipe
@@ -20,7 +21,7 @@ from entlink.bench.recording import Recorder
 from entlink.bench.succession import Seat, read_legacy
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
-from entlink.client.events import Event
+from entlink.client.events import Event, Rejected
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
 from entlink.runtime.layout import Layout
@@ -32,7 +33,7 @@ WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
 PROGRESS_EVERY_S = 0.1
 LATENESS_STEP_NS = 50 * US
-YOUNG_COLLECTIONS_ONLY = (700, 1, 1 << 30)
+YOUNG_COLLECTIONS_ONLY = (250, 1, 1 << 30)
 """A full garbage collection would stop every application here for many milliseconds."""
 
 
@@ -113,6 +114,8 @@ class _Application:
         )
 
     def _handle(self, event: Event) -> None:
+        if isinstance(event, Rejected):
+            sys.exit(f"{self.connection.session.credential} was rejected: {event.error}")
         self.player.handle(event)
         if self.player.wake_at < self.alarm_at:
             self._generator.schedule_release(self)

@@ -1,6 +1,6 @@
 """Turns the faults that hit processes into steps, so that overlapping ones add up."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
 
@@ -37,28 +37,36 @@ def process_steps(
             moments += [(fault.at_s, "begin", part, fault), (fault.until_s, "end", part, fault)]
 
     killing: Counter[str] = Counter()
-    pausing: Counter[str] = Counter()
+    pausing: defaultdict[str, list[Fault]] = defaultdict(list)
     steps = []
     for at_s, moment, part, fault in sorted(moments, key=lambda moment: moment[0]):
-        verbs: list[Verb] = []
-        change = 1 if moment == "begin" else -1
-        if moment == "snapshot":
-            verbs = ["snapshot"]
-        elif fault.action.startswith("pause"):
-            pausing[part] += change
-            if not killing[part] and pausing[part] == (moment == "begin"):
-                verbs = ["pause" if moment == "begin" else "resume"]
-        else:
-            killing[part] += change
-            if moment == "begin":
-                verbs = ["kill", *_DISK_VERBS.get(fault.action, ())]
-            elif not killing[part]:
-                verbs = ["start", "pause"] if pausing[part] else ["start"]
-        steps += [Step(at_s, verb, part, fault) for verb in verbs]
+        pauses = pausing[part]
+        match moment, fault.action.removesuffix("_station"):
+            case "snapshot", _:
+                steps.append(Step(at_s, "snapshot", part, fault))
+            case "begin", "pause":
+                pauses.append(fault)
+                if not killing[part] and len(pauses) == 1:
+                    steps.append(Step(at_s, "pause", part, fault))
+            case "end", "pause":
+                pauses.remove(fault)
+                if not killing[part] and not pauses:
+                    steps.append(Step(at_s, "resume", part, fault))
+            case "begin", _:
+                killing[part] += 1
+                steps += (Step(at_s, verb, part, fault) for verb in _killing_verbs(fault))
+            case _:
+                killing[part] -= 1
+                if not killing[part]:
+                    steps.append(Step(at_s, "start", part, fault))
+                    steps += (Step(at_s, "pause", part, pause) for pause in pauses[:1])
     return steps
 
 
-_DISK_VERBS: dict[str, tuple[Verb, ...]] = {"wipe": ("wipe",), "rollback": ("rollback",)}
+def _killing_verbs(fault: Fault) -> tuple[Verb, ...]:
+    if fault.action == "wipe":
+        return "kill", "wipe"
+    return ("kill", "rollback") if fault.action == "rollback" else ("kill",)
 
 
 def _parts_hit(fault: Fault, nodes: Sequence[str], stations: Mapping[str, str]) -> Iterable[str]:

@@ -117,7 +117,7 @@ class Player:
                 self._follow(order)
                 self._record(records.Incoming(*about, _asked(order.terms)))
                 if self._has_predecessor:
-                    self._record(records.Resumed(*about, order.cursor.through))
+                    self._record(records.Resumed(*about, event.position))
             case events.OrderEnded():
                 state, reason = event.outcome.state, event.outcome.reason
                 if order.is_requester and not order.holding:
@@ -131,7 +131,7 @@ class Player:
             case events.PairsVoided():
                 self._record(records.Void(*about, event.run.first_pair, event.run.last_pair))
             case events.OrderResumed():
-                self._record(records.Resumed(*about, order.cursor.through))
+                self._record(records.Resumed(*about, event.position))
             case events.OrderKnown():
                 status = event.status
                 self._record(records.LookedUp(*about, about[0], status.state, status.reason))

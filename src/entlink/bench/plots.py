@@ -7,7 +7,7 @@ from html import escape
 from msgspec import Struct
 
 WIDTH, HEIGHT = 540, 280
-LEFT, RIGHT, TOP, BOTTOM = 62, 16, 12, 42
+LEFT, RIGHT, TOP, BOTTOM = 62, 24, 12, 42
 GREEN, ORANGE, RED, BLUE, GREY = "#009e73", "#e69f00", "#d55e00", "#0072b2", "#8a8f98"
 
 

@@ -25,21 +25,29 @@ from entlink.scenario import Order, Scenario
 HANDOVERS_PER_PROCESS_S = 1000
 """Keeps a process mostly idle, so that its timers and deliveries seldom queue."""
 SEATS_PER_PROCESS = 800
+BURST_PER_PROCESS = 16
+"""Orders that are due in one millisecond."""
 STOP_TIMEOUT_S = 10
 
 
 def deal(scenario: Scenario, nodes: Collection[str], processes: int | None) -> list[list[Seat]]:
     """Even shares of the work. The two ends of an application tend to land apart."""
     work: Counter[Seat] = Counter()
+    due_by_ms: Counter[int] = Counter()
     for order in scenario.orders:
+        due_by_ms[int(order.at_s * 1000)] += order.node in nodes
         handovers = 1 if order.together else min(order.pairs, 100)
         for node in (order.node, order.peer):
             if node in nodes:
                 work[node, order.app] += handovers
     if processes is None:
         rate = work.total() / max(scenario.last_order_s, 1)
-        wanted = math.ceil(max(rate / HANDOVERS_PER_PROCESS_S, len(work) / SEATS_PER_PROCESS))
-        processes = max(2, min(wanted, len(os.sched_getaffinity(0)) // 2))
+        wanted = max(
+            rate / HANDOVERS_PER_PROCESS_S,
+            len(work) / SEATS_PER_PROCESS,
+            max(due_by_ms.values(), default=0) / BURST_PER_PROCESS,
+        )
+        processes = max(2, min(math.ceil(wanted), len(os.sched_getaffinity(0)) // 2))
     shares: list[list[Seat]] = [[] for _ in range(min(processes, len(work)))]
     loads = [(0, index) for index in range(len(shares))]
     for seat, handovers in work.most_common():

@@ -14,7 +14,9 @@ from entlink.scenario import Fault, Link, Scenario
 LEAVES_LINKS_SERVING = frozenset({"loss", "duplicate", "reorder", "delay", "skew"})
 OUT_OF_SERVICE = frozenset({Reason.LINK_DOWN, Reason.LINK_DARK, Reason.CATCHING_UP})
 SLOW_ANSWER_MS = 50
-"""An order that waited longer than this for its answer found the link out of service."""
+"""An order that waited longer than this for its answer found the link out of service..."""
+BLAME_S = 1.0
+"""...if it was placed no later than this after the fault. Later, it only found it slow."""
 
 
 class Recovery(Struct, frozen=True):
@@ -39,6 +41,7 @@ def recoveries(
         return []
     served = defaultdict(list, {link: list(times) for link, times in deliveries_s.items()})
     unserved: defaultdict[str, list[float]] = defaultdict(list)
+    slow: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
     for result in results:
         at_s, link = result.order.at_s, result.order.link
         if result.answer_ms is None:
@@ -47,10 +50,10 @@ def recoveries(
         answered_s = at_s + result.answer_ms / 1000
         if result.acknowledged:
             served[link].append(answered_s)
-        if result.answer_ms > SLOW_ANSWER_MS or (
-            result.outcome == "refused" and result.reason in OUT_OF_SERVICE
-        ):
+        if result.outcome == "refused" and result.reason in OUT_OF_SERVICE:
             unserved[link].append(answered_s)
+        elif result.answer_ms > SLOW_ANSWER_MS:
+            slow[link].append((at_s, answered_s))
     for times in served.values():
         times.sort()
 
@@ -71,7 +74,8 @@ def recoveries(
             first_s = served[link][index] if index < len(served[link]) else math.inf
             if first_s < next_s:
                 firsts.append(first_s - end_s)
-            lasts += (t - end_s for t in unserved[link] if end_s <= t <= first_s and t < next_s)
+            signs = [*unserved[link], *(t for at_s, t in slow[link] if at_s <= end_s + BLAME_S)]
+            lasts += (t - end_s for t in signs if end_s <= t <= first_s and t < next_s)
         found.append(
             Recovery(
                 fault.at_s,

@@ -4,14 +4,16 @@ from entlink.bench.figures import Figures, Spread
 from entlink.bench.shares import Shares
 
 MAX_LISTED = 10
-KIND_COLUMNS = ("applications", "orders", "fulfilled", "refused", "failed", "kept", "on pace")
+KIND_COLUMNS = (
+    "applications", "orders", "fulfilled", "refused", "failed", "no answer", "kept", "on pace",
+)  # fmt: skip
 
 
 def summary(figures: Figures) -> str:
     kinds = kind_rows(figures)
     width = max(len(row[0]) for row in (KIND_COLUMNS, *kinds))
     table = [
-        f"{name:{width}}" + "".join(f"{cell:>11}" for cell in cells)
+        f"{name:{width}}" + "".join(f"{cell:>10}" for cell in cells)
         for name, *cells in (KIND_COLUMNS, *kinds)
     ]
     lines = [f"{label:11}{text}" for label, text in headlines(figures)]
@@ -34,7 +36,8 @@ def kind_rows(figures: Figures, limit: int = 2 * MAX_LISTED) -> list[tuple[str, 
             f"{shares.orders:,}",
             percent(shares.fulfilled_share),
             f"{shares.refused:,}",
-            f"{shares.failed + shares.unanswered:,}",
+            f"{shares.failed:,}",
+            f"{shares.unanswered:,}",
             percent(shares.kept_share),
             percent(shares.on_pace_share) if shares.cancelled else "-",
         )

@@ -74,7 +74,7 @@ def demo(rng: random.Random, seconds: float, load: float, scale: float) -> Scena
     nodes = scaled(6, scale, least=4)
     good = [make_link(n, (n + 1) % nodes, 20, 20, 80, rng.randint(2, 40)) for n in range(nodes)]
     poor = make_link(0, 2, 8, 1, 40, 30)
-    key = Terms("measure", scaled(100, seconds), 0.9, round(4000 * seconds))
+    key = Terms("measure", scaled(100, seconds), 0.9, round(1500 * seconds))
     orders = [
         order(rng, 0.1, "key", good[0], key),
         *traffic(rng, seconds, 3 * nodes * load, "sense", good[1:], SENSING, skew=0),

@@ -1,0 +1,194 @@
+"""`entlink bench` and `entlink multihost`, from the scenario's files to the reports."""
+
+import csv
+import json
+import shutil
+import subprocess
+import sys
+import time
+
+import msgspec
+import pytest
+
+from entlink.audit import records
+from entlink.audit.check import audit_folder
+from entlink.bench.demo import tell
+from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
+from entlink.bench.outputs import Outputs
+from entlink.bench.recording import read_part
+from entlink.bench.stage import Settings, Usage
+from entlink.bench.summary import summary
+from entlink.cli import main
+from entlink.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario
+from entlink.scenario.actions import ACTIONS
+
+LINKS = [Link(a, b, 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for a, b in ("ab", "cb", "cd")]
+ORDERS = [
+    *(
+        Order(n / 10, f"sense-{link.a}", link.a, link.b, "keep", 2, 0.9, 1000, True, 2)
+        for link in LINKS
+        for n in range(20)
+    ),
+    Order(0, "key", "a", "b", "measure", 1_000_000, 0.9, 1e8, False, 0),
+    Order(0, "hopeless", "d", "c", "keep", 9, 0.9, 200, True, 5),
+]
+REQUIRED_FIGURES = (
+    "violations", "pairs_delivered", "pairs_one_sided", "heralds_per_s", "handover_p50_ms",
+    "handover_p99_ms", "service_cores", "service_memory_mb", "startup_s",
+)  # fmt: skip
+
+
+def entlink(*arguments):
+    return main([str(argument) for argument in arguments])
+
+
+def outputs(folder):
+    with (folder / "results.csv").open() as file:
+        return list(csv.DictReader(file)), json.loads((folder / "report.json").read_text())
+
+
+def history(folder, kind):
+    return [record for record in read_part(folder / "history.jsonl") if isinstance(record, kind)]
+
+
+def test_every_fault_action_on_real_processes(tmp_path, capsys):
+    faults = [
+        Fault(0.6, "kill", "d", 0.2),
+        Fault(0.7, "pause", "d", 0.3),
+        Fault(0.8, "wipe", "a", 0.1),
+        Fault(1.2, "rollback", "d", 0.1, 0.1),
+        Fault(0.5, "skew", "b", 1, -5000),
+        Fault(0.6, "kill_station", "c:d", 0.1),
+        Fault(0.9, "pause_station", "c:d", 0.1),
+        Fault(1.1, "wipe_station", "c:d", 0.1),
+        Fault(1.3, "dark", "c:d", 0.2),
+        Fault(1.5, "cut", "b:c", 0.2),
+        *(Fault(0, action, "*", 2, 0.01) for action in ("loss", "duplicate", "reorder")),
+        Fault(1, "delay", "c", 0.5, 3),
+    ]
+    assert {fault.action for fault in faults} == {
+        name for name, action in ACTIONS.items() if not action.virtual_only
+    }
+    write_scenario(Scenario(LINKS, ORDERS, faults), tmp_path / "in")
+    out = tmp_path / "out"
+
+    assert entlink("bench", tmp_path / "in", "--out", out, "--drain", 0.3) == 0
+
+    rows, figures = outputs(out)
+    assert len(rows) == len(ORDERS)
+    assert (rows[-2]["outcome"], rows[-2]["reason"]) == ("failed", "cancelled")
+    assert (rows[-1]["outcome"], rows[-1]["reason"]) == ("refused", "too_few_qubits")
+    assert {row["pairs"] for row in rows if row["outcome"] == "fulfilled"} == {"2"}
+    assert all(figures[name] is not None for name in REQUIRED_FIGURES)
+    assert figures["pairs_delivered"] == sum(int(row["pairs"]) for row in rows)
+    assert (figures["crashes"], figures["leftovers"]["silent_nodes"]) == ([], 0)
+    assert {f.action for f in history(out, records.Fault)} >= NODE_OUTAGES | STATION_OUTAGES
+    assert "no broken promise" in capsys.readouterr().out
+    assert not list(out.glob("running-*"))
+
+
+def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
+    hosts = ["127.0.0.1", "127.0.0.2"]
+    scenario, kits, shares = tmp_path / "in", tmp_path / "kits", tmp_path / "shares"
+    write_scenario(Scenario(LINKS, ORDERS), scenario)
+    prepare = "multihost", "prepare", scenario, "--hosts", ",".join(hosts), "--out", kits
+    assert entlink(*prepare, "--drain", 0.5) == 0
+    assert not (kits / hosts[0] / "network/secrets/b.json").exists()
+
+    def start(host):
+        command = "multihost", "run", kits / host, "--out", shares / host, "--wait", "60"
+        running.append(subprocess.Popen([sys.executable, "-m", "entlink", *command]))
+        return running[-1]
+
+    def has_played():
+        parts = (shares / hosts[0]).glob("history/*.jsonl")
+        return any(b'"outcome"' in part.read_bytes() for part in parts)
+
+    running = []
+    try:
+        victim, survivor = map(start, hosts)
+        while not has_played():
+            assert victim.poll() is None
+            time.sleep(0.02)
+        victim.kill()
+        victim.wait()
+        shutil.copytree(shares / hosts[0], tmp_path / "unfinished")
+        assert (start(hosts[0]).wait(), survivor.wait()) == (0, 0)
+    finally:
+        for process in running:
+            process.kill()
+            process.wait()
+
+    assert entlink("multihost", "merge", scenario, shares, "--out", tmp_path / "whole") == 0
+    rows, figures = outputs(tmp_path / "whole")
+    assert len(rows) == len(ORDERS)
+    assert figures["hosts"] == 2
+    assert figures["clock_error_ms"] > 0
+    assert "pairs_without_truth" not in figures["unverified"]
+    assert {killed.node for killed in history(tmp_path / "whole", records.Killed)} == {"a", "c"}
+
+    # Had it never come back, its simulators' truth would be missing.
+    merge = "multihost", "merge", scenario, tmp_path / "unfinished"
+    assert entlink(*merge, shares / hosts[1], "--out", tmp_path / "part") == 0
+    assert outputs(tmp_path / "part")[1]["unverified"]["pairs_without_truth"] > 0
+    assert entlink(*merge, shares, "--out", tmp_path / "twice") == 2
+    assert "copies of one host's output" in capsys.readouterr().err
+
+
+@pytest.fixture(scope="module")
+def virtual_demo(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("demo")
+    assert entlink("scenario", "demo", folder / "in", "--seconds", 5) == 0
+    assert entlink("bench", folder / "in", "--out", folder / "out", "--virtual") == 0
+    return folder / "out"
+
+
+def test_the_same_seed_gives_the_same_virtual_run(virtual_demo, tmp_path):
+    assert entlink("bench", virtual_demo / "scenario", "--out", tmp_path, "--virtual") == 0
+    for name in ("history.jsonl", "truth.jsonl", "results.csv", "report.json"):
+        assert (tmp_path / name).read_bytes() == (virtual_demo / name).read_bytes()
+
+
+def test_applications_hold_their_qubits_for_as_long_as_the_order_says(virtual_demo):
+    delivered = {(r.node, r.order): r.t for r in history(virtual_demo, records.Stored)}
+    holds_ns = [r.t - delivered[r.node, r.order] for r in history(virtual_demo, records.Released)]
+    assert len(holds_ns) == len(delivered) > 100
+    assert all(4.99e6 < hold < 5.5e6 for hold in holds_ns)
+
+
+def test_the_demo_tells_of_a_fulfilment_a_stream_across_a_kill_and_a_refusal(virtual_demo):
+    sensing, key, hopeless = tell(audit_folder(virtual_demo))
+    assert "fulfilled after" in sensing and "the same 8 pairs" in sensing
+    assert "was killed" in key and "fulfilled after" in key
+    assert "refused as hopeless" in hopeless and "counter-offer" in hopeless
+
+
+def test_a_broken_promise_reaches_every_report(virtual_demo, tmp_path):
+    out = Outputs(shutil.copytree(virtual_demo, tmp_path / "out"))
+    lines = list(read_part(out.history))
+    stored = next(line for line in lines if isinstance(line, records.Stored))
+    stored.bells = bytes(bell ^ 1 for bell in stored.bells)
+    out.history.write_bytes(msgspec.json.Encoder().encode_lines(lines))
+    scenario = read_scenario(out.folder / "scenario")
+
+    figures, _ = out.conclude("<b>", scenario, Settings(1, 10, "entlink"), [Usage()], virtual=True)
+
+    assert outputs(out.folder)[1]["violations"] == 1
+    assert "FAILED" in summary(figures)
+    page = out.page.read_text()
+    assert "wrong_label" in page and "<h1>&lt;b&gt;</h1>" in page
+    assert page.count("<svg") == 4 and "http" not in page and "<script" not in page
+
+
+def test_a_scenario_without_orders_gives_empty_reports(tmp_path):
+    write_scenario(Scenario(LINKS), tmp_path)
+    assert entlink("bench", tmp_path, "--out", tmp_path / "out", "--virtual") == 0
+    rows, figures = outputs(tmp_path / "out")
+    assert (rows, figures["pairs_delivered"], figures["handover_p50_ms"]) == ([], 0, None)
+
+
+def test_a_wrong_value_stops_everything_before_it_starts(tmp_path, capsys):
+    write_scenario(Scenario(LINKS, ORDERS, [Fault(1, "kill", "z", 1)]), tmp_path)
+    assert entlink("bench", tmp_path, "--out", tmp_path / "out") == 2
+    assert "faults.csv, row 2, column target: 'z'" in capsys.readouterr().err
+    assert not (tmp_path / "out").exists()

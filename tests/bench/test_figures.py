@@ -1,0 +1,68 @@
+import pytest
+
+from entlink.bench.pool import deal
+from entlink.bench.recovery import recoveries
+from entlink.bench.results import Result
+from entlink.bench.shares import capacity, count_shares
+from entlink.scenario import Fault, Order, Scenario
+from entlink.scenario.blocks import make_link
+from entlink.scenario.builtin import build
+
+A, B, C = "n0000", "n0001", "n0002"
+LINKS = [make_link(0, 1, 20, 20, 80, 10), make_link(1, 2, 20, 20, 80, 10)]
+KEY = Order(0, "key-1", A, B, "measure", 1000, 0.9, 100_000, False, 0)
+
+
+def sensing(at_s, peer=A, pairs=8):
+    return Order(at_s, "sense-1", B, peer, "keep", pairs, 0.9, 200, True, 5)
+
+
+def test_kept_leaves_out_the_refused_the_unanswered_and_the_cancelled():
+    shares = count_shares(
+        [
+            *[Result(sensing(0), "fulfilled", None)] * 3,
+            Result(sensing(0), "failed", "deadline"),
+            Result(sensing(0), "refused", "overloaded", has_counter_offer=True),
+            Result(sensing(0), "unanswered", "node_unreachable"),
+            Result(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=100),
+            Result(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=99),
+        ]
+    )
+    assert (shares.kept_share, shares.fulfilled_share) == (3 / 4, 3 / 8)
+    assert (shares.admitted_share, shares.on_pace_share) == (6 / 8, 4 / 8)
+    assert (shares.failed, shares.cancelled, shares.refused_with_counter_offer) == (1, 2, 1)
+
+
+def test_capacity_counts_the_links_in_use_and_needs_one_shape():
+    results = [Result(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
+    scenario = Scenario(LINKS, [result.order for result in results])
+    assert capacity(scenario, results).fulfilled_share == pytest.approx(10 / 19.2, rel=0.01)
+    assert capacity(scenario, [*results, Result(sensing(1, pairs=2), "refused", "x")]) is None
+
+
+def test_recovery_is_bracketed_by_the_orders_around_a_fault():
+    faults = [
+        Fault(0, "loss", "*", 9, 0.01),
+        Fault(1, "kill", B, 1),
+        Fault(1, "dark", f"{B}:{C}", 3),
+    ]
+    results = [
+        Result(sensing(2.1), "refused", "catching_up", answer_ms=2),
+        Result(sensing(2.2), "refused", "overloaded", answer_ms=2),
+        Result(sensing(2.3), "fulfilled", None, answer_ms=4),
+        Result(sensing(2.9), "refused", "link_down", answer_ms=2),
+        Result(sensing(3.5, C), "refused", "link_dark", answer_ms=2),
+    ]
+    kill, dark = recoveries(Scenario(LINKS, (), faults), results, {f"{B}:{C}": [0.5, 4.25]})
+    assert (kill.links, kill.served_again_ms, kill.last_unserved_ms) == (2, 304, 102)
+    assert (dark.links, dark.served_again_ms, dark.last_unserved_ms) == (1, 250, None)
+
+
+def test_every_application_is_dealt_to_exactly_one_process():
+    scenario = build("patchwork", seconds=5)
+    nodes = scenario.nodes[::2]
+    shares = deal(scenario, nodes, 3)
+    assert len(shares) == 3
+    assert sorted(seat for share in shares for seat in share) == [
+        (node, app) for node in nodes for app in scenario.applications[node]
+    ]

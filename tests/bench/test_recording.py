@@ -1,0 +1,70 @@
+import pytest
+
+from entlink.audit import records
+from entlink.audit.records import VERSION, Asked, Header
+from entlink.bench.errors import BenchError
+from entlink.bench.recording import Recorder, join, next_part, pack, parts_in, read_part
+from entlink.bench.succession import read_legacy
+from entlink.client.stream import Cursor
+from entlink.model.names import pair_id
+from entlink.model.orders import Lost
+
+KEY = Asked("measure", 100, 0.9, 1000)
+
+
+def record(folder, clock, *lines, torn=b""):
+    path = next_part(folder)
+    with Recorder(path, clock) as recorder:
+        for line in lines:
+            recorder.write(line)
+    with path.open("ab") as file:
+        file.write(torn)
+    return path
+
+
+def test_parts_join_in_order_whether_packed_or_not_and_without_a_torn_line(tmp_path):
+    parts = tmp_path / "parts"
+    first = record(parts, "one", records.RunStarted(1), torn=b'{"type":"run_en')
+    record(parts, "two", records.RunEnded(2))
+    pack(first, parts, lambda clock: f"host/{clock}")
+    join(parts_in(parts), tmp_path / "all.jsonl")
+    assert list(read_part(tmp_path / "all.jsonl")) == [
+        Header(VERSION, "host/one"),
+        records.RunStarted(1),
+        Header(VERSION, "two"),
+        records.RunEnded(2),
+    ]
+    assert (tmp_path / "all.jsonl").stat().st_mode & 0o077 == 0
+
+
+def test_a_part_that_was_not_copied_whole_is_named(tmp_path):
+    pack(record(tmp_path, "one"), tmp_path)
+    (packed,) = parts_in(tmp_path)
+    packed.write_bytes(packed.read_bytes()[:-9])
+    with pytest.raises(BenchError, match=r"00000\.jsonl\.gz is damaged"):
+        join([packed], tmp_path / "all")
+
+
+def test_a_successor_carries_on_from_what_its_predecessor_recorded(tmp_path):
+    def about(t, order):
+        return t, "a", "key", order
+
+    record(
+        tmp_path,
+        "boot",
+        records.Started(1, "a", "key"),
+        records.Started(1, "a", "someone-else"),
+        records.Submitted(*about(2, "a/key/0"), "b", "key", KEY),
+        records.Submitted(*about(2, "a/key/1"), "b", "key", KEY),
+        records.Submitted(*about(2, "a/key/2"), "b", "key", Asked("keep", 1, 0.9, 10)),
+        records.Incoming(*about(3, "c/key/3"), KEY),
+        records.Measured(*about(4, "a/key/0"), "p/", [1, 2, 3], b"...", b"...", b"..."),
+        records.Lost(*about(5, "a/key/0"), "p/", [7, 9], b".."),
+        records.Outcome(*about(6, "a/key/1"), "failed", "deadline"),
+    )
+    legacy = read_legacy(parts_in(tmp_path), [("a", "key"), ("a", "new")])
+    assert legacy.obituaries == [Header(VERSION, "boot"), records.Killed(6, "a", "key")]
+    lost = Lost(3, 2, pair_id("p/", 7), pair_id("p/", 9))
+    assert legacy.cursors == {
+        ("a", "key"): [Cursor("a/key/0", "b", 5, (lost,)), Cursor("c/key/3", "c")]
+    }
