@@ -26,7 +26,7 @@ from entlink.client.errors import (
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.client.stream import Cursor, Pairs
-from entlink.model.names import order_name, pair_id
+from entlink.model.names import order_name
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER, SECOND
@@ -280,7 +280,7 @@ class Session:
         order = self._orders.find(name)
         if name in self._offered_again and order and isinstance(message, Pairs) and message.seqs:
             incoming = self._offered_again.pop(name)
-            if pair_id(message.prefix, message.seqs[0]) > order.stream.last_pair:
+            if order.stream.starts_over(message):
                 order = self._open_incoming(incoming, now)
         if order:
             order.receive(message, now)

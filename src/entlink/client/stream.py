@@ -37,7 +37,7 @@ class Cursor(Struct, frozen=True):
 
 class PairStream:
     __slots__ = (
-        "_at_requester", "_waiting", "acknowledged", "bases", "last_pair", "lost", "reported",
+        "_at_requester", "_last_pair", "_waiting", "acknowledged", "bases", "lost", "reported",
         "seen", "terms",
     )  # fmt: skip
 
@@ -46,7 +46,7 @@ class PairStream:
         self.bases: tuple[Basis, ...] = ()
         self.seen = self.reported = self.acknowledged = 0
         self.lost: Runs = ()
-        self.last_pair = ""
+        self._last_pair = ""
         self._at_requester = at_requester
         self._waiting: list[Pairs] = []  # bounded by the node's window
 
@@ -74,6 +74,11 @@ class PairStream:
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
 
+    def starts_over(self, pairs: Pairs) -> bool:
+        """Whether these are of a later order with the same name: pair IDs only increase."""
+        old_place = pairs.position < max(self.seen, 1)
+        return old_place and pair_id(pairs.prefix, pairs.seqs[0]) > self._last_pair
+
     def add(self, pairs: Pairs) -> Arrival:
         """Queue those of `pairs` that have not been seen."""
         columns = _COLUMNS[type(pairs)]
@@ -90,7 +95,7 @@ class PairStream:
             for column in columns:
                 del getattr(pairs, column)[:repeated]
         self.seen += count - repeated
-        self.last_pair = pair_id(pairs.prefix, pairs.seqs[-1])
+        self._last_pair = pair_id(pairs.prefix, pairs.seqs[-1])
         self._waiting.append(pairs)
         return "new"
 
