@@ -8,7 +8,7 @@ from entlink.audit.report import Doubt, Findings, Kind
 from entlink.audit.stories import Story, Told
 
 THAW_NS = 5 * MS
-"""The most running time that a process gets, after a longer freeze, to tell an overdue outcome."""
+"""The most running time that a thawed process gets to tell an overdue outcome."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 

@@ -9,11 +9,13 @@ An order is named `node/application/id`, and a link `a:b` with the lower name fi
 its `prefix`, which starts with the link's name and a slash, and its number in 12 hex digits.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 VERSION = 1
+
+Nanoseconds = Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)]
 
 
 def _snake_case(name: str) -> str:
@@ -37,13 +39,13 @@ class Header(_Record):
 class RunStarted(_Record):
     """The scenario's times count from `t`. This part's clock is the audit's reference."""
 
-    t: int
+    t: Nanoseconds
 
 
 class RunEnded(_Record):
     """The applications recorded everything up to `t`. What is due later is not judged."""
 
-    t: int
+    t: Nanoseconds
 
 
 class Fault(_Record):
@@ -52,8 +54,8 @@ class Fault(_Record):
     It lasts until the target was running again. These add to the scenario's own schedule.
     """
 
-    t: int
-    until: int
+    t: Nanoseconds
+    until: Nanoseconds
     action: str
     target: str
     value: float = 0.0
@@ -62,17 +64,17 @@ class Fault(_Record):
 class ClockSample(_Record):
     """A round trip: at some moment from `t` to `until`, the clock named `clock` read `reading`."""
 
-    t: int
-    until: int
+    t: Nanoseconds
+    until: Nanoseconds
     clock: str
-    reading: int
+    reading: Nanoseconds
 
 
 # history.jsonl: the applications
 
 
 class _ByApplication(_Record):
-    t: int
+    t: Nanoseconds
     node: str
     app: str
 
@@ -88,13 +90,13 @@ class Killed(_ByApplication):
 class Frozen(_ByApplication):
     """The application's process did not run until `until`: a pause, or a measured stall."""
 
-    until: int
+    until: Nanoseconds
 
 
 class NotReading(_ByApplication):
     """The application ran, but on purpose did not read or save its streams until `until`."""
 
-    until: int
+    until: Nanoseconds
 
 
 class _AboutOrder(_ByApplication):
@@ -119,7 +121,7 @@ class Submitted(_AboutOrder):
     terms: Asked
     row: int | None = None
     """Its row of orders.csv, from 0."""
-    deadline_at: int | None = None
+    deadline_at: Nanoseconds | None = None
     """When the requester's own clock reaches the deadline, if that clock is not the recorder's."""
 
 
@@ -212,7 +214,7 @@ class Outcome(_AboutOrder):
 class LookedUp(_AboutOrder):
     """`t` is when the answer came, and `asked` when the question was put."""
 
-    asked: int
+    asked: Nanoseconds
     state: str
     reason: str | None = None
 
@@ -233,18 +235,18 @@ HistoryRecord = (
 class Born(_Record):
     """A stored pair was heralded. `t`, its true attempt time, names its halves on the link."""
 
-    t: int
+    t: Nanoseconds
     prefix: str
     seq: int
-    bell: int
-    late_ns: int = 0
+    bell: Annotated[int, Meta(ge=0, le=3)]
+    late_ns: Nanoseconds = 0
     """How long after it was due the simulator got round to it."""
 
 
 class HalvesEnded(_Record):
     """The halves at `node` of the pairs born at these times were released, measured or reset."""
 
-    t: int
+    t: Nanoseconds
     link: str
     node: str
     born: list[int]
@@ -254,8 +256,8 @@ class HalvesEnded(_Record):
 class MeasuredBatch(_Record):
     """Pairs attempted from `t` to `until`, and measured at once. `a` is the lower-named end."""
 
-    t: int
-    until: int
+    t: Nanoseconds
+    until: Nanoseconds
     prefix: str
     seqs: list[int]
     bells: bytes
@@ -263,14 +265,14 @@ class MeasuredBatch(_Record):
     bits_a: bytes
     bases_b: bytes
     bits_b: bytes
-    late_ns: int = 0
+    late_ns: Nanoseconds = 0
 
 
 class Down(_Record):
     """The link's simulator was not running. With `truth_lost`, records from then may be missing."""
 
-    t: int
-    until: int
+    t: Nanoseconds
+    until: Nanoseconds
     link: str
     truth_lost: bool = False
 
@@ -278,7 +280,7 @@ class Down(_Record):
 class Closed(_Record):
     """The simulator stopped cleanly: the link's truth is complete up to `t`."""
 
-    t: int
+    t: Nanoseconds
     link: str
 
 
