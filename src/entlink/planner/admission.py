@@ -15,6 +15,7 @@ from entlink.planner.state import LinkState
 
 MAX_CHANCE = 0.999
 MIN_ALLOWANCE = 0.0005
+MAX_ALLOWANCE = 0.02
 MAX_QUEUE = 160
 MAX_GREEDY_QUEUE = 128
 """Longer queues would make every answer slow. The last places are kept from floods."""
@@ -102,6 +103,7 @@ class Admission:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence)
         chance = self._chance(entry, placement.outlook)
+        competes = entry.stored or state.pacer.is_short(job)
         reason = None
         if chance < terms.confidence:
             entry.reserve_ns = 0.0
@@ -117,11 +119,11 @@ class Admission:
         elif (
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
-            or (standing.greedy and entry.stored and state.pacer.behind(self._now))
+            or (standing.greedy and competes and state.pacer.behind(self._now))
             or (yields and self._crowds_out(entry, placement, standing))
         ):
             reason = Reason.OVER_SHARE
-        else:
+        elif terms.deadline_ns > state.wanting_deadline_ns:
             extra = min(state.wanted_allowance.value(self._now), chance - terms.confidence)
             entry.allowance += extra
             chance = max(chance - extra, terms.confidence)

@@ -11,6 +11,8 @@ from entlink.planner.physics import Source
 
 WARM_DROP_FRACTION = 0.12
 """A warm memory drops, with each half that expires, those in this last part of their life."""
+LEFTOVER_COST = 0.1
+"""The successes that a qubit may forgo by carrying a leftover half to an order further back."""
 MIN_TICK_NS = MS // 2
 
 
@@ -34,13 +36,19 @@ class Dispatcher:
 
     def serve(self, entries: Iterable[Entry]) -> None:
         """Hand out the halves in queue order."""
-        decision = self.decision
+        decision, too_late = self.decision, earliest_completion(self._view)
+        measuring = False
         for entry in entries:
             job = entry.job
+            if not entry.stored:
+                measuring = True
+                continue
             wanted = min(job.remaining, job.credit) if job.ready else job.remaining
-            if job.terms.together and wanted < job.remaining:
+            if (job.terms.together and wanted < job.remaining) or job.deadline < too_late:
                 continue
             start = bisect_right(self._free, self._oldest_usable(entry.life_ns))
+            if (self.head or measuring) and not self._harmless(entry):
+                start = len(self._free)
             halves = self._free[start : start + wanted]
             lacking = wanted - len(halves)
             if lacking and job.terms.together and self.head is None and halves:
@@ -96,6 +104,13 @@ class Dispatcher:
         decision.report_at = NEVER
         decision.report_within_ns = min(patience_ns, life_ns // 4)
 
+    def _harmless(self, entry: Entry) -> bool:
+        """Whether it may take leftovers out of turn: the qubits must be back before they matter."""
+        source, job = self._source, entry.job
+        needed = job.remaining + (self.head.job.remaining if self.head else 0)
+        away_ns = job.terms.hold_ns + self._view.handover_ns
+        return 2 * needed <= source.qubits and away_ns * source.emitter_rate < LEFTOVER_COST
+
     def _oldest_usable(self, life_ns: int) -> int:
         """A half made after this time can still be handed over."""
         return self._view.now + self._view.slow_handover_ns - life_ns
@@ -129,6 +144,11 @@ class Dispatcher:
             doomed += 1
         # Wait until the first has nearly expired: more will have joined it by then.
         return doomed if doomed and halves[0] - oldest < entry.life_ns // 5 else 0
+
+
+def earliest_completion(view: View) -> int:
+    """Before this time no requester can hear that an order committed now is complete."""
+    return view.now + view.handover_ns * 5 // 4
 
 
 def _at_least(count: int, mean: float) -> float:

@@ -9,8 +9,9 @@ from entlink.model.time import SECOND
 DEMAND_WINDOW_NS = 3 * SECOND
 USAGE_WINDOW_NS = 20 * SECOND
 FORGET_AFTER_NS = 60 * SECOND
-TOLERANCE_NS = 0.6 * SECOND
-"""How far one flow's usage may run ahead of another's, so that equals do not hinder each other."""
+TOLERANCE_NS = 0.4 * SECOND
+"""How far one flow's usage may run ahead of another's."""
+CLEARLY_MORE = 1.7
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
 """One order adds at most a whole link's worth of demand."""
@@ -68,13 +69,15 @@ class Flows:
         demand = own.demand * demand_fade if own else 0.0
         total = booked + demand + sum(flow.demand for flow in others) * demand_fade
         usage_ns = (own.usage_ns * usage_fade if own else 0.0) + cost_ns
-        underserved = [
-            (flow, min(flow.demand * demand_fade, flow.weight / weights))
-            for flow in others
-            if (usage_ns / weight - flow.usage_ns * usage_fade / flow.weight)
-            * min(weight, flow.weight)
-            > TOLERANCE_NS
-        ]
+        underserved = []
+        for flow in others:
+            mine, its = usage_ns / weight, flow.usage_ns * usage_fade / flow.weight
+            tolerance = TOLERANCE_NS / min(weight, flow.weight)
+            if demand / weight < CLEARLY_MORE * flow.demand * demand_fade / flow.weight:
+                # Flows that ask alike drift apart by chance, which is no reason to refuse one.
+                tolerance += 3 * math.sqrt(min(cost_ns, flow.work_ns) * its / flow.weight)
+            if mine - its > tolerance:
+                underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
         underserved.sort(key=lambda pair: pair[0].usage_ns / pair[0].weight)
         share = weight / weights
         greedy = demand > min(share, max(1 - booked, 0.0) / 2 if booked else 1.0)

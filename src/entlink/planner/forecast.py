@@ -8,6 +8,7 @@ from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.interface import View
+from entlink.planner.pacing import TRICKLE
 from entlink.planner.physics import Source
 
 BASE_MISS = 0.0005
@@ -17,6 +18,8 @@ SLOW_HANDOVER_SHARE = 0.01
 MAX_CACHED_SHAPES = 512
 MAX_HOLD_GROUPS = 4
 _SAFE_SIGMAS = 12
+_BODY_ERROR = 0.3
+"""Three cumulants fit the tail better than the body, so large risks are stated as larger."""
 _NOTICEABLE_RISK = 0.003
 
 Holds = tuple[tuple[float, int], ...]
@@ -49,7 +52,8 @@ class Outlook(NamedTuple):
         slack = limit - finish.mean
         if slack > 0 and slack * slack > _SAFE_SIGMAS**2 * finish.variance > finish.third / slack:
             return 0.0
-        return finish.exceeds(limit)
+        risk = finish.exceeds(limit)
+        return risk + _BODY_ERROR * max(risk - 0.05, 0.0) * (1 - risk)
 
 
 class Forecast:
@@ -77,10 +81,10 @@ class Forecast:
     def walk(self, queue: Sequence[Entry]) -> list[Outlook]:
         """The prospects of every entry, if the link serves them in this order."""
         now, finale = self.view.now, self._finale_ns
-        clock, holds = Duration(0 if self._storing else self._hop), self._holds
+        clock, holds = self._start(), self._holds
         halves, first = self.view.halves, True
         outlooks: list[Outlook] = []
-        latest_due, previous = 0.0, None
+        latest_due, previous, stored = 0.0, None, None
         for entry in queue:
             job = entry.job
             due = job.deadline - now - finale
@@ -92,6 +96,11 @@ class Forecast:
                 first = work is INSTANT
             else:
                 work, first = self._work(entry, holds), False
+            if not entry.stored and not job.ready:  # it is not attempted for until then
+                clock = _not_before(clock, self._hop * 5)
+            if stored is not None and stored != entry.stored:  # the plan must change
+                clock = clock.plus(2 * self._hop)
+            stored = entry.stored
             finish = clock.then(work)
             if previous is not None:
                 finish = self._relieved(finish, work, entry, *previous)
@@ -110,7 +119,9 @@ class Forecast:
         work = self._cold(self._shape(entry), taken)
         terms = entry.job.terms
         due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns
-        return Outlook(work, work.plus(self._hop), due)
+        return Outlook(
+            work, work.then(self._start()).plus(0 if entry.stored else self._hop * 4), due
+        )
 
     def miss_risk(self, entry: Entry) -> float:
         """The chance that the order has its pairs in time, but a hand-over comes too late."""
@@ -135,6 +146,10 @@ class Forecast:
         """From an order's last success until its requester hears that it is complete."""
         return 1.5 * self._handover + self._slow / 4
 
+    def _start(self) -> Duration:
+        """The wait for a new plan, with the spread of all the protocol's delays."""
+        return Duration(0 if self._storing else self._hop, (self._handover / 2) ** 2)
+
     def _shape(self, entry: Entry) -> Shape:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
@@ -148,15 +163,18 @@ class Forecast:
         together, pairs, qubits, time_ns = shape
         qubits -= taken
         if expiries:
-            return self.source.together(pairs, qubits, time_ns, expiries)
+            return self.source.together(pairs, qubits, time_ns, expiries, 2 * self._hop)
         if not together and not time_ns and qubits > 0:
-            return stages(pairs, self.source.rate(qubits))
+            return stages(pairs, self.source.rate(qubits) * (1 - TRICKLE))
         key = (together, pairs, qubits, time_ns)
         if (work := self._shapes.get(key)) is None:
             if len(self._shapes) >= MAX_CACHED_SHAPES:
                 self._shapes.clear()
-            serve = self.source.together if together else self.source.one_by_one
-            work = self._shapes[key] = serve(pairs, qubits, time_ns)
+            if together:
+                work = self.source.together(pairs, qubits, time_ns, (), 2 * self._hop)
+            else:
+                work = self.source.one_by_one(pairs, qubits, time_ns)
+            self._shapes[key] = work
         return work
 
     def _work(self, entry: Entry, holds: Holds) -> Duration:
@@ -186,6 +204,8 @@ class Forecast:
             expiries = [at + time_ns - now + unheard_ns for at in usable]
             work = self._hindered(shape, holds, expiries)
         else:
+            if usable:
+                holds = _merged(sorted((*holds, (time_ns, len(usable)))))
             work = self._hindered((False, pairs - len(usable), qubits, time_ns), holds)
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]
@@ -198,7 +218,7 @@ class Forecast:
         """An order's work while some qubits are still away."""
         if not holds:
             return self._cold(shape, 0, expiries)
-        together, pairs, qubits, time_ns = shape
+        together, _, qubits, time_ns = shape
         brief_ns = self._cold(shape, 0).mean / 2
         if together:
             brief_ns = min(brief_ns, time_ns / 2)
@@ -239,12 +259,13 @@ class Forecast:
             later.sort()
         return _merged(later)
 
-    @staticmethod
     def _relieved(
-        finish: Duration, work: Duration, entry: Entry, before: Entry, outlook: Outlook
+        self, finish: Duration, work: Duration, entry: Entry, before: Entry, outlook: Outlook
     ) -> Duration:
-        """Correct `finish` for the case that the entry before fails, and so stops at its deadline."""
-        chance, late = outlook.finish.past(outlook.due_ns)
+        """Correct `finish` for the case that the entry before fails, and stops at its deadline."""
+        # A failing order keeps the link until it is plainly too late, which is after it is due.
+        stops_ns = before.job.deadline - self.view.now - self._handover
+        chance, late = outlook.finish.past(stops_ns)
         if chance < _NOTICEABLE_RISK:
             return finish
         mine, its = entry.job.terms, before.job.terms
@@ -254,7 +275,7 @@ class Forecast:
             and mine.pairs == its.pairs
             and entry.life_ns >= before.life_ns
         )
-        instead = late if inherits else work.plus(max(outlook.due_ns, 0))
+        instead = late if inherits else work.plus(max(stops_ns, 0) + self._handover)
         return mixture(((1.0, finish), (-chance, late.then(work)), (chance, instead)))
 
 

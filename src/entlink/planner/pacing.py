@@ -16,7 +16,11 @@ TURN_AFTER_NS = SECOND
 """Measured orders that are owed time, and get no gap for this long, interrupt stored ones."""
 MAX_BATCH_NS = 1 << 32  # about 4.3 s
 MIN_BATCH_NS = 1 << 21
-FULL_WEIGHT = 256
+FULL_WEIGHT = 1 << 16
+SHORT_NS = 2 * SECOND
+"""An order of less work than this is finished off, and not paced."""
+TRICKLE = 0.01
+"""What the measured orders further back get in all, however urgent those in front are."""
 
 
 class Pacer:
@@ -31,15 +35,26 @@ class Pacer:
         self._weights_until = 0
 
     def needed(self, queue: list[Entry], now: int) -> float:
-        """The fraction of the link that the measured orders need, with slack."""
-        paces = [self._pace_of(e.job, now) for e in queue if not e.stored and not e.stalled]
-        return min(max(sum(paces), MIN_PACE), 1.0) if paces else 0.0
+        """The fraction of the link that the measured orders need, with slack.
+
+        Beside long orders, short ones count as competition and not as need.
+        """
+        jobs = [entry.job for entry in queue if not entry.stored and not entry.stalled]
+        if not jobs:
+            return 0.0
+        paced = [job for job in jobs if not self.is_short(job)] or jobs
+        return min(max(sum(self._pace_of(job, now) for job in paced), MIN_PACE), 1.0)
+
+    def is_short(self, job: Job) -> bool:
+        return job.terms.pairs < SHORT_NS * self._rate
 
     def behind(self, now: int) -> bool:
         return self._debt_at(now) > MAX_DEBT_NS
 
     def account(self, queue: list[Entry], now: int, *, blocked: bool) -> None:
         """From now on stored orders have the link, or not."""
+        kinds = [self.is_short(e.job) for e in queue if not e.stored and not e.stalled]
+        blocked |= bool(kinds) and kinds[0] and not all(kinds)
         self.debt_ns, self._as_of = self._debt_at(now), now
         self._pace = self.needed(queue, now)
         if not blocked or not self._pace:
@@ -58,29 +73,34 @@ class Pacer:
         self.debt_ns = max(self._debt_at(now) - link_ns, -MAX_CREDIT_NS)
         self._as_of = self._blocked_since = now
 
-    def shares(self, queue: list[Entry], now: int) -> list[Share]:
-        """The schedule of the measured orders. It changes seldom, as each change costs messages."""
+    def shares(self, queue: list[Entry], head: Entry | None, now: int) -> list[Share]:
+        """The schedule of the measured orders, of which those in front of `head` go before it.
+
+        It changes seldom, as each change costs messages.
+        """
         jobs = [e.job for e in queue if not e.stored and not e.stalled]
         if now >= self._weights_until or jobs != list(self._weights):
             self._weigh(jobs, now)
-        shares, stored_waits = [], False
-        for entry in reversed(queue):
+        shares, in_front = [], head is not None
+        for entry in queue:
             job = entry.job
-            if entry.stalled:
-                continue
-            if entry.stored:
-                stored_waits = True
-                continue
-            first = job.remaining if stored_waits else max(job.remaining - entry.turn_until, 0)
-            shares.append(Share(job, self._weights[job], first, batch_ns(job, now)))
-        return shares[::-1]
+            in_front &= entry is not head
+            if not entry.stored and not entry.stalled:
+                first = job.remaining if in_front else max(job.remaining - entry.turn_until, 0)
+                shares.append(Share(job, self._weights[job], first, batch_ns(job, now)))
+        return shares
 
     def _weigh(self, jobs: list[Job], now: int) -> None:
         """Each gets its own pace in queue order, while the link lasts, and never nothing."""
-        paces, left = [], 1.0
+        paces, left, next_in_line = [], 1.0, 0.9 * TRICKLE
         for job in jobs:
-            paces.append(max(min(self._pace_of(job, now), left), MIN_PACE / len(jobs)))
-            left -= paces[-1]
+            pace = self._pace_of(job, now)
+            if left <= 0:  # the first of these takes over at once when those in front finish
+                pace, next_in_line = next_in_line, 0.1 * TRICKLE / len(jobs)
+            elif self.is_short(job) or pace > left:
+                pace = max(left, TRICKLE)
+            paces.append(pace)
+            left -= pace
         top = max(paces, default=1.0)
         self._weights = {
             job: max(_coarse(FULL_WEIGHT * pace / top), 1)

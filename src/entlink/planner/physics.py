@@ -37,12 +37,18 @@ class Source:
         return Duration(mean * unit, variance * unit**2, third * unit**3)
 
     def together(
-        self, pairs: int, qubits: int, life_ns: float, expiries: Sequence[float] = ()
+        self,
+        pairs: int,
+        qubits: int,
+        life_ns: float,
+        expiries: Sequence[float] = (),
+        drop_ns: float = 0,
     ) -> Duration:
         """The time until `pairs` are alive at once, given when those now stored will expire.
 
         For one lifetime only the stored halves can expire, and each that does adds a stage. An
         order still waiting after that has forgotten its start, and completes at a steady rate.
+        An expired half keeps its qubit for `drop_ns` more.
         """
         if pairs > qubits or life_ns <= 0:
             return FOREVER
@@ -67,7 +73,8 @@ class Source:
             cases += (-waiting, late), (waiting, finish)
         chance, late = finish.past(life_ns)
         if waiting := waiting * chance:
-            steady = stages(1, 1 / self._steady_wait(pairs, qubits, life_ns)).plus(life_ns)
+            wait_ns = self._steady_wait(pairs, qubits, life_ns, drop_ns)
+            steady = stages(1, 1 / wait_ns).plus(life_ns)
             cases += (-waiting, late), (waiting, steady)
         return mixture(cases)
 
@@ -103,16 +110,17 @@ class Source:
             flow += (rate - flow) * fullest
         return flow
 
-    def _steady_wait(self, pairs: int, qubits: int, life_ns: float) -> float:
+    def _steady_wait(self, pairs: int, qubits: int, life_ns: float, drop_ns: float) -> float:
         """The mean wait for a set in a memory whose halves are of all ages.
 
         The count of live halves is taken as a birth-death chain, whose passage time from its
         stationary state has a closed form. Real lifetimes are fixed and not exponential; the last
         factor corrects for that, to about 3% (benchmarks/planner/fit_wait.py).
         """
+        per_half = 1 + drop_ns / life_ns
         wait, fullest = 0.0, 1.0  # `fullest`: the chance of `stored` halves, given at most that
         for stored in range(pairs):
-            rate = self.rate(qubits - stored)
+            rate = self.rate(max(qubits - stored * per_half, (qubits - stored) / (2 * per_half)))
             wait += 1 / (fullest * rate)
             if wait > FOREVER.mean:
                 return FOREVER.mean

@@ -1,17 +1,23 @@
 """Where a new order can go in the queue without making any stated chance false."""
 
-import math
 from typing import NamedTuple
 
 from entlink.planner.backlog import Entry
 from entlink.planner.forecast import Forecast, Outlook
 
 
+class Toll(NamedTuple):
+    """What an entry gives up when another goes ahead of it."""
+
+    entry: Entry
+    delay_ns: float
+    risk: float
+
+
 class Placement(NamedTuple):
     position: int
     outlook: Outlook
-    harms: list[tuple[Entry, float]]
-    """The entries that it goes ahead of, and how much allowance each gives up."""
+    tolls: list[Toll]
     wanted_allowance: float
     """What those that it could not pass lacked, if their confidence had room for it."""
 
@@ -48,19 +54,24 @@ class Placer:
         """The entry at `index`, and the index after the last entry that cannot afford that."""
         queue = self._queue
         outlooks = self._forecast.walk([*queue[:index], entry, *queue[index:]])
-        cost_ns = cost_to_others(outlooks[index])
-        harms, blocked, wanted = [], index, 0.0
+        if index < len(queue) and self._before is None:
+            self._before = self._forecast.walk(queue)
+        tolls, blocked, wanted = [], index, 0.0
         for position in range(index, len(queue)):
-            other, harm = queue[position], 0.0
-            if cost_ns > other.reserve_ns and (risk := outlooks[position + 1].risk()):
-                self._before = self._before or self._forecast.walk(queue)
-                harm = max(risk - self._before[position].risk(), 0.0)
+            assert self._before is not None
+            other, before, after = queue[position], self._before[position], outlooks[position + 1]
+            delay_ns, harm = max(after.finish.usual_limit - before.finish.usual_limit, 0.0), 0.0
+            if delay_ns > other.reserve_ns and (risk := after.risk()):
+                harm = max(risk - before.risk(), 0.0)
                 if harm > other.allowance:
                     blocked = position + 1
                     if risk < 1 - other.job.terms.confidence:
                         wanted = max(wanted, harm)
-            harms.append((other, harm))
-        return Placement(index, outlooks[index], harms, wanted), blocked
+            # Spread adds up more slowly than means do, so only part of it is charged.
+            tolls.append(
+                Toll(other, (delay_ns + max(after.finish.mean - before.finish.mean, 0)) / 2, harm)
+            )
+        return Placement(index, outlooks[index], tolls, wanted), blocked
 
     def _from(self, index: int, entry: Entry) -> Placement:
         placement, blocked = self.at(index, entry)
@@ -73,14 +84,8 @@ class Placer:
         return placement._replace(wanted_allowance=wanted)
 
 
-def cost_to_others(outlook: Outlook) -> float:
-    """The reserve that an entry uses up in those that it passes: its time, and some for spread."""
-    return max(outlook.work.mean, 0.0) + math.sqrt(outlook.work.variance) / 2
-
-
 def charge(placement: Placement) -> None:
     """Make the entries that are passed pay for it."""
-    cost_ns = cost_to_others(placement.outlook)
-    for entry, harm in placement.harms:
-        entry.reserve_ns = max(entry.reserve_ns - cost_ns, 0.0)
-        entry.allowance -= harm
+    for entry, delay_ns, risk in placement.tolls:
+        entry.reserve_ns = max(entry.reserve_ns - delay_ns, 0.0)
+        entry.allowance -= risk

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from entlink.model.orders import Quote, Reason
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.planner.admission import Admission, Verdict
+from entlink.planner.admission import MAX_ALLOWANCE, Admission, Verdict
 from entlink.planner.backlog import Entry
-from entlink.planner.dispatch import Dispatcher
+from entlink.planner.dispatch import Dispatcher, earliest_completion
 from entlink.planner.duration import Duration, stages
 from entlink.planner.forecast import Forecast, Shape, Storing
 from entlink.planner.interface import Decision, Job, View
@@ -66,12 +66,13 @@ class Planner:
         unheard_ns = self._storing.unheard_ns(view) if self._storing else 0
         doomed = self._doomed(view, unheard_ns)
         queue = [entry for entry in state.queue if entry not in doomed] if doomed else state.queue
-        stored = [entry for entry in queue if entry.stored and not entry.stalled]
-        measuring = any(not entry.stored and not entry.stalled for entry in queue)
+        active = [entry for entry in queue if not entry.stalled]
+        stored = sum(entry.stored for entry in active)
+        measuring = stored < len(active)
         dispatcher = Dispatcher(state.source, view, unheard_ns)
-        dispatcher.serve(stored)
+        dispatcher.serve(active)
         warm = not measuring and self._regret.value(now) > WARM_ABOVE_REFUSALS
-        attentive = warm or len(stored) > 1 or state.busy.value(now) > ATTENTIVE_ABOVE_BUSY
+        attentive = warm or stored > 1 or state.busy.value(now) > ATTENTIVE_ABOVE_BUSY
         patience_ns = int(ATTENTIVE_PAIRS / state.source.full_rate) if attentive else SECOND
         decision = dispatcher.finish(patience_ns, self._warm_life_ns if warm else 0)
         decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
@@ -82,9 +83,7 @@ class Planner:
         if measuring:
             if now >= state.pacer.turn_at:
                 self._grant_turn(view)
-            done = [job for job, halves in decision.assign if len(halves) == job.remaining]
-            waiting = [entry for entry in queue if entry.job not in done]
-            decision.shares = state.pacer.shares(waiting, now)
+            decision.shares = state.pacer.shares(active, head, now)
             decision.wake_at = min(decision.wake_at, state.pacer.turn_at)
         return decision
 
@@ -116,13 +115,15 @@ class Planner:
         if entry.stored:
             state.busy.add(min(verdict.cost_ns / state.busy.window_ns, 0.2), now)
         if not admitted and not (verdict.standing.greedy and verdict.standing.contended):
-            wanted = 1.5 * verdict.placement.wanted_allowance
-            state.wanted_allowance.add(max(wanted - state.wanted_allowance.value(now), 0), now)
+            wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)
+            if (more := wanted - state.wanted_allowance.value(now)) > 0:
+                state.wanted_allowance.add(more, now)
+                state.wanting_deadline_ns = terms.deadline_ns
 
     def _doomed(self, view: View, unheard_ns: int) -> list[Entry]:
         """The entries that would fail even with every emitter to themselves."""
         rate, doomed = self._state.source.full_rate, []
-        last_commit = view.now + view.handover_ns // 2
+        last_commit = earliest_completion(view)
         for entry in self._state.queue:
             job = entry.job
             left_ns = job.deadline - last_commit
@@ -143,7 +144,7 @@ class Planner:
         measured = [entry for entry in state.queue if not entry.stored and not entry.stalled]
         stored = [entry for entry in state.queue if entry.stored]
         rate, granted_ns = state.source.full_rate, 0.0
-        shares = pacer.shares(measured, view.now)
+        shares = pacer.shares(measured, None, view.now)
         weights = sum(share.weight for share in shares)
         placer = Placer(self._forecast(view), stored)
         for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4) if pacer.debt_ns > 0 else ():

@@ -36,3 +36,4 @@ class LinkState:
         """The fraction of the link that stored orders have lately asked for."""
         self.wanted_allowance = Fading(10 * SECOND)
         """The risk that urgent orders have lately needed to add to those admitted before them."""
+        self.wanting_deadline_ns = 0
