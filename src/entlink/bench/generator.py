@@ -4,6 +4,7 @@ import asyncio
 import gc
 import heapq
 import os
+import select
 import signal
 import sys
 import time
@@ -87,7 +88,8 @@ async def _serve(assignment: Assignment, pipe: Pipe, recorder: Recorder) -> None
     gc.freeze()
     gc.set_threshold(*YOUNG_COLLECTIONS_ONLY)
     while True:
-        pipe.send(generator.progress())
+        if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
+            pipe.send(generator.progress())
         try:
             command = await asyncio.wait_for(commands.get(), PROGRESS_EVERY_S)
         except TimeoutError:
@@ -97,6 +99,7 @@ async def _serve(assignment: Assignment, pipe: Pipe, recorder: Recorder) -> None
         elif command == "cancel":
             generator.cancel_open()
         else:
+            os.set_blocking(pipe.fileno(), True)
             pipe.send(generator.progress(last=True))
             os._exit(0)  # The record has ended, so the clients must do nothing more.
 

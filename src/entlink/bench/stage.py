@@ -19,7 +19,7 @@ from entlink.bench.pool import Pool, deal
 from entlink.bench.recording import Recorder, next_part
 from entlink.model.time import SECOND
 from entlink.runtime import linux
-from entlink.runtime.errors import NotReady
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import EVERYTHING
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
@@ -187,8 +187,8 @@ class Stage:
 
     def _finish(self, usage: Usage, start_ns: int) -> None:
         """With every fault over, the cancellations get through and the nodes can be inspected."""
-        self.supervisor.set_faults((), start_ns)
-        with suppress(NotReady):
+        with suppress(NetworkError):  # A stuck node shows in the audit and among the silent ones.
+            self.supervisor.set_faults((), start_ns)
             self.supervisor.wait_ready(HEAL_TIMEOUT_S)
         self._pool.cancel_open()
         time.sleep(SETTLE_S)
