@@ -73,7 +73,10 @@ async def survey(layout: Layout, nodes: Collection[str], timeout_s: float) -> Ov
     return overview.around(nodes) if nodes else overview
 
 
-def assess(network: Network, readings: Mapping[str, Reading]) -> Overview:
+def assess(
+    network: Network, readings: Mapping[str, Reading], working: Collection[str] = ()
+) -> Overview:
+    """`working` links count as busy even if the poll fell between two of their orders."""
     reports = {
         (node, link.peer): link
         for node, reading in readings.items()
@@ -81,7 +84,7 @@ def assess(network: Network, readings: Mapping[str, Reading]) -> Overview:
         for link in reading.links
     }
     links = {
-        name: _link(name, readings, reports)
+        name: _link(name, readings, reports, working=name in working)
         for name in sorted(network.links)
         if any(end in readings for end in ends_of(name))
     }
@@ -97,7 +100,11 @@ def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:
 
 
 def _link(
-    name: str, readings: Mapping[str, Reading], reports: Mapping[tuple[str, str], LinkReport]
+    name: str,
+    readings: Mapping[str, Reading],
+    reports: Mapping[tuple[str, str], LinkReport],
+    *,
+    working: bool,
 ) -> LinkView:
     lead, follower = ends_of(name)
     ends = {
@@ -109,7 +116,10 @@ def _link(
     for report in filter(None, ends.values()):
         counters.update(report.counters)
     open_orders = next((report.open_orders for report in ends.values() if report), 0)
-    return LinkView(name, *_link_state(ends, readings), open_orders, dict(counters))
+    state, why = _link_state(ends, readings)
+    if working and state == "idle":
+        state = "busy"
+    return LinkView(name, state, why, open_orders, dict(counters))
 
 
 def _link_state(
@@ -140,6 +150,7 @@ def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeVie
     if isinstance(reading, NoAnswer):
         return NodeView(name, "down", reading.why)
     own = [links.get(link_name(name, link.peer)) for link in reading.links]
+    link_states = {link.state for link in own if link}
     state: NodeState
     if reading.disk_trouble:
         state = "disk_trouble"
@@ -147,10 +158,10 @@ def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeVie
         state = "draining"
     elif any(link.state == "catching_up" for link in reading.links):
         state = "catching_up"
-    elif any(link and link.state == "overloaded" for link in own):
+    elif "overloaded" in link_states:
         state = "overloaded"
     else:
-        state = "busy" if any(link.open_orders for link in reading.links) else "idle"
+        state = "busy" if "busy" in link_states else "idle"
     return NodeView(name, state, reading.disk_trouble, reading.uptime_s, reading.clients)
 
 

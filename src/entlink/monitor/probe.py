@@ -42,6 +42,10 @@ class Probe:
         return await self._ask(lambda client: client.look_up(order))
 
     async def aclose(self) -> None:
+        async with self._turn:
+            await self._hang_up()
+
+    async def _hang_up(self) -> None:
         client, self._client = self._client, None
         if client:
             await client.close()
@@ -54,7 +58,7 @@ class Probe:
                     self._client = await client.connect()
                 return await question(self._client)
             except EntlinkError as error:
-                await self.aclose()  # or the client would redial a dead node ten times a second
+                await self._hang_up()  # or the client would go on redialling a dead node
                 return NoAnswer(str(error))
 
 

@@ -45,6 +45,7 @@ async def serve(watcher: Watcher, host: str, port: int, announce: Callable[[str]
             announce(server.url)
             await watcher.run()
         finally:
+            server.stopping = True
             server.shutdown()
 
 
@@ -59,6 +60,7 @@ class _Server(ThreadingTCPServer):
         address, port = self.socket.getsockname()[:2]
         self.url = f"http://[{address}]:{port}/" if ":" in address else f"http://{address}:{port}/"
         self.routes = routes
+        self.stopping = False
         self.is_local = _is_loopback(address)
         self._seats = threading.BoundedSemaphore(MAX_CONNECTIONS)
 
@@ -72,7 +74,8 @@ class _Server(ThreadingTCPServer):
             self._seats.release()
 
     def handle_error(self, request: Any, client_address: Any) -> None:
-        if not isinstance(sys.exception(), ConnectionError):  # a closed tab is no news
+        # A closed tab is no news, and nor is a request cut short by this process's exit.
+        if not (self.stopping or isinstance(sys.exception(), ConnectionError)):
             super().handle_error(request, client_address)
 
 

@@ -33,8 +33,7 @@ def as_text(overview: Overview, *, everything: bool = False) -> str:
         _table(_LINK_HEADINGS, [_link_row(link) for link in links]),
     ]
     if len(nodes) < len(overview.nodes) or len(links) < len(overview.links):
-        hidden = f"{len(overview.nodes) - len(nodes)} nodes, {len(overview.links) - len(links)}"
-        sections.append([f"Not listed: {hidden} links. Add --all, or name a node."])
+        sections.append(["Only what stands out is listed. For more, name a node or add --all."])
     return "\n\n".join("\n".join(lines) for lines in sections if lines)
 
 

@@ -129,7 +129,8 @@ class Watcher:
         for end in activities:
             for link, part in end.by_link.items():
                 rates[link] = activity.add_up((rates[link], part)) if link in rates else part
-        overview = assess(self._network, self._readings)
+        working = {link for link, own in rates.items() if "acknowledged" in own or "pairs" in own}
+        overview = assess(self._network, self._readings, working)
         history, readings = tuple(self._history), dict(self._readings)
         self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, history, readings)
 

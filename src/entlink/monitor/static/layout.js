@@ -4,8 +4,8 @@
 const MAX_STEPS = 300;
 const MAX_PUSHES = 6e7; // over all steps, so that a huge network does not freeze the page
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
-const PULL = 2.4;
-const GRAVITY = 0.55;
+const PULL = 5;
+const GRAVITY = 0.35;
 
 /** Gives each node `x` and `y` between 0 and 1. Each link has the nodes `a` and `b`. */
 export function arrange(nodes, links) {
@@ -32,7 +32,7 @@ function relax(nodes, links, maxMove) {
   // A hub's links pull less each, or its neighbours would pile on top of it.
   for (const { a, b } of links) repel(a, b, -PULL / Math.sqrt(a.links.length * b.links.length));
   for (const node of nodes) {
-    const share = Math.min(0.3, maxMove / Math.hypot(node.dx, node.dy));
+    const share = Math.min(0.15, maxMove / Math.hypot(node.dx, node.dy));
     node.x += node.dx * share;
     node.y += node.dy * share;
   }
@@ -60,7 +60,7 @@ function alignLongestAxis(nodes) {
 function spread(nodes, axis) {
   const sorted = [...nodes].sort((a, b) => a[axis] - b[axis]);
   const low = sorted[0][axis], span = sorted.at(-1)[axis] - low;
-  const evenness = Math.min(0.45, nodes.length / 400);
+  const evenness = Math.min(0.55, nodes.length / 400);
   sorted.forEach((node, rank) => {
     const place = span < 0.5 ? 0.5 : (node[axis] - low) / span;
     node[axis] = (1 - evenness) * place + (evenness * (rank + 0.5)) / nodes.length;

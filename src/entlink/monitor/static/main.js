@@ -25,7 +25,10 @@ const trends = new Trends();
 const map = new NetworkMap(byId("map"), {
   hover: (item, event) => (item ? showTip(event, ...summary(item)) : hideTip()),
   select: (item) => (location.hash = item?.name ?? ""),
-  zoom: (isZoomed) => (byId("fit").hidden = !isZoomed),
+  zoom: (isZoomed) => {
+    byId("fit").hidden = !isZoomed;
+    byId("hint").hidden = isZoomed;
+  },
 });
 const chips = LINK_STATES.map((state) => {
   const chip = html("button", { type: "button", class: `key ${state}` }, words(state), html("b"));

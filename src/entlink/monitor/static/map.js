@@ -66,7 +66,7 @@ export class NetworkMap {
     for (const node of nodes) {
       node.px = x + zoom * (margin + node.x * (width - 2 * margin));
       node.py = y + zoom * (margin + node.y * (height - 2 * margin));
-      node.radius = crowded ? 0.95 * Math.sqrt(node.links.length) * zoom ** 0.35 : 7;
+      node.radius = crowded ? 1.1 * Math.sqrt(node.links.length) * zoom ** 0.35 : 7;
     }
     const focus = this.#hovered ?? this.#selected;
     const near = new Set(focus ? (focus.links ?? [focus]).flatMap((l) => [l, l.a, l.b]) : []);
@@ -86,9 +86,12 @@ export class NetworkMap {
   #drawLinks(near, fadeOthers, crowded) {
     const { links } = this.#network;
     const top = Math.max(1, ...links.map((link) => link.fulfilled));
-    const floor = crowded ? 0.1 * this.#view.zoom ** 0.4 : 0.6;
+    const floor = crowded ? 0.17 * this.#view.zoom ** 0.4 : 0.6;
     for (const link of links) {
-      const load = (link.fulfilled / top) ** 0.7;
+      const load = link.fulfilled / top;
+      // A long line would otherwise take more of the eye than a short one with the same traffic.
+      const length = Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
+      const weight = crowded ? Math.min(1, 0.15 / length) ** 0.7 : 1;
       const singled = near.has(link) || link.state === this.#only;
       const loud = singled || isTrouble(link) || link.state === "overloaded";
       const faded = !singled && (this.#only || fadeOthers);
@@ -97,9 +100,9 @@ export class NetworkMap {
         y1: link.a.py,
         x2: link.b.px,
         y2: link.b.py,
-        class: `${link.state}${link.fulfilled ? " flowing" : ""}${link === this.#selected ? " chosen" : ""}`,
-        opacity: (loud ? 1 : Math.min(1, floor + 0.85 * load)) * (faded ? 0.22 : 1),
-        "stroke-width": (crowded ? 0.7 : 2) + 2 * load + (loud ? 0.6 : 0),
+        class: `${link.state}${link === this.#selected ? " chosen" : ""}`,
+        opacity: (loud ? 1 : Math.min(1, floor * weight + 0.9 * load)) * (faded ? 0.22 : 1),
+        "stroke-width": (crowded ? 0.8 : 2) + 1.8 * load + (loud ? 0.4 : 0),
       });
       if (loud) this.layers.links.append(shape);
     }

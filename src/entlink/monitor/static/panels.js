@@ -56,9 +56,10 @@ export function linkPanel(link, detail) {
     `fidelity ${calibration.fidelity}`,
     `decay ${duration(calibration.decay_ms)}`,
   ];
+  const nothing = html("p", { class: "quiet" }, "Nothing is waiting at this moment.");
   const keys = ["held", "spare", "free"].map((use) => html("span", { class: `key ${use}` }, use));
   return [
-    heading(detail.link),
+    heading(link),
     html("p", { class: "quiet" }, hardware.join(" · ")),
     html(
       "dl",
@@ -71,7 +72,7 @@ export function linkPanel(link, detail) {
     html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
     html("div", { class: "memory" }, ends.flatMap((end) => memory(end, spare, calibration))),
     html("h3", {}, `Queue: ${plural(open_orders, "open order")}`),
-    html("div", { class: "queue scroll" }, queue.map(order)),
+    html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
   ];
 }
 

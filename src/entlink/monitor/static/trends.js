@@ -54,7 +54,7 @@ function commonestReasons(history) {
 }
 
 function showFigures({ fulfilled, pairs, refused, failed, wait_ms }) {
-  const ended = fulfilled + all(failed);
+  const ended = fulfilled + all({ ...failed, cancelled: 0 });
   byId("figures").replaceChildren(
     figure("Fulfilled", number(fulfilled), "orders/s"),
     figure("Delivered", number(pairs), "pairs/s"),

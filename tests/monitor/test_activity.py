@@ -1,0 +1,44 @@
+import math
+import random
+from bisect import bisect_left
+from collections import Counter
+
+import pytest
+
+from entlink.monitor.activity import between, quantile, sample
+from entlink.wire.client_messages import WAIT_EDGES_MS
+from tests.support.monitor import link_report, report
+
+
+def at(uptime_s, waits=None, **counters):
+    return report("b", link_report("a", counters=counters, waits=waits), uptime_s=uptime_s)
+
+
+def test_rates_are_timed_by_the_nodes_own_clock():
+    activity = between(at(10, fulfilled=5, pairs=7), at(14, fulfilled=25, pairs=7))
+    assert activity.by_link == {"a:b": {"fulfilled": 5}}
+
+
+def test_a_restart_never_makes_a_negative_rate():
+    assert between(at(99, fulfilled=500), at(2, fulfilled=6)).by_link == {"a:b": {"fulfilled": 3}}
+    assert between(at(1, fulfilled=500), at(3, fulfilled=6)).by_link == {"a:b": {"fulfilled": 3}}
+
+
+def test_a_sample_holds_only_what_happened_in_its_interval():
+    old = at(1, {"500": 1000}, fulfilled=1000)
+    new = at(2, {"500": 1000, "20": 10}, fulfilled=1010, **{"refused:overloaded": 4})
+    whole = sample(0, [between(old, new)] * 2)
+    assert (whole.fulfilled, whole.refused, whole.failed) == (20, {"overloaded": 8}, {})
+    assert whole.wait_ms == pytest.approx((15, 19, 19.9))
+    assert sample(0, [between(new, at(3, {"500": 1000, "20": 10}))]).wait_ms is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_quantile_lies_in_the_bucket_of_the_true_one(seed):
+    rng, edges = random.Random(seed), [*WAIT_EDGES_MS, math.inf]
+    waits = sorted(rng.lognormvariate(rng.uniform(0, 9), 1) for _ in range(301))
+    counts = Counter(bisect_left(edges, wait) for wait in waits)
+    for fraction in (0.5, 0.9, 0.99):
+        estimate = quantile([(edge, counts[i]) for i, edge in enumerate(edges)], fraction)
+        bucket = bisect_left(edges, waits[int(fraction * len(waits))])
+        assert [0, *edges][bucket] <= estimate <= edges[bucket] and math.isfinite(estimate)

@@ -1,0 +1,98 @@
+"""`entlink status` and `entlink explain`, against real processes."""
+
+import json
+
+import pytest
+
+from entlink import Refused
+from entlink.cli import main
+from entlink.runtime.faults import Fault
+from entlink.runtime.linux import now_ns
+from tests.support.monitor import eventually
+
+PATIENT = {"min_fidelity": 0.5, "deadline_ms": 600_000}
+
+
+@pytest.fixture
+def run(cluster, capsys):
+    def run(*arguments):
+        status = main([*arguments, "-d", str(cluster.layout.directory)])
+        out, err = capsys.readouterr()
+        return status, json.loads(out) if "--json" in arguments else " ".join((out + err).split())
+
+    return run
+
+
+def states(overview):
+    return {view["name"]: view["state"] for view in overview["nodes"] + overview["links"]}
+
+
+def test_status_follows_a_link_from_idle_to_busy_to_dark(cluster, alice, run):
+    eventually(lambda: run("status")[0] == 0)
+    assert "health ok nodes 3: 3 idle links 2: 2 idle" in run("status")[1]
+    alice.create_measure("b", "bob", pairs=50_000, **PATIENT)
+    eventually(lambda: states(run("status", "--json")[1])["a:b"] == "busy")
+    cluster.supervisor.set_faults([Fault(0, "dark", "a:b", 600)], now_ns())
+    eventually(lambda: states(run("status", "b", "--json")[1])["a:b"] == "dark")
+    assert run("status")[0] == 1
+    eventually(lambda: run("status", "c")[0] == 0)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_silent_node_is_reported_not_waited_for(cluster, run, fault):
+    getattr(cluster.supervisor, fault)("c")
+    status, overview = run("status", "--json")
+    assert status == 1
+    assert {"c": "down", "b:c": "down", "a": "idle"}.items() <= states(overview).items()
+    assert run("status", "c", "--timeout", "0.1")[0] == 3
+    eventually(lambda: run("status", "a")[0] == 0)
+    cluster.supervisor.resume("c")
+
+
+def test_only_nodes_whose_credentials_are_here_are_asked(cluster, run):
+    cluster.credential("c", "operator").unlink()
+    eventually(lambda: run("status")[0] == 0)
+    assert run("status", "--json")[1]["unwatched"] == ["c"]
+    status, complaint = run("status", "c")
+    assert status == 2 and "operator.json" in complaint
+
+
+def test_bad_names_are_explained(run):
+    assert run("status", "z") == (2, "entlink status: the network has no node 'z'")
+    assert run("explain", "z/app/1") == (2, "entlink explain: the network has no node 'z'")
+    status, complaint = run("explain", "7")
+    assert status == 2 and "NODE/APPLICATION/ID" in complaint
+    status, text = run("explain", "a/alice/never")
+    assert status == 1 and "No node that answered knows it" in text
+
+
+def test_explain_tells_of_refusals(alice, run):
+    with pytest.raises(Refused) as too_big:
+        alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+    status, text = run("explain", too_big.value.order)
+    assert status == 0 and "refused because the link has too few qubits" in text
+    assert text.count("(chance ") == len(too_big.value.quote.counter_offers)
+
+    with pytest.raises(Refused) as unwelcome:
+        alice.create_keep("b", "alice", pairs=1, **PATIENT)
+    story = run("explain", unwelcome.value.order, "--json")[1]
+    assert (story["outcome"], story["reason"]) == ("refused", "not_accepting")
+
+
+def test_explain_follows_an_order_to_its_failure(alice, run):
+    order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
+    assert "of its 100000 pairs, with" in run("explain", order.name)[1]
+    order.cancel()
+    eventually(lambda: "b (receiver) says failed" in run("explain", order.name)[1])
+    assert "failed (cancelled) alice at a asked bob at b for" in run("explain", order.name)[1]
+
+
+def test_the_receivers_node_tells_the_story_when_the_requesters_is_paused(cluster, alice, run):
+    order = alice.create_measure("b", "bob", pairs=10, **PATIENT)
+    assert sum(map(len, order)) == 10
+    eventually(lambda: "b (receiver) says fulfilled" in run("explain", order.name)[1])
+    cluster.supervisor.pause("a")
+    status, text = run("explain", order.name)
+    cluster.supervisor.resume("a")
+    assert status == 0 and text.startswith(f"{order.name}: fulfilled")
+    assert "a (requester) could not be asked" in text

@@ -1,0 +1,94 @@
+"""The dashboard's process, against a real network."""
+
+import asyncio
+from urllib.parse import urlsplit
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from entlink import Refused
+from entlink.cli import main
+from entlink.monitor import watch
+from tests.support.monitor import eventually
+
+PATIENT = {"min_fidelity": 0.5, "deadline_ms": 600_000}
+
+
+def scrape(dashboard):
+    families = list(text_string_to_metric_families(dashboard.get("metrics")[1]))
+    assert all(family.documentation and family.type != "unknown" for family in families)
+    samples = [sample for family in families for sample in family.samples]
+    values = {(sample.name, *sample.labels.values()): sample.value for sample in samples}
+    assert len(values) == len(samples)
+    return values
+
+
+def test_metrics_count_what_the_application_saw(alice, dashboard):
+    fulfilled = 0
+    while fulfilled < 3:
+        order = alice.create_keep("b", "bob", pairs=1, **PATIENT)
+        for block in order:
+            alice.release(block)
+        fulfilled += order.outcome().fulfilled
+    with pytest.raises(Refused):
+        alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+
+    refusals = ("entlink_orders_refused_total", "a:b", "a", "too_few_qubits")
+    eventually(lambda: refusals in scrape(dashboard))
+    values = scrape(dashboard)
+    assert values[refusals] == 1
+    assert values["entlink_orders_fulfilled_total", "a:b", "a"] == 3
+    assert values["entlink_orders_fulfilled_total", "a:b", "b"] == 0
+    buckets = [
+        n for key, n in values.items() if key[:2] == ("entlink_order_wait_seconds_bucket", "a")
+    ]
+    assert buckets == sorted(buckets)
+    assert buckets[-1] == values["entlink_order_wait_seconds_count", "a"] == 3
+
+
+def test_health_follows_a_node_down_and_up(cluster, dashboard):
+    eventually(lambda: dashboard.get("healthz")[0] == 200)
+    cluster.supervisor.kill("c")
+    expected = {"health": "degraded", "nodes": {"c": "down"}, "links": {"b:c": "down"}}
+    eventually(lambda: dashboard.json("healthz") == expected)
+    assert dashboard.get("healthz")[0] == dashboard.get("healthz/c")[0] == 503
+    eventually(lambda: dashboard.get("healthz/a")[0] == 200)
+    assert scrape(dashboard)["entlink_node_up", "c"] == 0
+    assert dashboard.json("api/links/b:c")["ends"][1] == {"node": "c", "held_qubits": None}
+    cluster.supervisor.start("c")
+    eventually(lambda: dashboard.get("healthz")[0] == 200)
+
+
+def test_a_removed_link_leaves_the_dashboard(cluster, dashboard):
+    assert main(["link", "remove", "b:c", "-d", str(cluster.layout.directory)]) == 0
+    eventually(lambda: len(dashboard.json("api/network")["overview"]["links"]) == 1)
+    assert dashboard.get("api/links/b:c")[0] == 404
+
+
+def test_it_serves_only_its_own_pages_and_only_locally(cluster, dashboard, capsys):
+    address = urlsplit(dashboard.url)
+    assert address.hostname == "127.0.0.1"
+    for path in ("routes.py", "..%2Froutes.py", "healthz/z", "api/links/a:z", "api/links/"):
+        assert dashboard.get(path)[0] == 404
+    assert dashboard.get("", Host="localhost:1")[0] == 200
+    assert dashboard.get("", Host="elsewhere.example")[0] == 403
+    assert main(["dashboard", "-d", str(cluster.layout.directory), "--port", "-1"]) == 2
+    assert "between 0 and 65535" in capsys.readouterr().err
+
+
+def test_history_is_bounded(cluster, monkeypatch):
+    monkeypatch.setattr(watch, "HISTORY_SAMPLES", 3)
+
+    async def histories():
+        watcher, seen = watch.Watcher(cluster.layout, 0.01, 2), {}
+        running = asyncio.create_task(watcher.run())
+        while len(seen) < 10:
+            await asyncio.sleep(0.01)
+            if watcher.snapshot:
+                seen[watcher.snapshot.time_s] = watcher.snapshot.history
+        running.cancel()
+        await asyncio.wait([running])
+        return seen
+
+    seen = asyncio.run(histories())
+    assert max(map(len, seen.values())) == 3

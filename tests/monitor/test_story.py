@@ -1,0 +1,50 @@
+"""Stories whose two ends disagree, or are missing, which a live network seldom shows."""
+
+from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
+from entlink.monitor.probe import NoAnswer
+from entlink.monitor.story import piece_together
+from entlink.monitor.wording import MEANINGS, tell
+from entlink.wire.client_messages import Status
+
+ORDER = "a/alice/1"
+TERMS = Terms("keep", 8, 0.9, 200, together=True)
+UNKNOWN = Status(ORDER, "unknown")
+
+
+def known(state, peer, **fields):
+    return Status(ORDER, state, peer=peer, receiver="bob", terms=TERMS, chance=0.97, **fields)
+
+
+def told(answers):
+    return " ".join(tell(piece_together(ORDER, answers)).split())
+
+
+def test_every_reason_has_a_meaning():
+    assert MEANINGS.keys() == set(Reason)
+
+
+def test_a_refusal_gives_the_chance_and_the_counter_offers():
+    offer = CounterOffer(Terms("keep", 5, 0.9, 200, together=True), 0.9996)
+    quote = Quote(0.412, Reason.OVERLOADED, 80, (offer,))
+    text = told({"a": Status(ORDER, "unknown", peer="b", terms=TERMS, refusal=quote), "b": UNKNOWN})
+    assert text.startswith("a/alice/1: refused (overloaded) alice at a asked b for 8 stored pairs")
+    assert "Its chance was 41.2%, and it asked for 95%." in text and "after 80 ms" in text
+    assert "- 5 stored pairs together of fidelity 0.9 within 200 ms (chance over 99.9%)" in text
+
+
+def test_a_verdict_at_one_end_outranks_running_at_the_other():
+    lost = (Lost(0, 8, "first", "last"),)
+    failed = known(
+        "failed", "a", reason=Reason.HANDOVER_MISSED, committed=8, acknowledged=(8, 8), lost=lost
+    )
+    text = told({"a": known("running", "b"), "b": failed})
+    assert "a/alice/1: failed (handover_missed)" in text and "a (requester) says running" in text
+    assert "its application confirmed 0 and lost 8 (from first to last)" in text
+
+
+def test_only_neighbours_that_might_know_are_mentioned():
+    gone = NoAnswer("gone")
+    story = piece_together(ORDER, {"a": UNKNOWN, "b": UNKNOWN, "c": gone})
+    assert (story.outcome, [end.node for end in story.ends]) == ("unknown", ["a", "c"])
+    story = piece_together(ORDER, {"a": gone, "b": known("fulfilled", "a"), "c": gone})
+    assert (story.outcome, [end.node for end in story.ends]) == ("fulfilled", ["a", "b"])

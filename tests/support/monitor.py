@@ -1,0 +1,65 @@
+"""Made-up reports, and a real dashboard process."""
+
+import json
+import subprocess
+import sys
+import time
+import urllib.error
+import urllib.request
+from contextlib import contextmanager
+
+from entlink.wire.client_messages import LinkReport, Report
+
+PATIENCE_S = 60
+
+
+def link_report(peer, state="idle", *, counters=None, waits=None, open_orders=0):
+    return LinkReport(peer, state, False, 1, open_orders, counters or {}, waits or {})
+
+
+def report(node, *links, uptime_s=10.0, draining=False, disk_trouble=None):
+    return Report(1, node, uptime_s, 1, draining, disk_trouble, {"syncs": 3}, list(links))
+
+
+def eventually(condition):
+    """Waits for a true value, and returns it."""
+    give_up_s = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < give_up_s, "the condition never held"
+        time.sleep(0.05)
+    return value
+
+
+class Dashboard:
+    def __init__(self, url):
+        self.url = url
+        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def get(self, path, **headers):
+        """The status and the body."""
+        request = urllib.request.Request(self.url + path, headers=headers)
+        try:
+            with self._opener.open(request) as response:
+                return response.status, response.read().decode()
+        except urllib.error.HTTPError as error:
+            with error:
+                return error.code, error.read().decode()
+
+    def json(self, path):
+        return json.loads(self.get(path)[1])
+
+
+@contextmanager
+def running_dashboard(layout, *options):
+    """Ready on entry. It must end cleanly on SIGTERM, having complained of nothing."""
+    command = [sys.executable, "-m", "entlink", "dashboard", "-d", layout.directory, "--port", "0"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*command, *options], **pipes) as process:
+        try:
+            dashboard = Dashboard(process.stdout.readline().split()[-1])
+            eventually(lambda: dashboard.get("api/network")[0] == 200)
+            yield dashboard
+        finally:
+            process.terminate()
+        complaints = process.communicate()[1]
+        assert (complaints, process.returncode) == ("", 0), complaints
