@@ -35,4 +35,13 @@ ACTIONS: dict[str, Action] = {
     "duplicate": Action("any", _FRACTION),
     "reorder": Action("any", _FRACTION),
     "delay": Action("any", (0, MAX_DELAY_MS)),
+    "power_cut": Action("node", virtual_only=True),
+    "corrupt": Action("node", virtual_only=True),
+    "disk_full": Action("node", virtual_only=True),
+    "disk_slow": Action("node", (0, MAX_DELAY_MS), virtual_only=True),
+    "disk_error": Action("node", virtual_only=True),
+    "power_cut_station": Action("link", virtual_only=True),
+    "kill_app": Action("node", virtual_only=True),
+    "pause_app": Action("node", virtual_only=True),
+    "disconnect": Action("node", virtual_only=True),
 }

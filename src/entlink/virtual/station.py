@@ -55,6 +55,11 @@ class StationProcess(Process):
         self._darkness += change
         self.post(self._tell_light)
 
+    def occupied(self) -> tuple[int, int]:
+        """How many qubits hold a half at each end. The simulator is lazy, so this wakes it."""
+        self.nudge()
+        return self.midpoint.occupied()
+
     def close(self) -> None:
         """Stop cleanly and for good."""
         if self.alive:

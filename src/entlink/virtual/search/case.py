@@ -48,6 +48,8 @@ class Case(Struct, frozen=True):
     timing: Timing
     retention_s: float
     checkpoint_bytes: int
+    drains_first: bool
+    """Look for leaks before placing fresh orders, which could hide them."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"

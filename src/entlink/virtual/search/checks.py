@@ -126,7 +126,7 @@ def _wait_for_outcomes(cluster: Cluster) -> None:
 
 def _leaks(cluster: Cluster) -> Iterator[Failure]:
     for name, station in cluster.stations.items():
-        if any(occupied := station.midpoint.occupied()):
+        if any(occupied := station.occupied()):
             yield Failure("qubit_leaked", f"{name} has {occupied} qubits in use")
     for name, application in cluster.applications.items():
         if not application.session.settled:

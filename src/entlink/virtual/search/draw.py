@@ -62,6 +62,7 @@ def draw_case(seed: int) -> Case:
         _draw_timing(rng),
         retention_s=rng.choice((2, 0.2)) if brief else DEFAULT_RETENTION_S,
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
+        drains_first=rng.random() < 0.3,
     )
 
 

@@ -1,6 +1,7 @@
 """Runs one case: faults and the audit first, then progress and leaks once the faults are over."""
 
 import logging
+import signal
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -21,8 +22,14 @@ from entlink.virtual.search.checks import PROBE, Failure
 
 STEP_PATIENCE_NS = 150 * MS
 """How long a fault waits for its victim to reach the step at which it should strike."""
+MAX_CPU_S = 10
+"""A hundred times what a case needs."""
 
 Trace = Callable[[int, str, str], None]
+
+
+class Stuck(Exception):
+    """Some computation does not end."""
 
 
 class Result(Struct, frozen=True):
@@ -39,6 +46,8 @@ def run_case(case: Case, trace: Trace | None = None) -> Result:
         try:
             cluster = _build(case, trace)
             _play(cluster, case)
+            if case.drains_first:
+                failures += checks.drains(cluster, case)
             failures += checks.serves_again(cluster)
             failures += checks.drains(cluster, case)
             cluster.finish(checks.SETTLE_S)
@@ -110,6 +119,8 @@ def _tally(cluster: Cluster, report: Report) -> Counter[str]:
 def _crash(error: BaseException) -> Failure:
     place = traceback.extract_tb(error.__traceback__)[-1]
     kind = f"crash: {type(error).__name__} in {Path(place.filename).name}, {place.name}"
+    if isinstance(error, Stuck):
+        kind = "stuck"
     return Failure(kind, "".join(traceback.format_exception(error, limit=-8)))
 
 
@@ -127,13 +138,21 @@ class _Alarms(logging.Handler):
             self._failures.append(Failure("protocol_error", record.getMessage()))
 
 
+def _give_up(*_: object) -> None:
+    raise Stuck(f"the case has taken {MAX_CPU_S} s of CPU time")
+
+
 @contextmanager
 def _alarms(failures: list[Failure]) -> Iterator[None]:
     logger, handler = logging.getLogger("entlink"), _Alarms(failures)
     propagate, logger.propagate = logger.propagate, False
     logger.addHandler(handler)
+    on_timer = signal.signal(signal.SIGVTALRM, _give_up)
+    signal.setitimer(signal.ITIMER_VIRTUAL, MAX_CPU_S)
     try:
         yield
     finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, on_timer)
         logger.removeHandler(handler)
         logger.propagate = propagate

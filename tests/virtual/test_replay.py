@@ -1,0 +1,60 @@
+"""`entlink bench --virtual`: every fault action, and the same bytes from the same seed."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from entlink.audit.check import audit_folder
+from entlink.scenario import Fault, Order, Scenario, write_scenario
+from entlink.scenario.actions import ACTIONS
+from entlink.virtual.replay import replay
+from tests.support.virtual import link
+
+VALUES = {"rollback": 0.3, "skew": -5000, "delay": 30, "disk_slow": 30}
+FILES = ("history.jsonl", "truth.jsonl", "results.csv")
+
+
+def fault(action, at_s=0.5):
+    target = "b:a" if ACTIONS[action].target == "link" else "b"
+    value = VALUES.get(action, 0.5 if ACTIONS[action].value else 0)
+    return Fault(at_s, action, target, 0.2, value)
+
+
+def scenario(*faults):
+    orders = [Order(0, "key", "a", "b", "measure", 300, 0.9, 60_000, False, 0)]
+    for tick in range(20):
+        node, peer = ("ab", "ba", "bc", "cb")[tick % 4]
+        orders.append(Order(tick / 10, "sense", node, peer, "keep", 4, 0.9, 200, True, 5))
+    return Scenario([link("a", "b"), link("b", "c")], orders, faults)
+
+
+@pytest.mark.parametrize("action", ACTIONS)
+def test_every_action_is_injected_and_survived(action, tmp_path):
+    played = scenario(fault(action))
+    reports = replay(played, tmp_path, seed=1, drain_s=10)
+    audit = audit_folder(tmp_path, played)
+    assert audit.violations == []
+    assert f'"action":"{action}"' in (tmp_path / "history.jsonl").read_text()
+    outcomes = {order.row: order.outcome for order in audit.orders}
+    assert outcomes[0] == outcomes[19] == outcomes[20] == "fulfilled"
+    assert [end.held_qubits for report in reports for end in report.links] == [0] * 4
+
+
+def test_the_same_seed_gives_the_same_bytes_in_any_process(tmp_path):
+    actions = ("kill", "loss", "reorder", "wipe", "kill_station", "kill_app")
+    faults = [fault(action, 0.25 * number) for number, action in enumerate(actions)]
+    write_scenario(scenario(*faults), tmp_path / "scenario")
+
+    def start(seed, hash_seed):
+        out = tmp_path / f"{seed}-{hash_seed}"
+        command = ["bench", tmp_path / "scenario", "--virtual", "--seed", str(seed), "--out", out]
+        environment = os.environ | {"PYTHONHASHSEED": str(hash_seed)}
+        return out, subprocess.Popen([sys.executable, "-m", "entlink", *command], env=environment)
+
+    runs = [start(1, 11), start(1, 12), start(2, 11)]
+    assert [process.wait() for _, process in runs] == [0, 0, 0]
+    first, again, other = ([(out / name).read_bytes() for name in FILES] for out, _ in runs)
+    assert first == again
+    assert all(one != two for one, two in zip(first, other, strict=True))
