@@ -9,7 +9,7 @@ from entlink.model.time import NEVER
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """An order as a policy sees it. The lead keeps the last three fields up to date."""
+    """An order as a policy sees it. The lead keeps the last four fields up to date."""
 
     name: str
     flow: str
@@ -24,6 +24,8 @@ class Job:
     """How many of those its readers have room for."""
     ready: bool = False
     """Whether both ends have it on disk. Until then it can be attempted for, but not assigned."""
+    newest: int = 0
+    """The last half that it was assigned. Pair IDs increase, so it can take only later ones."""
 
 
 @dataclass(slots=True)

@@ -31,6 +31,7 @@ class Attempts:
         self._heard_until = 0
         self._arm = Arm(Plan(epoch.number, epoch.nonce, 0, 0, 0, ()))
         end.begin(epoch.nonce)
+        end.peer.send(Attempt(self._arm.plan))  # the follower, too, clears its memory now
 
     def heralded(self, stored: Stored) -> None:
         self._stored += len(stored.heralds)

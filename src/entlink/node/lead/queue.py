@@ -33,6 +33,7 @@ class Queue:
         self._policy = policy
         self._running: dict[str, Order] = {}
         self._jobs: dict[str, Job] = {}  # those of the running orders that need pairs
+        self._newest: dict[str, int] = {}  # by order, the last stored pair's attempt time
         for hold in end.memory.holds.values():
             free_at = end.clock.at_least(hold.reclaim_at)
             self.occupancy.committed(hold.stamp, len(hold.halves), free_at)
@@ -58,6 +59,7 @@ class Queue:
         record = order.record
         if record.ended or order.name not in self._end.book.open:
             self._running.pop(order.name, None)
+            self._newest.pop(order.name, None)
             self._unschedule(order)
             self.attempts.measured.pop(record.opened, None)
             return
@@ -76,6 +78,7 @@ class Queue:
             job.remaining, job.credit, job.ready = remaining, credit, ready
             self.stale = True
         if not known:
+            job.newest = self._newest.get(order.name, 0)
             self._jobs[order.name] = job
             self._policy.restore(job, self._view(now))
 
@@ -130,7 +133,11 @@ class Queue:
             self.stale |= not order.stored or rules.missing(order.record) > 0
 
     def _commit_stored(self, order: Order, halves: list[int], view: View, now: int) -> None:
-        terms = order.record.ticket.terms
+        job, terms = self._jobs[order.name], order.record.ticket.terms
+        halves = sorted([half for half in halves if half > job.newest])  # whatever the policy says
+        if not halves:
+            return
+        job.newest = self._newest[order.name] = halves[-1]
         life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
         limit = min(view.now + HANDOVER_LIMIT_NS, halves[0] + int(life_ns * (1 - MAX_DRIFT)))
         heralds = self.attempts.take(halves)
