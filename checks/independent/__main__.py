@@ -1,0 +1,59 @@
+"""python -m checks.independent {run,apps,check,doctor}"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from .checker import doctor, files
+from .checker.verdict import judge
+from .recorder import run
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="python -m checks.independent")
+    commands = top.add_subparsers(dest="command", required=True)
+
+    whole = commands.add_parser("run", help="start a network, load and upset it, and check it")
+    whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
+    whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
+
+    apps = commands.add_parser("apps", help="record some nodes' applications on a running network")
+    apps.add_argument("--network", type=Path, required=True, help="the network's folder")
+    apps.add_argument("--nodes", nargs="+", required=True)
+
+    for command in (whole, apps):
+        command.add_argument("--out", type=Path, required=True, help="a new folder")
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--seconds", type=float, default=60)
+
+    check = commands.add_parser("check", help="check all records and truth under these folders")
+    check.add_argument("--calm", action="store_true", help="vouch that `apps` met no fault")
+    doctored = commands.add_parser("doctor", help="show that forged records fail the check")
+    for command in (check, doctored):
+        command.add_argument("folders", type=Path, nargs="+")
+    return top
+
+
+def main() -> int:
+    args = parser().parse_args()
+    if args.command in ("run", "apps") and args.out.exists():
+        sys.exit(f"{args.out} exists; give --out a new folder")
+    if args.command == "apps":
+        run.applications_only(args.network, args.nodes, args.out, args.seed, args.seconds)
+        return 0
+    if args.command == "doctor":
+        results = doctor.trial(files.read(args.folders))
+        for forgery, result in results.items():
+            print(f"{result:12}{forgery}")
+        return int("MISSED" in results.values())
+    if args.command == "run":
+        run.whole_network(args.out, args.seed, args.seconds, args.fault_gap, args.datagram_faults)
+        findings = judge(files.read([args.out]))
+    else:
+        findings = judge(files.read(args.folders), args.calm)
+    print(findings)
+    return int(bool(findings.broken))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""Judges records against PROMISES.md. It imports nothing from entlink."""

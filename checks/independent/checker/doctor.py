@@ -1,0 +1,224 @@
+"""Forges a real record in one way at a time, to show that the checks can fail."""
+
+import pickle
+from collections.abc import Callable, Iterable, Iterator
+
+from .files import Records
+from .history import SECOND, History, Order
+from .verdict import judge
+
+FORGERIES: dict[str, tuple[str, Callable]] = {}
+
+
+def forgery(check: str):
+    """Registers a function that edits records in place, and the check that must notice."""
+
+    def register(forge: Callable) -> Callable:
+        FORGERIES[forge.__name__.replace("_", " ")] = check, forge
+        return forge
+
+    return register
+
+
+def trial(records: Records, names: Iterable[str] = FORGERIES) -> dict[str, str]:
+    """`caught`, `MISSED`, or `no material` if the run had nothing of the kind to forge."""
+    honest, original, results = judge(records), pickle.dumps(records), {}
+    for name in names:
+        check, forge = FORGERIES[name]
+        forged = pickle.loads(original)
+        try:
+            forge(Forger(forged))
+        except StopIteration:
+            results[name] = "no material"
+            continue
+        before, after = (
+            sum(len(cases) for key, cases in findings.broken.items() if key.startswith(f"{check} "))
+            for findings in (honest, judge(forged))
+        )
+        results[name] = "caught" if after > before else "MISSED"
+    return results
+
+
+class Forger:
+    def __init__(self, records: Records):
+        self.records = records
+        self.history = History(records.parts)
+        self._parts = {part[0]["name"]: part for part in records.parts}
+
+    def orders(self, mode: str = "keep", state: str = "fulfilled") -> Iterator[Order]:
+        """Those of two or more pairs, whose applications both lived to the end."""
+        for order in self.history.orders:
+            fits = order.terms["mode"] == mode and order.terms["pairs"] > 1
+            lived = not (order.requester.was_killed or order.receiver.was_killed)
+            if fits and lived and order.outcome and order.outcome["state"] == state:
+                yield order
+
+    def order(self, mode: str = "keep") -> Order:
+        """One that was fulfilled with nothing lost."""
+        return next(o for o in self.orders(mode) if len(o.receiver.reports) == o.terms["pairs"])
+
+    def edit(self, entry: dict, **changes) -> None:
+        part = self._parts[entry["client"].name]
+        next(e for e in part if e["t"] == entry["t"] and e["kind"] == entry["kind"]).update(changes)
+
+    def remove(self, entries: list[dict]) -> None:
+        for entry in entries:
+            self.edit(entry, kind="removed")
+
+    def add(self, like: dict, **changes) -> None:
+        entry = {key: value for key, value in like.items() if key != "client"}
+        self._parts[like["client"].name].append(entry | changes)
+
+    def birth(self, order: Order) -> dict:
+        pair_id = next(iter(order.requester.got))
+        born = (entry for entry in self.records.truth if entry["type"] == "born")
+        return next(entry for entry in born if f"{entry['prefix']}{entry['seq']:012x}" == pair_id)
+
+
+@forgery("1.1")
+def an_id_made_twice(f: Forger):
+    f.records.truth.append(f.birth(f.order()))
+
+
+@forgery("1.2")
+def a_pair_filed_under_another_order(f: Forger):
+    stolen = next(iter(f.order("measure").requester.got))
+    f.order().receiver["pairs"][0]["pairs"][0]["id"] = stolen
+
+
+@forgery("1.3")
+def another_label_at_one_end(f: Forger):
+    f.order().receiver["pairs"][0]["pairs"][0]["bell"] ^= 1
+
+
+@forgery("1.4")
+def a_flipped_outcome(f: Forger):
+    f.order("measure").receiver["pairs"][0]["pairs"][0]["bit"] ^= 1
+
+
+@forgery("1.5")
+def a_pair_that_one_end_never_reports(f: Forger):
+    f.order().receiver["pairs"][-1]["pairs"].pop()
+
+
+@forgery("1.6")
+def a_lost_pair_with_no_void(f: Forger):
+    f.order().receiver["pairs"][0]["pairs"][0]["lost"] = True
+
+
+@forgery("1.7")
+def a_void_for_a_good_pair(f: Forger):
+    f.add(f.order().outcome, kind="void", void=[[0, 1]])
+
+
+@forgery("2.1")
+def a_pair_delivered_too_old(f: Forger):
+    f.order().requester["pairs"][0]["pairs"][0]["delivered"] += 2 * SECOND
+
+
+@forgery("2.1")
+def a_half_reset_before_delivery(f: Forger):
+    order = f.order()
+    born = f.birth(order)["t"]
+    reset = {"link": order.link, "node": order.submit["peer"], "t": born, "born": [born]}
+    f.records.truth.insert(0, {"type": "halves_ended", "by_application": False, **reset})
+
+
+@forgery("2.2")
+def a_flattering_bound(f: Forger):
+    f.order().requester["pairs"][0]["pairs"][0]["bound"] = 0.999
+
+
+@forgery("2.4")
+def labels_renumbered_at_both_ends(f: Forger):
+    for order in f.history.orders:
+        for entry in order.requester["pairs"] + order.receiver["pairs"]:
+            for pair in entry["pairs"]:
+                pair["bell"] ^= 2
+
+
+@forgery("2.6")
+def a_leaked_qubit(f: Forger):
+    born = f.birth(f.order())["t"]
+    for entry in f.records.truth:
+        if entry["type"] == "halves_ended" and born in entry["born"]:
+            entry["born"].remove(born)
+
+
+@forgery("3.1")
+def an_order_silently_dropped(f: Forger):
+    f.remove(f.order().requester["outcome"])
+
+
+@forgery("3.1")
+def two_outcomes(f: Forger):
+    f.add(f.order().outcome)
+
+
+@forgery("3.2")
+def a_late_outcome(f: Forger):
+    order = f.order()
+    f.edit(order.outcome, t=order.deadline + 3600 * SECOND)
+
+
+@forgery("3.3")
+def a_failure_with_no_reason(f: Forger):
+    f.edit(f.order().outcome, state="failed", reason=None)
+
+
+@forgery("3.4")
+def a_look_up_that_contradicts(f: Forger):
+    f.edit(f.order().receiver["lookup"][-1], state="failed", reason="deadline")
+
+
+@forgery("3.5")
+def a_needless_unconfirmed(f: Forger):
+    f.edit(f.order().receiver["lookup"][-1], state="unconfirmed")
+
+
+@forgery("3.6")
+def fulfilled_one_pair_short(f: Forger):
+    for _, end, _ in f.order().ends:
+        end["pairs"][-1]["pairs"].pop()
+
+
+@forgery("3.7")
+def pairs_for_a_refused_order(f: Forger):
+    f.edit(f.order().requester["answer"][0], state="refused", reason="overloaded")
+
+
+@forgery("3.8")
+def a_forgotten_order(f: Forger):
+    f.edit(f.order().requester["lookup"][-1], state="unknown")
+
+
+@forgery("4.1")
+def two_pairs_swapped(f: Forger):
+    blocks = (entry["pairs"] for order in f.orders("measure") for entry in order.receiver["pairs"])
+    next(pairs for pairs in blocks if len(pairs) > 1).reverse()
+
+
+@forgery("5.1")
+def admitted_below_its_confidence(f: Forger):
+    f.edit(f.order().requester["answer"][0], chance=0.1)
+
+
+@forgery("5.2")
+def every_stored_order_starved(f: Forger):
+    f.records.parts[:] = [
+        [e for e in part if e["kind"] not in ("fault", "stall")] for part in f.records.parts
+    ]
+    for order in f.orders():
+        f.edit(order.outcome, state="failed", reason="deadline")
+
+
+@forgery("5.3")
+def a_stream_that_stands_still(f: Forger):
+    order = next(o for o in f.orders("measure") if not o.requester["dawdled"])
+    f.edit(order.outcome, t=order.outcome["t"] + 3600 * SECOND)
+
+
+@forgery("5.4")
+def a_stream_that_a_restart_ends(f: Forger):
+    order = next(o for o in f.orders("measure") if not o.requester["cancel"] + o.receiver["cancel"])
+    f.edit(order.outcome, state="failed", reason="link_down", t=order.submit["t"])

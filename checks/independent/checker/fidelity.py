@@ -1,0 +1,107 @@
+"""Promise 2, and the physics that an application can see for itself."""
+
+from collections import defaultdict
+
+from . import odds
+from .findings import Findings
+from .history import MS, History, Order
+from .truth import Truth, chance_of_agreeing, fidelity
+
+ROUNDING = 1e-9
+
+
+def check(history: History, truth: Truth, findings: Findings) -> None:
+    surprises: dict[tuple, list[tuple[bool, float]]] = defaultdict(list)
+    for order in history.orders:
+        calibration = history.calibrations[order.link]
+        if order.terms["mode"] == "keep":
+            _stored(order, calibration, truth, findings)
+            _held_as_agreed(order, history, findings)
+            samples = _stored_samples(order, calibration, truth)
+        else:
+            samples = _measured_samples(order, calibration)
+            if order.requester.got or order.receiver.got:
+                holds = calibration["fidelity"] >= order.terms["min_fidelity"]
+                findings.expect("2.1 above the minimum", holds, order.id)
+        for bell, agreed, chance in samples:
+            # Count the less likely result, so that errors of both kinds add up and cannot cancel.
+            sample = (agreed, chance) if chance < 0.5 else (not agreed, 1 - chance)
+            surprises[order.link, order.terms["mode"], bell, sample[1] < 0.25].append(sample)
+    for group, samples in surprises.items():
+        seen, expected = map(sum, zip(*samples, strict=True))
+        holds = odds.is_plausible(seen, expected, len(samples))
+        evidence = group, f"{seen} of {len(samples)}, expected {expected:.1f}"
+        findings.expect("2.4 correlations fit the label", holds, evidence)
+    findings.figures["pairs in correlation tests"] = {
+        mode: sum(len(samples) for group, samples in surprises.items() if group[1] == mode)
+        for mode in ("keep", "measure")
+    }
+
+
+def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -> None:
+    for node, end, _ in order.ends:
+        calls = {pair_id: entry for entry in end["returned"] for pair_id in entry["ids"]}
+        for pair in (pair for pair in end.reports if not pair["lost"]):
+            at, call = pair["delivered"], calls.get(pair["id"])
+            honest = call is not None and call["asked"] <= at <= call["t"]
+            killed = call is None and not pair["client"].finished
+            findings.expect("2.3 delivered within the call", honest, (node, pair["id"], at), killed)
+            true = truth.pairs.get(pair["id"])
+            if true is None or true.clock != pair["client"].clock:
+                findings.cannot_decide("2.1 above the minimum")
+                continue
+            endings = [truth.ending(pair["id"], name) for name in order.link.split(":")]
+            ruined = any(t <= at and not by_app for t, by_app in filter(None, endings))
+            # An application's early release would slow the decay, but that does not count.
+            actual = 0.25 if ruined else fidelity(calibration, at - true.born)
+            evidence = order.id, node, pair["id"], f"true {actual}, bound {pair['bound']}"
+            holds = true.born <= at and actual + ROUNDING >= order.terms["min_fidelity"]
+            findings.expect("2.1 above the minimum", holds, evidence)
+            findings.expect("2.2 above the bound", actual + ROUNDING >= pair["bound"], evidence)
+            open_record = not truth.closed.get(order.link)
+            freed = truth.ending(pair["id"], node) is not None
+            findings.expect("2.6 qubits come back", freed, evidence, open_record)
+
+
+def _held_as_agreed(order: Order, history: History, findings: Findings) -> None:
+    """A qubit is there until `hold_ms` after its delivery, unless its node restarted."""
+    for node, end, _ in order.ends:
+        for entry in end["qubits"]:
+            for pair_id, _, bit in entry["results"]:
+                delivered = end.got[pair_id]["delivered"]
+                if entry["t"] < delivered + order.terms["hold_ms"] * MS:
+                    faults = history.faults_during(
+                        order.link, entry["client"].clock, delivered, entry["t"]
+                    )
+                    excused = not history.faults_known or any(f["target"] == node for f in faults)
+                    evidence = order.id, node, pair_id
+                    findings.expect("2.5 held as agreed", bit is not None, evidence, excused)
+
+
+def _measured_samples(order: Order, calibration: dict):
+    for pair_id in order.requester.got.keys() & order.receiver.got.keys():
+        a, b = order.requester.got[pair_id], order.receiver.got[pair_id]
+        chance = chance_of_agreeing(a["bell"], calibration["fidelity"], a["basis"], b["basis"])
+        yield a["bell"], a["bit"] == b["bit"], chance
+
+
+def _stored_samples(order: Order, calibration: dict, truth: Truth):
+    """Only the storage times come from the truth, and they are all on the link's own clock."""
+    a, b = (
+        {
+            i: (basis, bit)
+            for e in end["qubits"]
+            for i, basis, bit in e["results"]
+            if bit is not None
+        }
+        for _, end, _ in order.ends
+    )
+    for pair_id in a.keys() & b.keys() & truth.pairs.keys():
+        endings = [truth.ending(pair_id, node) for node, _, _ in order.ends]
+        if all(endings):
+            age = sum(t for t, _ in endings) / 2 - truth.pairs[pair_id].born
+            bell = order.requester.got[pair_id]["bell"]
+            chance = chance_of_agreeing(
+                bell, fidelity(calibration, age), a[pair_id][0], b[pair_id][0]
+            )
+            yield bell, a[pair_id][1] == b[pair_id][1], chance

@@ -1,0 +1,114 @@
+"""Promise 3: one outcome, by the deadline, and nothing later says otherwise."""
+
+from collections import Counter
+
+from .findings import Findings
+from .history import MS, SECOND, History, Order
+
+SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
+
+
+def check(history: History, findings: Findings) -> None:
+    for order in history.orders:
+        _one_timely_outcome(order, findings)
+        _consistent(order, history, findings)
+        _fulfilment(order, history, findings)
+        _remembered(order, findings)
+        if order.answer != "acknowledged" and order.answer is not None:
+            handed = order.requester.got or (order.answer == "refused" and order.receiver.got)
+            findings.expect("3.7 nothing unacknowledged", not handed, (order.id, order.answer))
+        for entry in order.requester["retry"]:
+            findings.expect("3.9 a retry places nothing", not entry["placed"], order.id)
+    findings.figures["orders"] = dict(Counter(map(_fate, history.orders)).most_common())
+
+
+def _fate(order: Order) -> str:
+    last = order.outcome or next(iter(order.requester["answer"]), {"state": "client killed"})
+    return ":".join(filter(None, [last["state"], last.get("reason")]))
+
+
+def _one_timely_outcome(order: Order, findings: Findings) -> None:
+    if order.answer == "refused":
+        findings.expect(
+            "3.3 a reason is given", bool(order.requester["answer"][0]["reason"]), order.id
+        )
+        return
+    outcomes = order.requester["outcome"]
+    own = [entry for entry in outcomes if entry["client"] is order.client]
+    killed = not order.client.finished and order.client.last_seen < order.deadline + SECOND
+    holds = len(own) == 1 and own[0]["state"] in ("fulfilled", "failed")
+    evidence = order.id, [entry["state"] for entry in own]
+    findings.expect("3.1 exactly one outcome", holds, evidence, killed and not own)
+    for entry in outcomes:
+        if entry["state"] == "failed":
+            findings.expect("3.3 a reason is given", bool(entry["reason"]), order.id)
+        if entry["client"].clock == order.client.clock:
+            late = entry["t"] - order.deadline
+            margin = min(max(order.terms["deadline_ms"] * 0.02, 1), 50) * MS
+            frozen = entry["client"].stalled_for(order.deadline - margin, entry["t"]) >= late
+            frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
+            evidence = order.id, f"{entry['state']} {late / MS:.2f} ms late"
+            findings.expect("3.2 by the deadline", late <= 0, evidence, frozen)
+
+
+def _consistent(order: Order, history: History, findings: Findings) -> None:
+    said = [e for _, end, _ in order.ends for e in end["outcome"] + end["awaited"] + end["lookup"]]
+    states = {entry["state"] for entry in said}
+    contradicts = "fulfilled" in states and ("failed" in states or order.answer == "refused")
+    evidence = order.id, order.answer, [(e["client"].name, e["kind"], e["state"]) for e in said]
+    findings.expect("3.4 no contradiction", not contradicts, evidence)
+
+    final = {e["state"] for e in said if e.get("final")}
+    if order.answer == "acknowledged" and order.client.finished:
+        # While a living holder is out of touch, a node may take it for lost, but not for good.
+        findings.expect("3.5 unconfirmed only if lost", "unconfirmed" not in final, evidence)
+        if "unconfirmed" in states - final:
+            window = order.submit["t"], order.deadline + SILENT_HOLDER
+            disturbed = not history.is_calm(order, *window)
+            findings.expect("3.5 unconfirmed only if lost", False, evidence, disturbed)
+
+
+def _fulfilment(order: Order, history: History, findings: Findings) -> None:
+    requester, receiver = order.requester, order.receiver
+    wanted = order.terms["pairs"]
+    shared = requester.got.keys() & receiver.got.keys()
+    void = requester.void_positions | receiver.void_positions
+    usable = [pair_id for pair_id in shared if requester.got[pair_id]["position"] not in void]
+    findings.expect("3.6 never too many", len(usable) <= wanted, (order.id, len(usable), wanted))
+    said = [e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"]]
+    if any(entry["state"] == "fulfilled" for entry in said):
+        # The library confirms a stored pair as it returns it, just before the recorder writes.
+        unwritten = order.terms["mode"] == "keep" and (requester.was_killed or receiver.was_killed)
+        evidence = order.id, f"{len(shared)} shared of {wanted}"
+        unrecorded = not history.lives(order.submit["peer"], order.client.app)
+        findings.expect(
+            "3.6 fulfilled means full", len(shared) >= wanted, evidence, unwritten or unrecorded
+        )
+        late = [
+            pair["id"]
+            for pair in (end.got[pair_id] for pair_id in usable for end in (requester, receiver))
+            if pair["client"].clock == order.client.clock
+            and pair.get("delivered", pair["t"]) > order.deadline
+        ]
+        findings.expect("3.6 fulfilled in time", not late, (order.id, late[:3]))
+    if order.terms["together"]:
+        for node, end, _ in order.ends:
+            sizes = [sum(not pair["lost"] for pair in entry["pairs"]) for entry in end["pairs"]]
+            findings.expect("3.10 together", set(sizes) <= {0, wanted}, (order.id, node, sizes))
+
+
+def _remembered(order: Order, findings: Findings) -> None:
+    """Once all is quiet, both ends know how an acknowledged order ended."""
+    if order.answer != "acknowledged":
+        return
+    for node, end, _ in order.ends:
+        for entry in end["lookup"] + end["outcome"]:
+            known = entry["state"] != "unknown" and entry.get("reason") != "history_lost"
+            if entry.get("final") and order.client.finished:
+                known &= entry["state"] not in ("running", "catching_up")
+            evidence = order.id, node, entry["kind"], entry["state"], entry.get("reason")
+            findings.expect("3.8 never forgotten", known, evidence)
+    for entry in order.receiver["incoming"]:
+        if entry["client"].finished and order.client.finished:
+            told = bool(order.receiver["outcome"])
+            findings.expect("3.11 the receiver learns it", told, order.id)

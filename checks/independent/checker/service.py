@@ -1,0 +1,97 @@
+"""Promise 5: admitted work is not starved."""
+
+from bisect import bisect
+from collections import defaultdict
+from itertools import pairwise
+
+from . import odds
+from .findings import Findings
+from .history import SECOND, History, Order
+from .truth import Truth
+
+STANDSTILL = 7 * SECOND  # batches may be 5 s apart
+MODEST_APP = "modest"
+MODEST_SHARE_FULFILLED = 0.85
+
+
+def check(history: History, truth: Truth, findings: Findings) -> None:
+    by_link: dict[str, list[Order]] = defaultdict(list)
+    modest: list[Order] = []
+    for order in history.orders:
+        last = order.outcome or next(iter(order.requester["answer"]), None)
+        calm = (
+            last is not None
+            and not any(end["cancel"] or end["dawdled"] for _, end, _ in order.ends)
+            and history.is_calm(order, order.submit["t"], last["t"])
+        )
+        if calm and order.client.app == MODEST_APP and order.submit["t"] > _warm(order):
+            modest.append(order)
+        if order.answer != "acknowledged":
+            continue
+        holds = _chance(order) >= order.terms["confidence"]
+        findings.expect("5.1 chance meets confidence", holds, (order.id, _chance(order)))
+        if calm and order.outcome:
+            by_link[order.link].append(order)
+        if order.terms["mode"] == "measure" and order.outcome:
+            _keeps_moving(order, history, truth, findings)
+            _survives(order, findings)
+    _hopeless_means_hopeless(history, findings)
+    for link, orders in by_link.items():
+        _rare("5.2 chances are true", link, orders, [1 - _chance(o) for o in orders], findings)
+    if modest:
+        risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
+        _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
+
+
+def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
+    """Terms that a link admitted at a chance of 99% are not beyond it when it is idle."""
+
+    def key(order: Order) -> tuple:
+        return order.link, *sorted(order.terms.items())
+
+    easy = {key(o) for o in history.orders if o.answer == "acknowledged" and _chance(o) >= 0.99}
+    for order in history.orders:
+        if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
+            findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+
+
+def _warm(order: Order) -> int:
+    """Until its receivers have started, an application is rightly refused."""
+    return order.client.started + SECOND
+
+
+def _chance(order: Order) -> float:
+    return order.requester["answer"][0]["chance"]
+
+
+def _rare(check: str, group: str, orders: list[Order], risks: list[float], findings: Findings):
+    failed = [o.id for o in orders if not o.outcome or o.outcome["state"] != "fulfilled"]
+    summary = f"{len(failed)} of {len(orders)} calm orders failed, {sum(risks):.1f} allowed for"
+    findings.figures[f"{check} ({group})"] = summary
+    holds = odds.at_least(len(failed), risks) >= odds.SIGNIFICANCE
+    findings.expect(check, holds, (group, summary, failed[:5]))
+
+
+def _keeps_moving(order: Order, history: History, truth: Truth, findings: Findings) -> None:
+    """A long calm silence is wrong if the link made under a tenth of one emitter's pairs in it."""
+    calibration = history.calibrations[order.link]
+    times = [order.submit["t"], *(e["t"] for e in order.requester["pairs"]), order.outcome["t"]]
+    for start, end in pairwise(times):
+        silent = end - start > STANDSTILL and history.is_calm(order, end - STANDSTILL, end)
+        if silent:
+            made = sorted(truth.made_at[order.link])
+            count = bisect(made, end) - bisect(made, end - STANDSTILL)
+            possible = calibration["attempt_hz"] * calibration["success_prob"] * STANDSTILL / SECOND
+            busy = count > possible / 10 or truth.clocks.get(order.link) != order.client.clock
+        findings.expect("5.3 no standstill", not silent, (order.id, start, end), silent and busy)
+
+
+def _survives(order: Order, findings: Findings) -> None:
+    """Whatever restarts, only time or a cancellation ends a measured order."""
+    reason = order.outcome["reason"]
+    holds = reason in (None, "deadline", "hopeless") or any(
+        end["cancel"] for _, end, _ in order.ends
+    )
+    near_deadline = order.outcome["t"] > order.deadline - order.terms["deadline_ms"] * 0.03 * 1e6
+    evidence = order.id, reason
+    findings.expect("5.4 measured orders survive", holds or near_deadline, evidence)

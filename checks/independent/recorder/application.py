@@ -1,0 +1,128 @@
+"""One life of an application: its schedule, whichever client it speaks through."""
+
+import asyncio
+import json
+import traceback
+from abc import ABC, abstractmethod
+from pathlib import Path
+from random import Random
+
+from . import load
+from .network import Layout
+from .record import Record, now
+
+SECOND = 1_000_000_000
+TICK_NS = 2_000_000
+SETTLE_S = 5  # after the load: stored orders end, and reports cross the link
+PATIENCE_S = 20  # for the last outcomes and look-ups
+
+
+class Application(ABC):
+    def __init__(self, layout: Layout, node: str, app: str, records: Path, seed: int, until: int):
+        earlier = sorted(records.glob(f"{node}.{app}.*.jsonl"))
+        self.layout, self.node, self.app, self.until = layout, node, app, until
+        self.life = len(earlier)
+        self.past = [entry for path in earlier for entry in _whole_lines(path)]
+        self.rng = Random(f"{seed}/{node}/{app}/{self.life}")
+        self.known = {e["order"] for e in self.past if e["kind"] in ("answer", "incoming")}
+        self.record = Record(
+            records,
+            f"{node}.{app}.{self.life:03}",
+            role="application",
+            node=node,
+            app=app,
+            calibrations={name: link["calibration"] for name, link in layout.links.items()},
+        )
+        self._tasks: set[asyncio.Task] = set()
+
+    @abstractmethod
+    async def start(self) -> None:
+        """Connect, pick up what an earlier life left open, and accept orders."""
+
+    @abstractmethod
+    async def place(self, order_id: str, peer: str, terms: dict) -> None: ...
+
+    @abstractmethod
+    async def look_up(self, name: str) -> dict | None:
+        """The state, reason and void runs, or None if the node did not answer."""
+
+    @abstractmethod
+    def open_orders(self) -> int: ...
+
+    @abstractmethod
+    def cancel_streams(self) -> None: ...
+
+    async def live(self) -> None:
+        self.spawn(self._watch_for_stalls())
+        await self.start()
+        await self._place_orders()
+        await asyncio.sleep(1)
+        self.cancel_streams()
+        await asyncio.sleep(SETTLE_S - 1)
+        give_up = now() + PATIENCE_S * SECOND
+        while self.open_orders() and now() < give_up:
+            await asyncio.sleep(0.1)
+        for name in sorted(self.known):
+            if not await self._final_look_up(name, give_up):
+                self.record.observe("0.2 nothing crashes", False, f"{self.node} does not answer")
+                break
+        self.record.write("finished")
+
+    def spawn(self, coroutine) -> None:
+        task = asyncio.create_task(self._guarded(coroutine))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def submit(self, order_id: str, peer: str, terms: dict, bases: list) -> str:
+        name = f"{self.node}/{self.app}/{order_id}"
+        self.record.write("submit", order=name, peer=peer, terms=terms, bases=bases)
+        return name
+
+    async def _guarded(self, coroutine) -> None:
+        try:
+            await coroutine
+        except Exception:
+            self.record.observe("0.3 only documented errors", False, traceback.format_exc()[-390:])
+
+    async def _place_orders(self) -> None:
+        first_link = next(iter(self.layout.links))
+        peers = self.layout.peers(self.node)
+        if self.app in load.CONTESTANTS:
+            peers = {peer: peers[peer] for peer in first_link.split(":") if peer != self.node}
+        per_s = load.rate(self.app, self.node, first_link, self.rng)
+        weights = [self.rng.choice([1, 4]) for _ in peers]
+        count = 0
+        while (left_s := (self.until - now()) / SECOND) > 0:
+            await asyncio.sleep(min(left_s, self.rng.expovariate(per_s)) if per_s else left_s)
+            burst = 10 if self.app == "sensor" and self.rng.random() < 0.02 else 1
+            for peer in self.rng.choices(list(peers), weights, k=burst if per_s else 0):
+                count += 1
+                terms = load.terms(self.app, peers[peer], self.rng)
+                self.spawn(self.place(f"{self.life}-{count}", peer, terms))
+            if self.known and self.rng.random() < 0.3:
+                self.spawn(self.note_status(self.rng.choice(sorted(self.known))))
+
+    async def note_status(self, name: str) -> None:
+        if status := await self.look_up(name):
+            self.record.write("lookup", order=name, **status)
+
+    async def _final_look_up(self, name: str, give_up: int) -> bool:
+        """Returns whether the node answered."""
+        while True:
+            status = await self.look_up(name) or {"state": "unanswered"}
+            if status["state"] not in ("running", "catching_up", "unanswered") or now() > give_up:
+                self.record.write("lookup", order=name, final=True, **status)
+                return status["state"] != "unanswered"
+            await asyncio.sleep(0.1)
+
+    async def _watch_for_stalls(self) -> None:
+        """Notes when this process did not run, which no library could make up for."""
+        while True:
+            due = now() + TICK_NS
+            await asyncio.sleep(TICK_NS / SECOND)
+            if now() > due + TICK_NS:
+                self.record.write("stall", since=due - TICK_NS)
+
+
+def _whole_lines(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

@@ -1,0 +1,136 @@
+"""Injects a seeded series of overlapping faults, each of which is undone in the end."""
+
+import asyncio
+import itertools
+import shutil
+from pathlib import Path
+from random import Random
+
+from .firewall import Firewall
+from .network import Layout
+from .processes import Process
+from .record import Record, now
+
+DURATIONS_S = [0.01, 0.05, 0.3, 0.3, 1, 2, 4]
+CATCH_UP_S = 3  # of calm on a node's links, before its neighbours may lose their disks too
+PROCESS_FAULTS = [
+    *["kill node", "pause node", "kill station", "kill app"] * 2,
+    *["wipe node", "rollback node", "pause station", "pause app"],
+]
+DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams"]
+
+
+class Faults:
+    def __init__(
+        self,
+        layout: Layout,
+        processes: dict[str, Process],
+        firewall: Firewall | None,
+        record: Record,
+        rng: Random,
+        scratch: Path,
+    ):
+        self._layout, self._processes, self._firewall = layout, processes, firewall
+        self._record, self._rng, self._scratch = record, rng, scratch
+        self._busy: set[str] = set()
+        self._names = itertools.count()
+        self._active: dict[str, set[str]] = {link: set() for link in layout.links}
+        self._calm_since = dict.fromkeys(layout.links, 0)
+        self._behind: dict[str, str] = {}  # for each link, an end that may not have caught up
+
+    async def run(self, until: int, mean_gap_s: float) -> None:
+        """Every kind of fault comes once before any comes again."""
+        kinds = PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else [])
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for kind in self._rng.sample(kinds, len(kinds)):
+                    gap_s = self._rng.expovariate(1 / mean_gap_s)
+                    for_s = self._rng.choice(DURATIONS_S)
+                    left_s = (until - now()) / 1e9 - gap_s
+                    if left_s <= 0:
+                        return
+                    await asyncio.sleep(gap_s)
+                    group.create_task(self._inject(*kind.split(), min(for_s, left_s)))
+
+    async def _inject(self, action: str, what: str, for_s: float) -> None:
+        self._forget_caught_up()
+        loses_disk = action in ("wipe", "rollback")
+        targets = [t for t in self._targets(what) if not loses_disk or self._may_lose_disk(t)]
+        if not targets:
+            return
+        target, name = self._rng.choice(targets), str(next(self._names))
+        node, _, app = target.partition("/")
+        links = self._layout.links_of(node)
+        who = {"node": node, "app": app} if app else {}
+        self._record.write("fault", name=name, action=action, target=target, links=links, **who)
+        self._busy.add(target)
+        for link in links if not app else ():
+            self._active[link].add(name)
+            if loses_disk:
+                self._behind[link] = target
+        if what == "datagrams":
+            await self._drop(name, target, 1 if action == "cut" else 0.3, for_s)
+        else:
+            await self._upset(action, target, for_s)
+        for link in links if not app else ():
+            self._active[link].discard(name)
+            self._calm_since[link] = now()
+        self._busy.discard(target)
+        self._record.write("fault_ended", name=name)
+
+    def _targets(self, what: str) -> list[str]:
+        nodes, stations = list(self._layout.nodes), list(self._layout.stations)
+        apps = [name for name in self._processes if "/" in name]
+        named = {"node": nodes, "station": stations, "app": apps, "datagrams": nodes + stations}
+        return [name for name in named[what] if name not in self._busy]
+
+    def _forget_caught_up(self) -> None:
+        for link in list(self._behind):
+            if not self._active[link] and now() > self._calm_since[link] + CATCH_UP_S * 1e9:
+                del self._behind[link]
+
+    def _may_lose_disk(self, node: str) -> bool:
+        """The promises hold if one end of each link has its disk."""
+        return all(self._behind.get(link, node) == node for link in self._layout.links_of(node))
+
+    async def _drop(self, name: str, target: str, share: float, for_s: float) -> None:
+        """To or from some of the target's correspondents: one way, or both."""
+        links = self._layout.links_of(target)
+        others = {
+            part
+            for link in links
+            for part in [*link.split(":"), self._layout.links[link]["station"]]
+            if part != target
+        }
+        here = self._layout.port(target)
+        ports = [self._layout.port(other) for other in sorted(others)]
+        routes = [route for port in ports for route in [(here, port), (port, here)]]
+        self._firewall.drop(
+            name, self._rng.sample(routes, self._rng.randint(1, len(routes))), share
+        )
+        await asyncio.sleep(for_s)
+        self._firewall.lift(name)
+
+    async def _upset(self, action: str, target: str, for_s: float) -> None:
+        process = self._processes[target]
+        disk, old_disk = self._layout.folder / "data" / target, self._scratch / target
+        if action == "pause":
+            process.pause()
+            await asyncio.sleep(for_s)
+            process.resume()
+            return
+        if action == "rollback":
+            process.pause()
+            if disk.exists():
+                shutil.copytree(disk, old_disk)
+            process.resume()
+            for_s /= 2
+            await asyncio.sleep(for_s)
+        self._record.observe("0.2 nothing crashes", process.exit_code() is None, target)
+        process.kill()
+        if action != "kill":
+            shutil.rmtree(disk, ignore_errors=True)
+        if old_disk.exists():
+            shutil.move(old_disk, disk)
+        await asyncio.sleep(for_s)
+        process.start()

@@ -1,0 +1,211 @@
+"""An application that uses the Python client, as docs/client.md describes it."""
+
+import asyncio
+import contextlib
+import math
+
+import msgspec
+
+import entlink
+
+from . import load
+from .application import Application
+from .record import now
+
+CANCELLED, READ_LATE, RETRIED, NEVER_RELEASED = 0.05, 0.03, 0.05, 0.05  # shares of orders
+
+
+class LibraryApplication(Application):
+    async def start(self) -> None:
+        credential = self.layout.credential(self.node, self.app)
+        self._open: set[str] = set()
+        self._streams: dict[str, object] = {}
+        self._client = await _connect(credential, on_event=self._on_event)
+        self._second_client = await _connect(credential)
+        await self._resume_streams()
+        bases = _bases(load.bases(self.rng))
+        await _persist(lambda: self._client.accept(f"*/{self.app}", bases=bases))
+        self.spawn(self._receive())
+
+    def open_orders(self) -> int:
+        return len(self._open)
+
+    def cancel_streams(self) -> None:
+        for name, order in list(self._streams.items()):
+            if name.startswith(f"{self.node}/"):
+                self._cancel(order)
+
+    async def look_up(self, name: str) -> dict | None:
+        try:
+            status = await self._client.look_up(name)
+        except (entlink.NodeUnreachable, entlink.NodeBusy):
+            return None
+        void = [[run.position, run.count] for run in status.void]
+        return {"state": status.state, "reason": status.reason, "void": void}
+
+    async def place(self, order_id: str, peer: str, terms: dict) -> None:
+        bases = load.bases(self.rng)
+        name = self.submit(order_id, peer, terms, bases)
+        answer = {"order": name, "submitted": now()}
+        try:
+            order = await self._create(self._client, order_id, peer, terms, bases)
+        except entlink.Refused as refusal:
+            self.record.write("answer", **answer, state="refused", reason=refusal.reason)
+            if refusal.quote.counter_offers and self.app == "sensor":
+                offer = msgspec.structs.asdict(refusal.quote.counter_offers[0].terms)
+                if offer["deadline_ms"] <= 3000 and not order_id.endswith(".offer"):
+                    await self.place(f"{order_id}.offer", peer, offer)
+            return
+        except entlink.Unanswered as error:
+            self.record.write("answer", **answer, state="unanswered", reason=error.reason)
+            self.known.add(name)
+            return
+        self.record.write("answer", **answer, state="acknowledged", chance=order.chance)
+        if self.rng.random() < RETRIED:
+            self.spawn(self._retry(name, order_id, peer, terms, bases))
+        await self._read(order)
+
+    def _create(self, client, order_id: str, peer: str, terms: dict, bases: list):
+        options = {key: value for key, value in terms.items() if key != "mode"} | {"id": order_id}
+        if terms["mode"] == "keep":
+            return client.create_keep(peer, self.app, **options)
+        del options["together"], options["hold_ms"]
+        return client.create_measure(peer, self.app, bases=_bases(bases), **options)
+
+    async def _retry(self, name: str, *order) -> None:
+        """Another client of this application repeats an acknowledged ID."""
+        await asyncio.sleep(self.rng.choice([0, 0.02, 1, 3]))
+        try:
+            again = await self._create(self._second_client, *order)
+        except entlink.HeldElsewhere as error:
+            self.record.write("retry", order=name, placed=False)
+            status = error.status
+            self.record.write("lookup", order=name, state=status.state, reason=status.reason)
+        except (entlink.Refused, entlink.Unanswered):
+            self.record.write("retry", order=name, placed=False)
+        else:
+            self.record.write("retry", order=name, placed=True)
+            again.cancel()
+
+    async def _resume_streams(self) -> None:
+        cursors = {e["order"]: e["cursor"] for e in self.past if e["kind"] == "cursor"}
+        ended = {e["order"] for e in self.past if e["kind"] == "outcome"}
+        for name in sorted(cursors.keys() - ended):
+            cursor = msgspec.json.decode(cursors[name], type=entlink.Cursor)
+            self.record.write("resumed", order=name, cursor=cursor.through)
+            with contextlib.suppress(entlink.HeldElsewhere):
+                order = await _persist(lambda cursor=cursor: self._client.resume(cursor))
+                self.spawn(self._read(order))
+
+    async def _receive(self) -> None:
+        while True:
+            self.spawn(self._read(await self._client.receive()))
+
+    async def _read(self, order) -> None:
+        self.known.add(order.name)
+        self._open.add(order.name)
+        if self.app not in load.CONTESTANTS and self.rng.random() < CANCELLED:
+            delay_s = self.rng.random() * min(order.terms.deadline_ms / 4000, 1)
+            asyncio.get_running_loop().call_later(delay_s, self._cancel, order)
+        try:
+            if order.terms.mode == "keep":
+                await self._read_stored(order)
+            else:
+                await self._read_stream(order)
+            outcome = await order.outcome()
+            self.record.write("awaited", order=order.name, state=outcome.state)
+        finally:
+            self._open.discard(order.name)
+            self._streams.pop(order.name, None)
+
+    async def _read_stream(self, order) -> None:
+        self._streams[order.name] = order
+        bases = [[basis.theta, basis.phi, basis.weight] for basis in order.bases]
+        self.record.write("bases", order=order.name, bases=bases)
+        slow = self.rng.random() < 0.1
+        if slow:
+            self.record.write("dawdled", order=order.name)
+        self._save_cursor(order)
+        async for _ in order:
+            self._save_cursor(order)
+            if slow:
+                await asyncio.sleep(0.1)
+
+    def _save_cursor(self, order) -> None:
+        cursor = msgspec.json.encode(order.cursor).decode()
+        self.record.write("cursor", order=order.name, cursor=cursor)
+
+    async def _read_stored(self, order) -> None:
+        if self.app == "sensor" and self.rng.random() < READ_LATE:
+            self.record.write("dawdled", order=order.name)
+            await asyncio.sleep(self.rng.random() * 0.3)
+        asked = now()
+        async for block in order:
+            if not block.lost:
+                self.record.write("returned", order=order.name, asked=asked, ids=list(block.ids))
+                self.spawn(self._use(order, block))
+            asked = now()
+
+    async def _use(self, order, block) -> None:
+        """Measure in the shared basis; for X, the requester rotates and measures Z instead."""
+        if self.rng.random() < NEVER_RELEASED:
+            return
+        await asyncio.sleep(order.terms.hold_ms / 1000 * self.rng.choice([0, 0.8]))
+        pairs, axes = list(block), [load.shared_basis(pair_id) for pair_id in block.ids]
+        turn = [axis == load.X and order.name.startswith(f"{self.node}/") for axis in axes]
+        used = [load.Z if turned else axis for turned, axis in zip(turn, axes, strict=True)]
+        with contextlib.suppress(entlink.NodeUnreachable, entlink.NodeBusy):
+            if turned := [pair for pair, turned in zip(pairs, turn, strict=True) if turned]:
+                await self._client.rotate(turned, "y", -math.pi / 2)
+            bits = await self._client.measure(pairs, _bases(used))
+            results = list(zip(block.ids, axes, bits, strict=True))
+            self.record.write("qubits", order=order.name, results=results)
+
+    def _cancel(self, order) -> None:
+        if order.name in self._open:
+            self.record.write("cancel", order=order.name)
+            order.cancel()
+
+    def _on_event(self, event) -> None:
+        match type(event).__name__:
+            case "OrderIncoming":
+                terms = msgspec.structs.asdict(event.order.terms)
+                self.record.write("incoming", order=event.order.name, terms=terms)
+            case "PairsReported":
+                self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
+            case "PairsVoided":
+                void = [[event.run.position, event.run.count]]
+                self.record.write("void", order=event.order.name, void=void)
+            case "OrderEnded":
+                state, reason = event.outcome.state, event.outcome.reason
+                self.record.write("outcome", order=event.order.name, state=state, reason=reason)
+
+
+def _describe(block) -> list[dict]:
+    pairs = []
+    for i, (pair_id, bell) in enumerate(zip(block.ids, block.bells, strict=True)):
+        pair = {"id": pair_id, "order": block.order, "position": block.position + i}
+        pair |= {"bell": int(bell), "lost": block.lost}
+        if not block.lost and hasattr(block, "fidelities"):
+            pair |= {"delivered": block.at_ns, "bound": block.fidelities[i]}
+        elif not block.lost:
+            basis = block.basis_set[block.bases[i]]
+            pair |= {"basis": [basis.theta, basis.phi], "bit": block.outcomes[i]}
+        pairs.append(pair)
+    return pairs
+
+
+def _bases(rows: list[list[float]]) -> list:
+    return [entlink.Basis(*row) for row in rows]
+
+
+async def _connect(credential, **options):
+    return await _persist(lambda: entlink.AsyncClient(str(credential), **options).connect())
+
+
+async def _persist(call):
+    while True:
+        try:
+            return await call()
+        except entlink.NodeUnreachable:
+            await asyncio.sleep(0.1)

@@ -1,0 +1,64 @@
+"""Who orders what, and how often. Everything is drawn from the caller's seeded generator."""
+
+import math
+import zlib
+from random import Random
+
+Z, X, Y, TILTED = [0.0, 0.0], [math.pi / 2, 0.0], [math.pi / 2, math.pi / 2], [1.0, 0.6]
+SENSING = {"mode": "keep", "pairs": 8, "min_fidelity": 0.9, "deadline_ms": 200, "together": True}
+
+# `flood` offers the network's first link twice what it can make, and `modest` shares that link.
+ORDERS_PER_S = {"sensor": 12, "key": 0.7, "raw": 4, "flood": 50, "modest": 2}
+CONTESTANTS = ("flood", "modest")
+
+
+def apps_at(node: str, first_link: str) -> list[str]:
+    return [app for app in ORDERS_PER_S if app not in CONTESTANTS or node in first_link.split(":")]
+
+
+def rate(app: str, node: str, first_link: str, rng: Random) -> float:
+    if app in CONTESTANTS:
+        return ORDERS_PER_S[app] * (node == first_link.split(":")[CONTESTANTS.index(app)])
+    return ORDERS_PER_S[app] * rng.choice([0.3, 1, 2])
+
+
+def terms(app: str, calibration: dict, rng: Random) -> dict:
+    usual = {"together": False, "hold_ms": 0, "confidence": 0.95}
+    if app in CONTESTANTS:
+        return usual | SENSING | {"hold_ms": 5}
+    if app == "key" or (app == "raw" and rng.random() < 0.15):
+        return usual | _stream(calibration, rng)
+    return usual | _stored(calibration, rng)
+
+
+def _stored(calibration: dict, rng: Random) -> dict:
+    """From easy to hopeless, with many close to what the link can do."""
+    return {
+        "mode": "keep",
+        "pairs": rng.choice([1, 1, 2, 3, 4, 8, 8, 24]),
+        "min_fidelity": round(calibration["fidelity"] - rng.choice([0.02, 0.07, 0.07, 0.3]), 3),
+        "deadline_ms": rng.choice([30, 200, 200, 500, 1500, 3000]),
+        "together": rng.random() < 0.5,
+        "hold_ms": rng.choice([0, 10, 30, 100]),
+        "confidence": rng.choice([0.5, 0.9, 0.95, 0.95]),
+    }
+
+
+def _stream(calibration: dict, rng: Random) -> dict:
+    per_s = calibration["emitters"] * calibration["attempt_hz"] * calibration["success_prob"]
+    return {
+        "mode": "measure",
+        "pairs": max(1, round(per_s * rng.choice([0.01, 0.1, 0.5, 1.5]))),
+        "min_fidelity": 0.9,
+        "deadline_ms": rng.choice([2000, 15_000, 40_000]),
+    }
+
+
+def bases(rng: Random) -> list[list[float]]:
+    """Rows of theta, phi and weight."""
+    return [[*axis, rng.choice([1.0, 3.0])] for axis in rng.sample([Z, X, Y, TILTED], 3)]
+
+
+def shared_basis(pair_id: str) -> list[float]:
+    """Both ends draw the same basis from the pair's ID, with no message."""
+    return [Z, X, Y, TILTED][zlib.crc32(pair_id.encode()) % 4]

@@ -1,0 +1,88 @@
+"""A network folder, and its nodes and stations as separate processes."""
+
+import json
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from .processes import Process
+
+ENTLINK = str(Path(sys.executable).with_name("entlink"))
+START_TIMEOUT_S = 60
+
+# Both readings of the attempt rate, a small memory, a poor memory and a fast link.
+LINKS_CSV = """\
+a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms
+a,b,20,20,10,100000,0.0001,0.97,600
+b,c,16,16,25,100000,0.001,0.98,500
+c,a,8,1,5,100000,0.0001,0.97,900
+c,d,4,4,40,100000,0.0005,0.95,400
+d,e,12,12,2,100000,0.0005,0.97,60
+b,e,20,20,15,100000,0.0002,0.93,800
+"""
+
+
+def create(folder: Path, apps: list[str], link_count: int | None = None) -> None:
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    header, *rows = LINKS_CSV.splitlines()
+    links = folder.parent / "links.csv"
+    links.write_text("\n".join([header, *rows[:link_count]]) + "\n")
+    command = [ENTLINK, "init", str(links), "-d", str(folder), "--links-per-station", "1"]
+    subprocess.run([*command, *(f"--app={app}" for app in apps)], check=True, capture_output=True)
+
+
+class Layout:
+    """What network.json says."""
+
+    def __init__(self, folder: Path):
+        self.folder = folder
+        described = json.loads((folder / "network.json").read_text())
+        self.nodes: dict[str, dict] = described["nodes"]
+        self.stations: dict[str, dict] = described["stations"]
+        self.links: dict[str, dict] = described["links"]
+
+    def links_of(self, part: str) -> list[str]:
+        """The links that depend on a node or a station."""
+        return [
+            name
+            for name, link in self.links.items()
+            if part in name.split(":") or part == link["station"]
+        ]
+
+    def peers(self, node: str) -> dict[str, dict]:
+        """Each neighbour, with the calibration of the link to it."""
+        return {
+            next(end for end in name.split(":") if end != node): self.links[name]["calibration"]
+            for name in self.links_of(node)
+        }
+
+    def port(self, part: str) -> int:
+        return (self.nodes | self.stations)[part]["port"]
+
+    def credential(self, node: str, app: str) -> Path:
+        return self.folder / "credentials" / node / f"{app}.json"
+
+
+def service_processes(layout: Layout, seed: int, logs: Path) -> dict[str, Process]:
+    def process(kind: str, name: str, *options: str) -> Process:
+        command = [ENTLINK, kind, name, "-d", str(layout.folder), *options]
+        return Process(command, logs / f"{name}.log")
+
+    return {name: process("node", name) for name in layout.nodes} | {
+        name: process("station", name, "--truth", f"--seed={seed}") for name in layout.stations
+    }
+
+
+def wait_until_listening(layout: Layout) -> None:
+    give_up = time.monotonic() + START_TIMEOUT_S
+    for node in layout.nodes.values():
+        while True:
+            try:
+                socket.create_connection((node["host"], node["port"])).close()
+                break
+            except ConnectionRefusedError:
+                if time.monotonic() > give_up:
+                    raise
+                time.sleep(0.05)

@@ -1,0 +1,61 @@
+"""A child process that can be killed, paused and started again, always by its own pid."""
+
+import contextlib
+import signal
+import subprocess
+from pathlib import Path
+
+STOP_TIMEOUT_S = 10
+REPOSITORY = Path(__file__).parents[3]
+
+
+class Process:
+    def __init__(self, command: list[str], log: Path):
+        self._command = command
+        self._log = log
+        self._child: subprocess.Popen | None = None
+
+    def start(self) -> None:
+        self._log.parent.mkdir(parents=True, exist_ok=True)
+        with self._log.open("ab") as log:
+            self._child = subprocess.Popen(
+                self._command, cwd=REPOSITORY, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+
+    def exit_code(self) -> int | None:
+        """Not None if the process ended of its own accord."""
+        return self._child.poll() if self._child else None
+
+    def signal(self, number: int) -> None:
+        if self._child:
+            self._child.send_signal(number)
+
+    def pause(self) -> None:
+        """Returns once the process has really stopped, so that its files stand still."""
+        self.signal(signal.SIGSTOP)
+        while self._child and self._child.poll() is None and not self._is_stopped():
+            pass
+
+    def resume(self) -> None:
+        self.signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        if self._child:
+            self._child.kill()
+            self._child.wait()
+            self._child = None
+
+    def stop(self) -> bool:
+        """Returns whether SIGTERM was enough."""
+        if self._child:
+            self.resume()
+            self._child.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._child.wait(STOP_TIMEOUT_S)
+        ended = self._child is None or self._child.poll() is not None
+        self.kill()
+        return ended
+
+    def _is_stopped(self) -> bool:
+        threads = Path(f"/proc/{self._child.pid}/task").glob("*/stat")
+        return all(stat.read_text().rpartition(")")[2].split()[0] in "TZ" for stat in threads)

@@ -1,0 +1,249 @@
+"""An application with its own JSON client, written from docs/client-protocol.md."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import math
+import secrets
+import ssl
+from dataclasses import dataclass, field
+
+from . import load
+from .application import SECOND, Application
+from .record import now
+
+MS = 1_000_000
+TIMER_SLACK = 3 * MS  # asyncio's timers fire late
+QUESTION_TIMEOUT_S = 5
+LINE_LIMIT = 1 << 24
+
+
+@dataclass
+class RawOrder:
+    name: str
+    peer: str
+    terms: dict
+    bases: list
+    request: dict | None = None  # None at the receiver
+    acknowledged: bool = False
+    through: int = 0
+    lost: list[dict] = field(default_factory=list)
+    verdict: dict | None = None
+    ended: bool = False
+
+    @property
+    def deadline(self) -> int:
+        return self.request["submitted"] + round(self.terms["deadline_ms"] * MS)
+
+    def lose(self, position: int, pair_id: str) -> None:
+        if not self.lost or self.lost[-1]["position"] + self.lost[-1]["count"] != position:
+            self.lost.append({"position": position, "count": 0, "first_pair": pair_id})
+        self.lost[-1] |= {"count": self.lost[-1]["count"] + 1, "last_pair": pair_id}
+
+
+class RawApplication(Application):
+    async def start(self) -> None:
+        self._orders: dict[str, RawOrder] = {}
+        self._questions: dict[int, tuple[dict, asyncio.Future]] = {}
+        self._refs = itertools.count(1)
+        self._writer: asyncio.StreamWriter | None = None
+        self.spawn(self._stay_connected())
+
+    def open_orders(self) -> int:
+        return sum(not order.ended for order in self._orders.values())
+
+    def cancel_streams(self) -> None:
+        for order in self._orders.values():
+            if order.request and order.terms["mode"] == "measure" and not order.ended:
+                self.record.write("cancel", order=order.name)
+                self.spawn(self._ask("cancel", order=order.name))
+
+    async def look_up(self, name: str) -> dict | None:
+        status = await self._ask("look_up", order=name)
+        return status and {
+            "state": status["state"],
+            "reason": status.get("reason"),
+            "void": _spans(status.get("void", [])),
+        }
+
+    async def place(self, order_id: str, peer: str, terms: dict) -> None:
+        bases = load.bases(self.rng)
+        name = self.submit(order_id, peer, terms, bases)
+        request = {"id": order_id, "peer": peer, "receiver": self.app, "terms": terms}
+        request |= {"bases": _wire_bases(bases), "submitted": now()}
+        order = self._orders[name] = RawOrder(name, peer, terms, bases, request)
+        for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
+            self._send("order", **request)
+        margin = min(max(terms["deadline_ms"] * 0.02, 1), 50) * MS
+        await asyncio.sleep((order.deadline - margin - TIMER_SLACK - now()) / SECOND)
+        self._decide(order, "deadline" if self._writer else "node_unreachable")
+
+    async def _stay_connected(self) -> None:
+        me = json.loads(self.layout.credential(self.node, self.app).read_text())
+        tls = ssl.create_default_context(cadata=me["ca"]) if me["ca"] else None
+        client, bases = secrets.token_hex(8), _wire_bases(load.bases(self.rng))
+        while True:
+            with contextlib.suppress(OSError):
+                reader, self._writer = await asyncio.open_connection(
+                    me["host"], me["port"], ssl=tls, limit=LINE_LIMIT
+                )
+                self._send("hello", version=1, app=self.app, token=me["token"], client=client)
+                self._carry_on()
+                self._send("accept", ref=next(self._refs), senders=[f"*/{self.app}"], bases=bases)
+                while (line := await reader.readline()).endswith(b"\n"):
+                    self._on_event(json.loads(line))
+            if self._writer:
+                self._writer.close()
+            self._writer = None
+            await asyncio.sleep(0.1)
+
+    def _carry_on(self) -> None:
+        for order in self._orders.values():
+            if order.request and not order.acknowledged and not order.ended:
+                self._send("order", **order.request)
+            elif not order.ended or order.verdict:
+                cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
+                self._send("resume", order=order.name, peer=order.peer, **cursor)
+                if order.verdict:
+                    self._send("verdict", **order.verdict)
+        for request, _ in self._questions.values():
+            self._send(**request)
+
+    def _send(self, kind: str, **fields) -> None:
+        if self._writer and not self._writer.is_closing():
+            self._writer.write(json.dumps({"type": kind, "now": now(), **fields}).encode() + b"\n")
+
+    async def _ask(self, kind: str, **fields) -> dict | None:
+        ref, answer = next(self._refs), asyncio.get_running_loop().create_future()
+        self._questions[ref] = {"kind": kind, "ref": ref, **fields}, answer
+        self._send(kind, ref=ref, **fields)
+        await asyncio.wait([answer], timeout=QUESTION_TIMEOUT_S)
+        self._questions.pop(ref, None)
+        return answer.result() if answer.done() and answer.result()["type"] != "error" else None
+
+    def _on_event(self, event: dict) -> None:
+        kind, order = event["type"], self._orders.get(event.get("order"))
+        if kind == "error":
+            self.record.observe("0.3 only documented errors", event["code"] == "busy", event)
+        if event.get("ref") is not None:
+            if question := self._questions.pop(event["ref"], None):
+                question[1].set_result(event)
+        elif kind == "ping":
+            self._send("pong")
+        elif kind == "incoming" and not order:
+            self._on_incoming(event)
+        elif order and kind.endswith("_pairs"):
+            self._on_pairs(order, event)
+        elif order:
+            self._on_news(order, event)
+
+    def _on_incoming(self, event: dict) -> None:
+        name = event["order"]
+        terms = {"together": False, "hold_ms": 0, "confidence": 0.95} | event["terms"]
+        bases = [[b.get("theta", 0), b.get("phi", 0), b.get("weight", 1)] for b in event["bases"]]
+        start = {"through": event.get("position", 0), "lost": event.get("lost", [])}
+        self._orders[name] = RawOrder(name, event["peer"], terms, bases, acknowledged=True, **start)
+        self.known.add(name)
+        self.record.write("incoming", order=name, terms=terms)
+        self.record.write("bases", order=name, bases=bases)
+
+    def _on_news(self, order: RawOrder, event: dict) -> None:
+        match event:
+            case {"type": "acknowledged"} if not order.acknowledged and not order.ended:
+                order.acknowledged = True
+                self._answer(order, "acknowledged", chance=event["chance"])
+            case {"type": "refused"} if not order.acknowledged and not order.ended:
+                order.ended = True
+                self._answer(order, "refused", reason=event["quote"]["reason"])
+            case {"type": "refused"}:
+                self._decide(order, event["quote"]["reason"])
+            case {"type": "void"}:
+                self.record.write("void", order=order.name, void=_spans(event["lost"]))
+                if order.terms["mode"] == "keep":
+                    self._decide(order, "handover_missed")
+            case {"type": "complete"} if order.through >= event["through"]:
+                self._decide(order, None)
+            case {"type": "recorded"}:
+                order.verdict = None
+            case {"type": "ended"} | {"type": "status", "state": "failed"} if order.request:
+                self._decide(order, event.get("reason"))
+            case {"type": "status", "state": "unknown"} if order.request:
+                self._decide(order, "history_lost")
+            case {"type": "ended"} | {"type": "status", "state": "unknown"}:
+                order.ended = True
+                state = "unconfirmed" if event["state"] == "unknown" else event["state"]
+                self.record.write(
+                    "outcome", order=order.name, state=state, reason=event.get("reason")
+                )
+
+    def _answer(self, order: RawOrder, state: str, **fields) -> None:
+        if state != "refused":
+            self.known.add(order.name)
+        submitted = order.request["submitted"]
+        self.record.write("answer", order=order.name, submitted=submitted, state=state, **fields)
+
+    def _decide(self, order: RawOrder, reason: str | None) -> None:
+        """The holder's one verdict. No reason means fulfilled."""
+        if order.ended or not order.request:
+            return
+        order.ended = True
+        reason = "deadline" if now() > order.deadline else reason
+        state = "failed" if reason else "fulfilled"
+        if not order.acknowledged:
+            self._answer(order, "unanswered", reason=reason)
+        self.record.write("outcome", order=order.name, state=state, reason=reason)
+        order.verdict = {
+            "order": order.name,
+            "peer": order.peer,
+            "outcome": state,
+            "reason": reason,
+        }
+        self._send("verdict", **order.verdict)
+
+    def _on_pairs(self, order: RawOrder, event: dict) -> None:
+        at, kind = now(), event["type"]
+        lost = kind == "lost_pairs" or not order.acknowledged
+        lost |= kind == "stored_pairs" and (order.ended or at >= event["deliver_by"])
+        pairs = []
+        for i in range(max(0, order.through - event["position"]), len(event["seqs"])):
+            pair_id, position = f"{event['prefix']}{event['seqs'][i]:012x}", event["position"] + i
+            pair = {"id": pair_id, "order": order.name, "position": position}
+            pair |= {"bell": event["bells"][i], "lost": lost}
+            if lost:
+                order.lose(position, pair_id)
+            elif kind == "stored_pairs":
+                decay = math.exp(-(at - event["born"][i]) / (event["decay_ms"] * MS))
+                pair |= {"delivered": at, "bound": 0.25 + (event["fidelity"] - 0.25) * decay}
+            else:
+                pair |= {"basis": order.bases[event["bases"][i]][:2], "bit": event["outcomes"][i]}
+            pairs.append(pair)
+        if pairs:
+            order.through = pairs[-1]["position"] + 1
+            self.record.write("pairs", order=order.name, pairs=pairs)
+        self._send("ack", order=order.name, through=order.through, lost=order.lost)
+        if pairs and order.terms["mode"] == "keep":
+            if lost:
+                self._decide(order, "handover_missed")
+            else:
+                ids = [pair["id"] for pair in pairs]
+                self.record.write("returned", order=order.name, asked=at, ids=ids)
+                self.spawn(self._measure(order, ids))
+
+    async def _measure(self, order: RawOrder, ids: list[str]) -> None:
+        axes = [load.shared_basis(pair_id) for pair_id in ids]
+        actions = [
+            {"type": "measure", "pair": pair_id, "basis": basis}
+            for pair_id, basis in zip(ids, _wire_bases(axes), strict=True)
+        ]
+        if answer := await self._ask("operate", actions=actions):
+            results = list(zip(ids, axes, answer["results"], strict=True))
+            self.record.write("qubits", order=order.name, results=results)
+
+
+def _wire_bases(rows: list[list[float]]) -> list[dict]:
+    return [dict(zip(["theta", "phi", "weight"], row, strict=False)) for row in rows]
+
+
+def _spans(runs: list[dict]) -> list[list[int]]:
+    return [[run["position"], run["count"]] for run in runs]

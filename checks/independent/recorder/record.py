@@ -1,0 +1,34 @@
+"""One process's record: JSON lines, each written through before the process acts on it."""
+
+import json
+import os
+import time
+from pathlib import Path
+
+VERSION = 1
+
+
+def now() -> int:
+    """The clock of the truth record."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+
+
+def clock_name() -> str:
+    """Monotonic readings may be compared only between processes for which this is equal."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+class Record:
+    def __init__(self, folder: Path, name: str, **header):
+        folder.mkdir(parents=True, exist_ok=True)
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND
+        self._fd = os.open(folder / f"{name}.jsonl", flags, 0o600)
+        self.write("header", version=VERSION, clock=clock_name(), name=name, **header)
+
+    def write(self, kind: str, **fields) -> None:
+        line = json.dumps({"kind": kind, "t": now(), **fields}, separators=(",", ":"))
+        os.write(self._fd, line.encode() + b"\n")
+
+    def observe(self, check: str, holds: bool, detail: object) -> None:
+        """For what can be judged on the spot."""
+        self.write("observation", check=check, holds=bool(holds), detail=str(detail))

@@ -1,0 +1,86 @@
+"""Records a whole run on this machine, or only some nodes' applications."""
+
+import asyncio
+import sys
+import time
+from pathlib import Path
+from random import Random
+
+from . import load, network, probes
+from .application import PATIENCE_S, SECOND, SETTLE_S
+from .faults import Faults
+from .firewall import Firewall
+from .network import Layout
+from .processes import Process
+from .record import Record, now
+
+BACKGROUND_LOSS = 0.01
+LONG_RUN_S = 30
+EXIT_TIMEOUT_S = SETTLE_S + PATIENCE_S + 60
+ALL_APPS = [*load.ORDERS_PER_S, *probes.APPS]
+
+
+def whole_network(
+    out: Path,
+    seed: int,
+    seconds: float,
+    fault_gap_s: float,
+    datagram_faults: bool = False,
+    link_count: int | None = None,
+) -> None:
+    out = out.resolve()
+    firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
+    network.create(out / "network", ALL_APPS, link_count)
+    layout = Layout(out / "network")
+    record = Record(out / "records", "conductor", role="conductor", seed=seed)
+    service, apps = network.service_processes(layout, seed, out / "logs"), {}
+    try:
+        for process in service.values():
+            process.start()
+        network.wait_until_listening(layout)
+        probes.run(layout, record, slow=seconds >= LONG_RUN_S)
+        until = now() + round(seconds * SECOND)
+        apps = _start_applications(layout, list(layout.nodes), out, seed, until)
+        if fault_gap_s:
+            faults = Faults(layout, service | apps, firewall, record, Random(seed), out / "disks")
+            asyncio.run(faults.run(until, fault_gap_s))
+        _wait_for(apps, until, record)
+        for name, process in service.items():
+            record.observe("0.2 nothing crashes", process.exit_code() is None, name)
+    finally:
+        for name, process in (apps | service).items():
+            record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
+    for log in sorted((out / "logs").iterdir()):
+        record.observe("0.2 nothing crashes", "Traceback" not in log.read_text(), log)
+
+
+def applications_only(folder: Path, nodes: list[str], out: Path, seed: int, seconds: float):
+    out = out.resolve()
+    record = Record(out / "records", f"host-of-{nodes[0]}", role="host")
+    until = now() + round(seconds * SECOND)
+    apps = _start_applications(Layout(folder.resolve()), nodes, out, seed, until)
+    try:
+        _wait_for(apps, until, record)
+    finally:
+        for process in apps.values():
+            process.stop()
+
+
+def _start_applications(
+    layout: Layout, nodes: list[str], out: Path, seed: int, until: int
+) -> dict[str, Process]:
+    apps = {}
+    for node in nodes:
+        for app in load.apps_at(node, next(iter(layout.links))):
+            arguments = map(str, [layout.folder, node, app, out / "records", seed, until])
+            command = [sys.executable, "-m", f"{__package__}.app_main", *arguments]
+            apps[f"{node}/{app}"] = Process(command, out / "logs" / f"{node}.{app}.log")
+            apps[f"{node}/{app}"].start()
+    return apps
+
+
+def _wait_for(apps: dict[str, Process], until: int, record: Record) -> None:
+    for name, process in apps.items():
+        while process.exit_code() is None and now() < until + EXIT_TIMEOUT_S * SECOND:
+            time.sleep(0.1)
+        record.observe("0.2 nothing crashes", process.exit_code() == 0, name)
