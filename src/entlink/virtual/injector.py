@@ -18,7 +18,7 @@ from entlink.virtual.process import Process, Step
 from entlink.virtual.station import StationProcess
 
 NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
-NODE_ACTIONS = NODE_KILLS | {"pause", "skew", "disk_full", "disk_slow", "disk_error"}
+NODE_ACTIONS = NODE_KILLS | {"pause", "skew", "disk_full", "disk_slow", "disk_error", "rekey"}
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark"}
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect"})
@@ -96,7 +96,11 @@ class Injector:
     def _strike(self, fault: Fault, victim: Process) -> None:
         length_ns = _length_ns(fault)
         heal: Heal | None
-        if fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
+        if fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
+            # The archive rots under the running node, which its operator restarts in the end.
+            victim.disk.corrupt_archive()
+            heal = victim.restart
+        elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
             victim.kill()
             heal = victim.revive
@@ -124,8 +128,6 @@ class Injector:
                 victim.clock = victim.new_clock()
             case "rollback", NodeProcess():
                 victim.disk.restore(self._old_disks[fault, victim.name])
-            case "corrupt", NodeProcess() if fault.value:
-                victim.disk.corrupt_archive()
             case "corrupt", NodeProcess():
                 victim.disk.corrupt(victim.rng)
 
@@ -144,6 +146,8 @@ class Injector:
             case "disk_error", NodeProcess():
                 victim.disk.fail_after(victim.rng.choice(IO_STEPS), DiskError("I/O error"))
                 return partial(victim.disk.fail_after, NEVER)
+            case "rekey", NodeProcess():
+                victim.rekey()
             case "disconnect", ApplicationProcess():
                 victim.disconnect(node_notices_after_ns=_length_ns(fault))
         return None

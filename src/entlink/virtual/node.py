@@ -4,9 +4,12 @@ import contextlib
 import itertools
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.model.config import NodeConfig
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
+from entlink.runtime.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
@@ -50,6 +53,20 @@ class NodeProcess(Process):
         self.disk.crash(self.rng)
         self.clock = self.new_clock()
 
+    def rekey(self) -> None:
+        """Add a secret to each link and withdraw it, which ends every session but no process."""
+        spare = (self.rng.randbytes(SECRET_BYTES),)
+        links = tuple(
+            replace(
+                end,
+                peer_secrets=end.peer_secrets + spare,
+                station_secrets=end.station_secrets + spare,
+            )
+            for end in self.config.links
+        )
+        for config in (replace(self.config, links=links), self.config):
+            self.post(self._reconfigure, config)
+
     def datagrams_arrived(self, datagrams: list[bytes]) -> None:
         self.post(self._read_datagrams, datagrams)
 
@@ -90,6 +107,9 @@ class NodeProcess(Process):
         for stream in self._streams.values():
             stream.close(self)
         self._streams.clear()
+
+    def _reconfigure(self, config: NodeConfig) -> None:
+        self.node.reconfigure(config, self.now())
 
     def _read_datagrams(self, datagrams: list[bytes]) -> None:
         now = self.now()

@@ -20,9 +20,11 @@ from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, Z
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, US
 from entlink.node.limits import HANDOVER_LIMIT_NS
 from entlink.wire import client_messages as wire
+
+BRINK_NS = 5 * US
 
 
 class Habits(Struct, frozen=True):
@@ -32,6 +34,8 @@ class Habits(Struct, frozen=True):
     """The chance that it waits before it takes pairs, or before it saves measured ones."""
     dawdle_ns: int = 0
     """The longest such wait."""
+    brink: float = 0
+    """The chance that it takes stored pairs only just before they would be lost."""
     hoard: float = 0
     """The chance that it never releases its qubits."""
     measure: float = 0
@@ -155,7 +159,11 @@ class QuirkyPlayer(Player):
         if isinstance(event, events.Answered) and event.ref in self._on_answer:
             self._on_answer.pop(event.ref)(event.answer)
         elif isinstance(event, events.PairsReady):
-            self._sooner_or_later(partial(super().handle, event))
+            take, last_moment = partial(super().handle, event), event.order.stream.expires_at
+            if last_moment < NEVER and self._does(self.habits.brink):
+                self._put_off(take, last_moment - self._rng.randint(1, BRINK_NS))
+            else:
+                self._sooner_or_later(take)
         else:
             super().handle(event)
 
@@ -223,12 +231,15 @@ class QuirkyPlayer(Player):
                     self._notebook.flipped_bits[pair] = bit
 
     def _sooner_or_later(self, chore: Callable[[], object]) -> None:
-        if not self._does(self.habits.dawdle):
+        if self._does(self.habits.dawdle):
+            wait_ns = int(self.habits.dawdle_ns * self._rng.random() ** 2)
+            self._put_off(chore, self._clock() + wait_ns)
+        else:
             chore()
-            return
+
+    def _put_off(self, chore: Callable[[], object], until: int) -> None:
         now = self._clock()
-        until = now + int(self.habits.dawdle_ns * self._rng.random() ** 2)
-        start, end = self._true_time(now), self._true_time(until)
+        start, end = self._true_time(now), self._true_time(max(until, now))
         self._record(records.NotReading(start, self._node, self._app, end))
         heapq.heappush(self._chores, (until, next(self._tie_breaker), chore))
         self.wake_at = min(self.wake_at, until)

@@ -113,6 +113,10 @@ class Process(ABC):
         self._kills -= 1
         self.start()
 
+    def restart(self) -> None:
+        self.kill()
+        self.revive()
+
     def pause(self) -> None:
         """Inputs queue up until a matching `resume`."""
         self._pauses += 1

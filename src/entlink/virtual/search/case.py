@@ -12,12 +12,14 @@ from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
 from entlink.virtual.timing import Timing
 
+Verb = Literal["cancel", "look_up"]
+
 
 class Meddling(Struct, frozen=True):
     """Something that one of an order's applications does about it."""
 
     after_s: float
-    verb: Literal["cancel", "look_up"]
+    verb: Verb
     by_receiver: bool
 
 

@@ -14,7 +14,7 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.player import Habits
-from entlink.virtual.search.case import Case, Meddling, Request
+from entlink.virtual.search.case import Case, Meddling, Request, Verb
 from entlink.virtual.search.strikes import draw_strikes, log_uniform, some_of
 from entlink.virtual.timing import Span, Timing
 
@@ -26,6 +26,7 @@ PERFECT_DECAY_MS = 1e12
 PATIENCE_S = 30
 """A patient order's time after the last fault. It needs the link for a second at most."""
 MAX_DRIFT_PPM = 200
+_VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 BRIEF_S = 20
 """However short the retention, a node waits longer than this for an application."""
 
@@ -37,8 +38,9 @@ def draw_case(seed: int) -> Case:
     nodes = sorted(set("".join(topology)))
     apps = ("x", "y")[: rng.choice((1, 1, 2))]
     habits = {f"{node}/{app}": _draw_habits(rng) for node in nodes for app in apps}
-    seconds = log_uniform(rng, 0.1, 2)
-    times = sorted(round(rng.uniform(0, seconds), 4) for _ in range(rng.randint(2, 14)))
+    seconds = log_uniform(rng, 0.1, 2) if rng.random() < 0.85 else rng.uniform(3, 8)
+    idle_s = rng.choice((0, 0, 0, log_uniform(rng, 1, 100)))  # in which clocks drift apart
+    times = sorted(round(idle_s + rng.uniform(0, seconds), 4) for _ in range(rng.randint(2, 14)))
     strikes = draw_strikes(rng, links, list(habits), times)
     healed_s = max((strike.fault.until_s for strike in strikes), default=0)
 
@@ -52,7 +54,7 @@ def draw_case(seed: int) -> Case:
         app, patient = rng.choice(apps), shape == "patient"
         requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
     # What an application missed is kept for the retention time, so it must be back by then.
-    brief = healed_s < BRIEF_S and rng.random() < 0.5
+    brief = healed_s - idle_s < BRIEF_S and rng.random() < 0.5
     return Case(
         seed,
         links,
@@ -102,13 +104,15 @@ def _draw_terms(rng: Random, link: Link, shape: str, patience_s: float) -> Terms
 
 def _draw_meddling(rng: Random) -> Meddling:
     after_s = round(log_uniform(rng, 0.0001, 1), 5)
-    return Meddling(after_s, "cancel" if rng.random() < 0.3 else "look_up", rng.random() < 0.4)
+    by_receiver = rng.random() < 0.4
+    return Meddling(after_s, rng.choice(_VERBS), by_receiver)
 
 
 def _draw_habits(rng: Random) -> Habits:
     return Habits(
         dawdle=rng.choice((0, 0, 0, 0.1, 0.7)),
         dawdle_ns=rng.choice((2, 30, 400)) * MS,
+        brink=rng.choice((0, 0, 0, 0.3, 1)),
         hoard=rng.choice((0, 0, 0, 0.3)),
         measure=rng.choice((0, 0.5, 1)),
         resumes=rng.random() < 0.8,
@@ -121,6 +125,7 @@ def _draw_timing(rng: Random) -> Timing:
         datagram=rng.choice((usual.datagram, usual.datagram, Span(20 * US, 2 * MS))),
         stream=rng.choice((usual.stream, usual.stream, Span(20 * US, 2 * MS))),
         sync=rng.choice((usual.sync, usual.sync, Span(10 * US, 50 * US), Span(MS, 8 * MS))),
+        timer_lateness=rng.choice((usual.timer_lateness, Span(US, US))),
         process_start=rng.choice((usual.process_start, Span(0, MS))),
         redial=rng.choice((usual.redial, Span(MS, 10 * MS))),
         max_drift_ppm=rng.choice((0, MAX_DRIFT_PPM, MAX_DRIFT_PPM, MAX_DRIFT_PPM)),

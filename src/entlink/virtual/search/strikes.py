@@ -17,7 +17,7 @@ T = TypeVar("T")
 LOSES_DISK = ("wipe", "rollback", "corrupt")
 WEIGHTS = {
     "kill": 4, "power_cut": 3, "pause": 3, "wipe": 3, "rollback": 4, "corrupt": 1,
-    "disk_full": 2, "disk_slow": 1, "disk_error": 1,
+    "disk_full": 2, "disk_slow": 1, "disk_error": 1, "rekey": 2,
     "kill_station": 2, "power_cut_station": 1, "pause_station": 1, "dark": 1,
     "cut": 3, "loss": 2, "duplicate": 1, "reorder": 1, "delay": 1,
     "device_loss": 1, "replay": 1, "garble": 1,
@@ -91,9 +91,9 @@ def _draw_value(rng: Random, action: str) -> float:
         case "delay" | "disk_slow":
             return round(log_uniform(rng, 1, 400), 1)
         case "rollback":
-            return round(log_uniform(rng, 0.001, 3), 4)
+            return round(log_uniform(rng, 0.001, 3) if rng.random() < 0.7 else rng.uniform(1, 8), 4)
         case "corrupt":
-            return rng.choice((0, 0, 1))
+            return rng.choice((0, 1))
     return 0
 
 
