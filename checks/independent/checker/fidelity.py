@@ -68,6 +68,9 @@ def _held_as_agreed(order: Order, history: History, findings: Findings) -> None:
     for node, end, _ in order.ends:
         for entry in end["qubits"]:
             for pair_id, _, bit in entry["results"]:
+                if pair_id not in end.got:
+                    findings.expect("2.5 held as agreed", False, (pair_id, "was never delivered"))
+                    continue
                 delivered = end.got[pair_id]["delivered"]
                 if entry["t"] < delivered + order.terms["hold_ms"] * MS:
                     faults = history.faults_during(
@@ -96,7 +99,9 @@ def _stored_samples(order: Order, calibration: dict, truth: Truth):
         }
         for _, end, _ in order.ends
     )
-    for pair_id in a.keys() & b.keys() & truth.pairs.keys():
+    for pair_id in a.keys() & b.keys() & order.requester.got.keys():
+        if pair_id not in truth.pairs:
+            continue
         endings = [truth.ending(pair_id, node) for node, _, _ in order.ends]
         if all(endings):
             age = sum(t for t, _ in endings) / 2 - truth.pairs[pair_id].born

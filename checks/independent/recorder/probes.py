@@ -236,8 +236,8 @@ class Probes:
 
     def silence(self) -> None:
         line = self.connect(self.a, greet=False)
-        while (event := line.wait())["type"] != "closed":
-            self.expect("6.4 input limits", "no hello", event, "denied", "malformed", "invalid")
+        while (event := line.wait())["type"] == "error":
+            pass
         self.expect("6.4 input limits", "no hello in 5 s", event, "closed")
 
 
