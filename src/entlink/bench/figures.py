@@ -89,6 +89,7 @@ class Figures(Struct, kw_only=True):
     faults: list[Recovery]
     leftovers: Leftovers
     crashes: list[str]
+    chances_tested: int
     unverified: dict[str, int]
     violation_details: list[str]
 
@@ -151,6 +152,7 @@ def compute_figures(
         faults=recoveries(scenario, results, deliveries_s),
         leftovers=add_leftovers([usage.leftovers for usage in usages]),
         crashes=[crash for usage in usages for crash in usage.crashes],
+        chances_tested=report.chances_tested,
         unverified=report.unverified,
         violation_details=[str(each) for each in report.violations[:MAX_LISTED_VIOLATIONS]],
     )

@@ -72,7 +72,7 @@ def _result(order: Order, facts: OrderFacts | None, due: int) -> Result:
     return Result(
         order,
         "failed" if facts.outcome == "open" else facts.outcome,
-        "no_outcome" if facts.outcome == "open" else facts.reason,
+        facts.reason or (None if facts.outcome == "fulfilled" else "no_outcome"),
         None if facts.chance is None else float(f"{facts.chance:.6g}"),
         since_due_ms(facts.answered),
         since_due_ms(facts.answered if facts.outcome == "refused" else facts.ended),

@@ -74,6 +74,8 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         and f"{left.held_qubits} qubits and {left.open_orders} orders "
         f"({', '.join(left.links[:MAX_LISTED])}); {left.silent_nodes} nodes did not answer",
         "Crashes": "; ".join(figures.crashes[:MAX_LISTED]),
+        "Chances": f"tested on the {figures.chances_tested:,} admitted orders that no fault or "
+        "stall touched",
         "Unverified": _counts(figures.unverified),
     }
     return [(label, text) for label, text in lines.items() if text and isinstance(text, str)]

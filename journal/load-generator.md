@@ -1,0 +1,60 @@
+# The load generator
+
+The main number is the share of a link's capacity that is fulfilled. Every millisecond for which an
+application holds its qubits too long comes straight out of it, so the generator must not be late.
+All figures here are from a shared 32-core virtual machine with a load average of 10 or more.
+
+## Timers
+
+uvloop rounds timers to a millisecond. 1,500 timers of 1 to 5 ms, one after another:
+
+| Timer | Early | p1 | p50 | p99 |
+|---|---|---|---|---|
+| `call_later` | 35% | −0.37 ms | 0.14 ms | 0.70 ms |
+| `call_later`, set again while early | 0% | 0.15 ms | 0.68 ms | 1.17 ms |
+| One `timerfd` in the same loop | 0% | 0.03 ms | 0.08 ms | 0.24 ms |
+
+Plain `call_later` would cheat, by releasing a third of the qubits before `hold_ms` is up. Never
+being early with it adds 0.7 ms to a 5 ms hold. So submissions, releases and the stall watchdog share
+one `timerfd`. The other two were measured in a small script and never built into the generator.
+
+## Writing the history
+
+The guess was that appending to a file while 400 nodes sync on the same disk would stall the
+generator, and that records would need a writer thread. That would also have let a kill take
+records of pairs that were already acknowledged.
+
+The guess was wrong. In `tidewater --seconds 20`, each of 7 generator processes made about 15,000
+unbuffered writes: median 7 µs, worst 1.8 ms, 0.17 s in all out of 4.3 s of CPU. A process had about
+100 stalls of over 1 ms, and at most 3 writes took that long. The rest were waits for a core: 0.75
+to 0.8 s a process, by `/proc/self/schedstat`. So each record is written at once.
+
+## Garbage collection
+
+A client remembers its last 256 orders, and a process holds hundreds of clients, so full
+collections are off and the start-up heap is frozen. With the default young threshold of 700, the
+longest collection in that run still took 2.1 ms of CPU, so the threshold is 250.
+
+## Priority: tried, not kept
+
+`nice -10` for the generator, on `overload --seconds 8 --scale 0.5` confined to three busy cores, in
+alternating runs:
+
+| Load average | Priority | Stalls | Submissions late, p99 | Share of capacity |
+|---|---|---|---|---|
+| 138 | normal | 2,077 | 9.4 ms | 0.22 |
+| 136 | raised | 494 | 2.0 ms | 0.39 |
+| 90 | normal | 254 | 1.7 ms | 0.88 |
+| 73 | raised | 101 | 1.3 ms | 0.80 |
+| 64 | normal | 183 | 1.9 ms | 0.89 |
+| 51 | raised | 75 | 1.2 ms | 0.87 |
+
+It more than halves the stalls, but the effect on the result is lost in the noise. It needs root,
+and figures would then depend on who ran the command.
+
+## Where its CPU goes
+
+About 1.1 ms an order for both ends, at 300 orders a second in one process. Under `cProfile`, 29% is
+inside the connection's `flush`, where the socket write wakes the node; recording is 5%. Processes
+are therefore added until each is mostly idle: one for every 1,000 hand-overs a second, 800
+connections, or 16 orders that fall due in the same millisecond.
