@@ -45,7 +45,7 @@ def channel_cpu():
 
 
 def channel_under_loss():
-    for pace in (Pace.URGENT, Pace.ONCE):
+    for pace in (Pace.URGENT, Pace.TWICE):
         network = Network(keepalive_ns=NEVER).connect()
         network.loss, late, count = 0.01, 0, 20_000
         for number in range(count):

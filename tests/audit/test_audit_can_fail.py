@@ -203,9 +203,9 @@ def complete_without_the_receiver(patch):
 
 
 def starve_key_orders(patch):
-    def arm(original, attempts, decision, now):
+    def arm(original, attempts, decision, *times):
         decision.shares = []
-        original(attempts, decision, now)
+        original(attempts, decision, *times)
 
     wrap(patch, Attempts, "arm", arm)
 

@@ -46,14 +46,24 @@ def test_urgent_messages_share_a_doubled_datagram_and_get_one_acknowledgement(ne
     assert all(end.channel.wake_at == NEVER for end in network.ends)
 
 
-@pytest.mark.parametrize("pace, within_ns", [(Pace.ONCE, MS), (Pace.LATER, SECOND)])
-def test_a_lazy_message_costs_one_datagram_each_way(network, pace, within_ns):
+@pytest.mark.parametrize("pace, copies", [(Pace.TWICE, 2), (Pace.LATER, 0)])
+def test_a_lazy_message_is_acknowledged_only_with_the_next_keepalive(network, pace, copies):
     network.dialer.channel.send(Note(0), pace)
-    assert network.run(2 * SECOND, until=lambda: network.listener.received) < within_ns
-    network.run(40 * MS)
-    assert counts(network) == (1, 0)
+    network.run(4 * SECOND)
+    assert counts(network) == (copies, 0) and len(network.listener.received) == bool(copies)
     network.run(60 * SECOND)
-    assert counts(network) == (1, 1)
+    assert counts(network) == (copies + 1, 1) and network.listener.numbers == [0]
+
+
+def test_a_lost_lazy_message_is_repeated_on_request_but_not_too_soon(network):
+    network.dialer.cut = True
+    network.dialer.channel.send(Note(0), Pace.TWICE)
+    network.run(SECOND)
+    network.dialer.cut = False
+    for age_ns, numbers in ((2 * SECOND, []), (SECOND // 2, [0])):
+        network.dialer.channel.repeat(network.dialer.now - age_ns)
+        network.run(MS)
+        assert network.listener.numbers == numbers
 
 
 def test_a_later_message_rides_on_an_acknowledgement(network):
@@ -66,18 +76,18 @@ def test_a_later_message_rides_on_an_acknowledgement(network):
 def test_the_next_datagram_repairs_a_loss(network):
     for number in range(2):
         network.dialer.cut = number == 0
-        network.dialer.channel.send(Note(number), Pace.ONCE)
+        network.dialer.channel.send(Note(number), Pace.TWICE)
         network.run(MS)
-    assert network.listener.numbers == [0, 1] and counts(network) == (2, 0)
+    assert network.listener.numbers == [0, 1] and counts(network) == (4, 0)
 
 
-@pytest.mark.parametrize("pace, within_ns", [(Pace.URGENT, 5 * MS), (Pace.ONCE, SECOND)])
+@pytest.mark.parametrize("pace, within_ns", [(Pace.URGENT, 5 * MS), (Pace.TWICE, 10 * SECOND)])
 def test_a_lost_message_is_retransmitted(network, pace, within_ns):
     network.dialer.cut = True
     network.dialer.channel.send(Note(0), pace)
     network.run(0)
     network.dialer.cut = False
-    assert network.run(9 * SECOND, until=lambda: network.listener.received) < within_ns
+    assert network.run(11 * SECOND, until=lambda: network.listener.received) < within_ns
 
 
 def test_only_the_dialer_sends_keepalives():
@@ -141,7 +151,7 @@ def test_a_lost_confirmation_does_not_delay_a_lazy_message():
     network.run(2 * network.delay_ns - 1)
     network.dialer.cut = True
     network.run(SECOND, until=lambda: network.dialer.channel.session)
-    network.dialer.channel.send(Note(0), Pace.ONCE)
+    network.dialer.channel.send(Note(0), Pace.TWICE)
     network.run(0)
     assert network.listener.channel.session == 0
     network.dialer.cut = False

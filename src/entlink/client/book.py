@@ -30,6 +30,8 @@ class OrderBook:
 
     def add(self, order: Order) -> None:
         self.finished.pop(order.name, None)
+        self.unrecorded.pop(order.name, None)
+        self._repeating.discard(order.name)
         self.open[order.name] = order
 
     def remove(self, order: Order) -> None:

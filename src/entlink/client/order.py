@@ -18,16 +18,19 @@ from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
 
 GAP_RETRY_NS = 100 * MS
+SHORT_HOLD_NS = 20 * MS
+"""Reports that nobody is waiting for go with the release of qubits that are held no longer."""
+RELEASE_SLACK_NS = 5 * MS
 
 
 class Order:
     """Applications read its attributes. They act on it through the session."""
 
     __slots__ = (
-        "_complete_at", "_deadline", "_ending", "_fail_at", "_out", "_request", "_resumed_at",
-        "_sent", "_unread", "acked_at", "cancelling", "chance", "context", "declined", "detached",
-        "holding", "is_requester", "name", "outcome", "peer", "resuming", "scheduled_at",
-        "stream", "submitted_ns", "unrecorded", "void",
+        "_complete_at", "_deadline", "_ending", "_fail_at", "_out", "_release_by", "_request",
+        "_resumed_at", "_sent", "_unread", "acked_at", "cancelling", "chance", "context",
+        "declined", "detached", "holding", "is_requester", "name", "outcome", "peer", "resuming",
+        "scheduled_at", "stream", "submitted_ns", "unrecorded", "void",
     )  # fmt: skip
 
     def __init__(self, name: str, peer: str, is_requester: bool, out: Outbox) -> None:
@@ -50,6 +53,7 @@ class Order:
         self._out = out
         self._request: wire.Order | None = None  # until it is answered
         self._sent = False
+        self._release_by = 0  # when the application should have released what it last took
         self._unread: list[Block] = []  # reported as lost, and not yet taken
         self._deadline = self._fail_at = NEVER
         self._resumed_at = -NEVER
@@ -107,7 +111,7 @@ class Order:
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""
-        if not self._out.online:
+        if not self._out.online or self.declined is not None:
             return
         if self._request and not self.outcome:
             self._request.now = now
@@ -129,9 +133,12 @@ class Order:
         )
 
     def send_verdict(self, now: int, *, hurry: bool) -> None:
-        assert self.outcome is not None and self.outcome.state != "unconfirmed"
-        state, reason = self.outcome.state, self.outcome.reason
-        self._out.send(wire.Verdict(self.name, self.peer, state, reason, hurry, now=now))
+        outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
+        assert outcome.state != "unconfirmed"
+        state, reason = outcome.state, outcome.reason
+        can_wait = state == "fulfilled" and not hurry and self._release_by > now
+        verdict = wire.Verdict(self.name, self.peer, state, reason, hurry, now=now)
+        self._out.send(verdict, self._release_by if can_wait else 0)
 
     # What the application does
 
@@ -143,6 +150,8 @@ class Order:
             return None
         acknowledged = self.stream.acknowledged
         block = self.stream.deliver(now)
+        if self._keeps and 0 < self.terms.hold_ns <= SHORT_HOLD_NS:
+            self._release_by = now + self.terms.hold_ns + RELEASE_SLACK_NS
         self._out.events.append(events.PairsReported(now, self, block))
         self._send_ack(acknowledged, now)
         self._report_losses(now)
@@ -192,6 +201,8 @@ class Order:
     # What the node says
 
     def receive(self, message: wire.Event, now: int) -> None:
+        if self.declined is not None and not isinstance(message, wire.Recorded):
+            return
         self.expire(now)
         match message:
             case wire.StoredPairs() | wire.MeasuredPairs() | wire.LostPairs():
@@ -209,6 +220,9 @@ class Order:
                 self._receive_end(message.state, message.reason, now)
             case wire.Refused() if self._request and not self.outcome:
                 self._decline(message.quote)
+                if message.quote.reason is Reason.LINK_DOWN:  # the other end may have admitted it
+                    self.unrecorded = True
+                    self.send_verdict(now, hurry=False)
                 self._out.events.append(events.OrderRefused(now, self, message.quote))
             case wire.Refused():
                 self.end("failed", message.quote.reason, now)
@@ -223,6 +237,7 @@ class Order:
             self._announce_pairs(now)
             self._end_if_caught_up(now)
         elif arrival == "repeated":
+            self._release_by = 0
             self._send_ack(pairs.position, now)  # the node has forgotten the last one
         elif now - self._resumed_at > GAP_RETRY_NS:
             self.repeat(now)  # ask for the gap
@@ -306,7 +321,10 @@ class Order:
         stream = self.stream
         if stream.acknowledged > known_through:
             self.acked_at = now
-            self._out.send(wire.Ack(self.name, stream.acknowledged, stream.saved_lost, now=now))
+            ack = wire.Ack(self.name, stream.acknowledged, stream.saved_lost, now=now)
+            unawaited = self._release_by > now and not ack.lost
+            completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
+            self._out.send(ack, self._release_by if unawaited and not completes else 0)
 
     # The outcome
 
@@ -316,6 +334,8 @@ class Order:
             return
         self.outcome = Outcome(state, reason, now)
         self._deadline = self._fail_at = NEVER
+        if state != "fulfilled":
+            self._out.hurry()
         self._report_losses(now)
         if self.holding and self.may_be_admitted:
             self.unrecorded = True

@@ -4,6 +4,7 @@ from collections import deque
 
 from entlink.client.codec import encode
 from entlink.client.events import Event
+from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
 
@@ -14,23 +15,39 @@ class Outbox:
         """Whether there is a connection to write to."""
         self.welcomed = False
         """Whether the node has answered on it."""
+        self.due_at = NEVER
+        """When the lines that are waiting for company must go alone."""
         self._lines: list[bytes] = []
 
     def __bool__(self) -> bool:
-        return bool(self._lines or self.events)
+        return bool(self.events) or self.due_at == 0
 
-    def send(self, request: wire.Request) -> None:
-        """Dropped while offline: a new connection is told the state, not the backlog."""
+    def send(self, request: wire.Request, by: int = 0) -> None:
+        """Dropped while offline: a new connection is told the state, not the backlog.
+
+        With `by`, the line can wait until then for another, so that the node wakes only once.
+        """
         if self.online:
             self._lines.append(encode(request))
+            self.due_at = min(self.due_at, by)
+
+    def advance(self, now: int) -> None:
+        if now >= self.due_at:
+            self.due_at = 0
+
+    def hurry(self) -> None:
+        if self._lines:
+            self.due_at = 0
 
     def drain(self) -> bytes:
-        if not self._lines:
+        if self.due_at:
             return b""
         data = b"\n".join(self._lines) + b"\n"
         self._lines.clear()
+        self.due_at = NEVER
         return data
 
     def disconnect(self) -> None:
         self.online = self.welcomed = False
         self._lines.clear()
+        self.due_at = NEVER

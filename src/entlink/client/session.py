@@ -114,13 +114,14 @@ class Session:
         self._repeat_verdicts(now)
 
     def advance(self, now: int) -> None:
+        self._out.advance(now)
         for order in self._orders.due(now):
             order.advance(now)
             self._orders.review(order)
 
     @property
     def wake_at(self) -> int:
-        return self._orders.wake_at
+        return min(self._orders.wake_at, self._out.due_at or NEVER)
 
     def data_to_send(self) -> bytes:
         return self._out.drain()
@@ -163,7 +164,7 @@ class Session:
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         check(request)
         name = self.name_of(id)
-        if self._orders.find(name):
+        if (earlier := self._orders.find(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer)
         order.place(request, now)
@@ -355,6 +356,7 @@ class Session:
 
     def _shut(self, reason: Reason, now: int) -> None:
         self.closed = True
+        self._out.hurry()
         self._accepting = None
         self._questions.clear()
         for order in list(self._orders.open.values()):

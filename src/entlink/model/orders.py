@@ -39,7 +39,7 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def verdict_margin_ns(self) -> int:
         """How long before the deadline a client that has heard nothing declares failure."""
-        return min(max(self.deadline_ns // 50, MS), 50 * MS)
+        return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS, self.deadline_ns // 2)
 
 
 class Reason(StrEnum):

@@ -17,7 +17,7 @@ VERDICT_GRACE_NS = 3 * SECOND
 LINGER_NS = 30 * SECOND
 """How long an ended order stays open for its applications' last acknowledgements."""
 
-HOUSEKEEPING_NS = SECOND
+HOUSEKEEPING_NS = 2 * SECOND
 """How often a node syncs what nobody is waiting for."""
 
 CHECKPOINT_NS = 60 * SECOND

@@ -19,6 +19,7 @@ from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
+from entlink.node.watch import Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.client_messages import LinkState
@@ -40,6 +41,7 @@ class Link:
         self.placing = Placing(end, self.readers, self.tally)
         self.progress = Progress(end, self.readers, self.tally)
         self.receiving = Receiving(end, self.readers, clients)
+        self.watch = Watch(end)
         self.lead: Lead | None = None
         if end.leads:
             self.lead = Lead(end, clients.config.policy, random_bytes)
@@ -101,6 +103,7 @@ class Link:
         if now >= self._alarm_at:
             end.memory.reclaim(now)
             self.placing.give_up(now)
+            self.watch.probe_if_late(now)
         if end.memory.freed:
             self._pass_on_freed(now)
         while True:
@@ -121,7 +124,9 @@ class Link:
         if replica.leads_disk or not (syncing and replica.unsynced):
             replica.leads_disk = False
             end.peer.transmit(now, out)
-        self._alarm_at = min(end.memory.wake_at, self.placing.wake_at)
+        if not (syncing and replica.unsynced):
+            self.watch.note_progress(now)
+        self._alarm_at = min(end.memory.wake_at, self.placing.wake_at, self.watch.wake_at)
         lead_wake_at = self.lead.wake_at if self.lead else NEVER
         return min(self._alarm_at, lead_wake_at, end.peer.wake_at, end.hardware.wake_at(now))
 
@@ -193,6 +198,7 @@ class Link:
         del self.end.replica.touched[order]
         self.readers.update(order, now)
         self.end.readout.review(order)
+        self.watch.review(order, now)
         if self.lead:
             attended = order in self.readers and order.cancelled is None
             self.lead.review(order, now, attended_here=attended)
@@ -226,7 +232,7 @@ class Link:
                 self.take_safe_facts(now)
             case peer.Attempt(plan) if end.hardware.generation(now):
                 end.begin(plan.nonce)
-                end.hardware.station.send(Arm(plan))
+                end.hardware.arm(Arm(plan), now, for_clock=True)
             case peer.Drop(halves):
                 end.memory.drop(halves)
             case peer.Answer(name, quote):
@@ -234,7 +240,7 @@ class Link:
             case peer.Request(ticket) if lead:
                 self._review_touched(now)
                 if answer := self._answer(lead, message, now):
-                    end.peer.send(peer.Answer(ticket.name, answer))
+                    end.peer.send(peer.Answer(ticket.name, answer), Pace.TWICE)
             case peer.Summary() | peer.Backlog() | peer.Merged():
                 self._catch_up(message, now)
             case _ if lead:
@@ -243,6 +249,8 @@ class Link:
     def _catch_up(self, message: peer.Summary | peer.Backlog | peer.Merged, now: int) -> None:
         end = self.end
         assert end.replica.catch_up is not None
+        if isinstance(message, peer.Backlog) and message.open is not None:
+            end.readout.forgo_unshared(message.open)
         end.replica.catch_up.receive(message)
         end.replica.catch_up.send_more()
         if isinstance(message, peer.Merged) and not end.replica.caught_up and end.clock.known:
@@ -283,5 +291,5 @@ class Link:
             if self.lead:
                 self.lead.freed(hold.stamp, now, here=True)
             elif hold.order.record.ticket.terms.hold_ms > _SHORT_HOLD_MS:
-                self.end.peer.send(peer.Freed(hold.stamp), Pace.ONCE)
+                self.end.peer.send(peer.Freed(hold.stamp), Pace.TWICE)
         self.end.memory.freed.clear()

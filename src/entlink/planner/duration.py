@@ -61,7 +61,7 @@ class Duration(NamedTuple):
 
     def quantile(self, risk: float) -> float:
         """A time that is exceeded with a chance of at most `risk`, and not much less."""
-        spread = math.sqrt(self.variance)
+        spread = max(math.sqrt(self.variance), 1e-9 * self.mean)
         low, high = self.mean - 4 * spread, self.mean + spread
         while self.exceeds(high) > max(risk, NEGLIGIBLE):
             low, high = high, high + 2 * (high - self.mean)

@@ -11,7 +11,7 @@ from entlink.station.agreement import Agreement, same_epoch
 from entlink.station.epoch import Epoch
 from entlink.station.optics import Optics
 from entlink.station.stored import Wishes
-from entlink.wire.channel import Channel, station_channel_name
+from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import Arm, Light, Measured
 
@@ -81,7 +81,7 @@ class Station:
             self._told_lit = self._optics.lit
             lead.send(Light(self._told_lit))
         if self._epoch is not None and (report := self._epoch.report(self._wishes, now)):
-            lead.send(report)
+            lead.send(report, Pace.TWICE)
         while self._batches and self._batches[0][0] <= now:
             lead.send(heapq.heappop(self._batches)[2])
         for end, channel in enumerate(self.channels):

@@ -7,14 +7,15 @@ from zlib import crc32
 
 import msgspec
 
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, NEVER
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Dialer, Listener
 from entlink.wire.header import GREETING_NUMBER, HEADER, Rejected, channel_id, channel_prefix
-from entlink.wire.session import Pace, Session
+from entlink.wire.session import KEEPALIVE_NS, Pace, Session
 
 __all__ = [
+    "KEEPALIVE_NS",
     "MAX_BACKLOG_BYTES",
     "Channel",
     "Pace",
@@ -60,7 +61,7 @@ class Channel:
         decoder: msgspec.msgpack.Decoder[Any],
         random_bytes: Callable[[int], bytes],
         clock: RemoteClock | None = None,
-        keepalive_ns: int = 10 * SECOND,
+        keepalive_ns: int = KEEPALIVE_NS,
     ) -> None:
         self.name = name
         self.route = route
@@ -102,6 +103,11 @@ class Channel:
     @property
     def rtt_ns(self) -> int:
         return self._current.rtt_ns if self._current else 0
+
+    @property
+    def heard_at(self) -> int:
+        """When the other end's newest datagram arrived."""
+        return self._current.heard_at if self._current else 0
 
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
@@ -147,6 +153,12 @@ class Channel:
         """Ask for a prompt answer, which refreshes the clock bounds and `waiting_ns`."""
         if self._current:
             self._current.probe()
+            self._touched = True
+
+    def repeat(self, sent_before: int) -> None:
+        """Send unacknowledged messages once more, unless they last went at or after this time."""
+        if self._current:
+            self._current.repeat(sent_before)
             self._touched = True
 
     def reset(self) -> None:

@@ -1,7 +1,7 @@
 """One session of a channel: sealing datagrams, and deciding when to send them.
 
-Waking a process costs far more than any datagram's bytes. So whatever can wait rides on the next
-datagram, or goes at a tick that all of a node's channels share.
+Waking a process costs far more than any datagram's bytes. So whatever can wait, and most
+acknowledgements, ride on the next datagram, which at the latest is a keep-alive or its answer.
 """
 
 import struct
@@ -14,17 +14,10 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 from entlink.wire.handshake import MAX_RETRY_NS, Agreement
 from entlink.wire.header import HEADER, MAX_DATAGRAM_BYTES, Rejected
-from entlink.wire.stream import WINDOW_DATAGRAMS, Inbound, Outbound
+from entlink.wire.stream import REPEAT_BYTES, Inbound, Outbound
 
 MIN_RETRY_NS = 4 * MS
-TICK_NS = 500 * MS
-"""Lazy work is done at multiples of this."""
-LAZY_ACK_NS = 50 * MS
-"""A lazy acknowledgement waits this long for a ride, and then for the next tick."""
-LATER_NS = 450 * MS
-"""So does a `Pace.LATER` message."""
-LAZY_RETRY_NS = LAZY_ACK_NS + TICK_NS + 100 * MS
-"""After this long, a lazy acknowledgement is not coming."""
+KEEPALIVE_NS = 10 * SECOND
 KEEPALIVE_GRACE_NS = SECOND
 
 _MAX_DOUBLED_DATAGRAMS = 4
@@ -47,9 +40,9 @@ class Pace(IntEnum):
     """How much a message's latency is worth."""
 
     LATER = 0
-    """Rides on the next datagram, or goes within a second. Acknowledged lazily."""
-    ONCE = 1
-    """Sent now, once. Acknowledged lazily, and retransmitted within a second."""
+    """Rides on the next datagram."""
+    TWICE = 1
+    """Sent now, twice, and again in later datagrams until one going back acknowledges it."""
     URGENT = 2
     """Sent now, twice. Acknowledged promptly, and retransmitted within milliseconds."""
 
@@ -80,21 +73,21 @@ class Session:
         self._newest = 0
         self._seen = 1
         self._heard_stamp = agreement.greeting.stamp
-        self._heard_at = now
+        self.heard_at = now
 
         # What has been sent, and how much of it the peer has answered.
         self._number = 0
         self._answered_number = 0
         self._prompt_number = 0
         self._prompt_since = NEVER
-        self._in_flight_since = NEVER
+        self._last_unacknowledged_at = NEVER
 
         # What is due.
         self._pace = Pace.LATER
-        self._must_ask = False
-        self._send_by = NEVER
+        self._must_ask = self._must_send = False
         self._retry_at = NEVER
         self._retry_ns = 0
+        self._busy_since = 0  # With no keep-alives: since when there has been something to repeat.
         self.wake_at = NEVER
 
         *_, stamp, echo_stamp, echo_receipt = agreement.greeting
@@ -111,10 +104,13 @@ class Session:
     def probe(self) -> None:
         self._must_ask = True
 
+    def repeat(self, sent_before: int) -> None:
+        self._must_send |= self._last_unacknowledged_at < sent_before
+
     def waiting_ns(self, now: int) -> int:
         since = self._prompt_since
         if not self._dials:
-            since = min(since, self._heard_at + self._keepalive_ns + KEEPALIVE_GRACE_NS)
+            since = min(since, self.heard_at + self._keepalive_ns + KEEPALIVE_GRACE_NS)
         return now - since if now > since else 0
 
     def is_repeat(self, number: int) -> bool:
@@ -139,9 +135,11 @@ class Session:
         if advance > 0:
             self._seen = (self._seen << advance | 1) & _SEEN_MASK if advance < _SEEN_BITS else 1
             self._newest = number
-            self._heard_stamp, self._heard_at = stamp, now
+            self._heard_stamp, self.heard_at = stamp, now
             if self.outbound.buffer:
                 self.outbound.acknowledge(acked, newest, seen)
+                if not self.outbound.in_flight:
+                    self._last_unacknowledged_at = NEVER
             if newest > self._answered_number:
                 self._answered(newest, echo_stamp, stamp - echo_receipt, now)
         else:
@@ -151,16 +149,14 @@ class Session:
         messages = []
         if offset + len(frame) - _FRAME.size > inbound.offset and len(frame) > _FRAME.size:
             messages = inbound.add(offset, frame[_FRAME.size :])
-            if inbound.early:
-                prompt = True  # Tell the peer of the hole.
-            elif not prompt:
-                self._send_lazily(now + LAZY_ACK_NS)
-        if prompt:
-            self._send_by = now
+            prompt |= bool(inbound.early)  # Tell the peer of the hole.
+        self._must_send |= prompt
         return messages
 
     def transmit(self, now: int) -> list[bytes]:
         outbound = self.outbound
+        if self._keepalive_ns == NEVER:
+            self._busy_since = (self._busy_since or now) if outbound.buffer else 0
         if now >= self._retry_at:
             outbound.presume_oldest_lost()
             self._must_ask = True
@@ -170,49 +166,43 @@ class Session:
         datagrams = []
         if (
             self._must_ask
-            or now >= self._send_by
+            or self._must_send
             or outbound.has_lost
             or (self._pace and outbound.can_advance)
         ):
             datagrams = self._burst(now)
-        elif not self._pace and outbound.has_unsent:
-            self._send_lazily(now + LATER_NS)
 
-        self.wake_at = min(self._send_by, self._retry_at)
+        self.wake_at = self._retry_at
         if self._dials and self._retry_at == NEVER:
-            self.wake_at = min(self.wake_at, self._keepalive_at())
+            self.wake_at = self._keepalive_at()
         return datagrams
 
     def _burst(self, now: int) -> list[bytes]:
         """At least one datagram, and as many as the window allows."""
         outbound = self.outbound
-        urgent = self._pace is Pace.URGENT and outbound.can_advance
-        prompt = urgent or self._must_ask or outbound.has_lost
-        if not outbound.in_flight:
-            self._in_flight_since = now
+        doubled = self._pace and outbound.can_advance
+        prompt = (doubled and self._pace is Pace.URGENT) or self._must_ask or outbound.has_lost
 
         datagrams = []
         while True:
             self._number += 1
             offset, segment = outbound.take(self._number)
             more = outbound.has_lost or outbound.can_advance
-            if segment and len(outbound.in_flight) >= WINDOW_DATAGRAMS // 2:
-                prompt = True
+            if segment and len(outbound.buffer) > REPEAT_BYTES:
+                prompt = True  # Too much to repeat in every datagram.
             datagrams.append(self._datagram(offset, segment, prompt, now))
             if not more:
                 break
 
         if prompt:
             self._await_answer(now)
-        elif self._retry_at == NEVER and outbound.in_flight:
-            self._retry_at = now + LAZY_RETRY_NS + self.rtt_ns
-        self._must_ask = False
-        self._send_by = NEVER
+        self._must_ask = self._must_send = False
+        self._last_unacknowledged_at = now if outbound.in_flight else NEVER
         if outbound.has_unsent:
-            self._pace = max(self._pace, Pace.ONCE)
+            self._pace = max(self._pace, Pace.TWICE)
         else:
             self._pace = Pace.LATER
-        if urgent and len(datagrams) <= _MAX_DOUBLED_DATAGRAMS:
+        if doubled and len(datagrams) <= _MAX_DOUBLED_DATAGRAMS:
             datagrams *= 2
         return datagrams
 
@@ -221,7 +211,7 @@ class Session:
         frame = _FRAME.pack(
             now,
             self._heard_stamp,
-            self._heard_at,
+            self.heard_at,
             self._newest,
             self._seen,
             self._inbound.offset,
@@ -256,18 +246,13 @@ class Session:
             self._restart_retries(now)
             return
         self._prompt_since = self._retry_at = NEVER
-        if self.outbound.in_flight:
-            self._in_flight_since = max(self._in_flight_since, sent_at)
-            self._retry_at = self._in_flight_since + LAZY_RETRY_NS + self.rtt_ns
-
-    def _send_lazily(self, earliest: int) -> None:
-        tick = earliest + (self._tick_phase_ns - earliest) % TICK_NS
-        if tick < self._send_by:
-            self._send_by = tick
 
     def _keepalive_at(self) -> int:
         """Between a half and a whole period after the last sign of life, at a shared moment."""
-        if self._keepalive_ns == NEVER:
-            return NEVER
-        latest = self._heard_at + self._keepalive_ns
-        return latest - (latest - self._tick_phase_ns) % (self._keepalive_ns // 2)
+        period_ns = self._keepalive_ns
+        if period_ns == NEVER:
+            if not self.outbound.buffer:
+                return NEVER
+            period_ns = KEEPALIVE_NS
+        latest = max(self.heard_at, self._busy_since) + period_ns
+        return latest - (latest - self._tick_phase_ns) % (period_ns // 2)

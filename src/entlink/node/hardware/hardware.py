@@ -5,16 +5,25 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from entlink.model.config import LinkEnd
-from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
 from entlink.node.limits import HANDOVER_LIMIT_NS, SILENCE_NS
-from entlink.wire.channel import Channel, device_channel_name, station_channel_name
+from entlink.wire.channel import (
+    KEEPALIVE_NS,
+    Channel,
+    Pace,
+    device_channel_name,
+    station_channel_name,
+)
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 from entlink.wire.device_messages import FromDevice
-from entlink.wire.station_messages import FromStation
+from entlink.wire.station_messages import Arm, FromStation, Plan, Stream
 
 _FROM_STATION = msgpack.Decoder(FromStation)
 _FROM_DEVICE = msgpack.Decoder(FromDevice)
+
+_STALE_CLOCK_NS = SECOND
+_REPEAT_AFTER_NS = 200 * MS
 
 LONGEST_HANDOVER_NS = int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT))
 """The limit on T, on a clock other than the link's."""
@@ -37,6 +46,7 @@ class Hardware:
             decoder=_FROM_STATION,
             random_bytes=random_bytes,
             clock=self.clock,
+            keepalive_ns=KEEPALIVE_NS if node < end.peer else NEVER,
         )
         self.device = Channel(
             device_channel_name(link, node),
@@ -51,12 +61,24 @@ class Hardware:
         # The peer may still be handing over pairs whose halves a previous process left here.
         self._quiet_until = now + LONGEST_HANDOVER_NS
         self._quiet_spells = 0
+        self._streams: tuple[Stream, ...] = ()
 
     def generation(self, now: int) -> int:
         """A number that grows whenever either channel starts afresh; 0 while one is not ready."""
         station, device = self.station.session, self.device.session
         ready = station and device and self.clock.known and now >= self._quiet_until
         return station + device + self._quiet_spells if ready else 0
+
+    def pace(self, plan: Plan) -> Pace:
+        """Nothing else would show that a measured order's arm, or an epoch's first, was lost."""
+        return Pace.TWICE if plan.streams == self._streams and plan.version else Pace.URGENT
+
+    def arm(self, arm: Arm, now: int, *, for_clock: bool = False) -> None:
+        """With `for_clock`, ask for an answer if the bounds on the link's clock have grown wide."""
+        stale = for_clock and now - self.station.heard_at > _STALE_CLOCK_NS
+        self.station.send(arm, Pace.URGENT if stale else self.pace(arm.plan))
+        self._streams = arm.plan.streams
+        self.device.repeat(now - _REPEAT_AFTER_NS)  # a lost release would now cost pairs
 
     def keep_quiet(self, now: int) -> None:
         """The peer has only now stopped listening to an earlier process that was still running."""

@@ -9,6 +9,7 @@ from entlink.model.time import NEVER
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
 from entlink.node.history.order import Order
 from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
 from entlink.wire.device_messages import Begin, Done, Measure, Operate, Release, Rotate
 from entlink.wire.records import Commit
 
@@ -71,7 +72,7 @@ class Memory:
     def repeat_commands(self) -> None:
         """The device has a new session, and may have missed the end of the old one."""
         for _, halves in self._released:
-            self._device.send(Release(halves, by_application=True))
+            self._device.send(Release(halves, by_application=True), Pace.TWICE)
         for operation in self._pending.values():
             self._device.send(operation.command)
 
@@ -94,7 +95,7 @@ class Memory:
 
     def drop(self, halves: list[int]) -> None:
         """Free halves that no commit has."""
-        self._device.send(Release(halves, by_application=False))
+        self._device.send(Release(halves, by_application=False), Pace.TWICE)
 
     def reclaim(self, now: int) -> None:
         for hold in [hold for hold in self.holds.values() if hold.reclaim_at <= now]:
@@ -102,7 +103,7 @@ class Memory:
 
     def release(self, app: str, pairs: Iterable[str], now: int) -> None:
         if halves := self._forget(pair for pair in pairs if self._half(app, pair) != _NO_HALF):
-            self._device.send(Release(halves, by_application=True))
+            self._device.send(Release(halves, by_application=True), Pace.TWICE)
             while self._released and self._released[0][0] < now - LONGEST_HANDOVER_NS:
                 self._released.popleft()
             self._released.append((now, halves))

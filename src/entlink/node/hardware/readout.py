@@ -7,7 +7,7 @@ from entlink.node.history.order import Order
 from entlink.node.history.replica import Replica
 from entlink.wire import device_messages as device
 from entlink.wire.channel import Channel
-from entlink.wire.records import Commit, Outcomes
+from entlink.wire.records import Commit, Known, Outcomes
 
 _MAX_UNCLAIMED_BATCHES = 4096
 
@@ -55,6 +55,14 @@ class Readout:
         self._unclaimed[batch.first_at] = batch
         if len(self._unclaimed) > _MAX_UNCLAIMED_BATCHES:
             del self._unclaimed[next(iter(self._unclaimed))]
+
+    def forgo_unshared(self, theirs: list[Known]) -> None:
+        """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
+        replica = self._replica
+        revisions = {known.record.ticket.name: known.record.revision for known in theirs}
+        for order in replica.book.open.values() if replica.caught_up else ():
+            shared = max(replica.safe_stamp, revisions.get(order.name, 0))
+            order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
 
     def awaits(self, commit: Commit) -> bool:
         return commit.attempts[0] in self._awaited

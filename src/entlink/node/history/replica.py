@@ -1,6 +1,7 @@
 """Replication of one link's facts. A fact is *safe* once it is on both ends' disks.
 
-An end sends a fact while it is still syncing it, so both disks work at the same time.
+Stored pairs are decaying, so their commit is sent before it is synced, and both disks work at once.
+Any other fact is synced first and travels with its `Synced`, which saves the peer a wake-up.
 """
 
 from collections import deque
@@ -27,18 +28,24 @@ from entlink.wire.records import (
 _AWAITED = (Known, Committed, Ended, Held, Retimed, Epoch)
 
 
+def _is_awaited(fact: Fact) -> bool:
+    return isinstance(fact, _AWAITED) or (isinstance(fact, Decided) and fact.hurry)
+
+
 class _Facts:
     """One end's facts in this session, and how many of them each disk has."""
 
-    __slots__ = ("count", "here", "there", "unsafe")
+    __slots__ = ("awaited", "count", "here", "there", "unsafe")
 
     def __init__(self) -> None:
-        self.count = self.here = self.there = 0
+        self.awaited = self.count = self.here = self.there = 0
         self.unsafe: deque[Fact] = deque()
 
     def add(self, fact: Fact) -> None:
         self.count += 1
         self.unsafe.append(fact)
+        if _is_awaited(fact):
+            self.awaited = self.count
 
     def pop_safe(self) -> Fact | None:
         safe = self.count - len(self.unsafe) < min(self.here, self.there)
@@ -71,6 +78,11 @@ class Replica:
     def unsynced(self) -> bool:
         return self._own.here != self._own.count or self._received.here != self._received.count
 
+    @property
+    def awaits_peer(self) -> bool:
+        """Whether something that is being waited for lacks only the peer's sync."""
+        return self._own.there < self._own.awaited or self._received.there < self._received.awaited
+
     def is_safe(self, order: Order) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
@@ -97,7 +109,7 @@ class Replica:
         if self.catch_up and self.catch_up.sent_all:
             self._channel.send(fact, pace)
             self._own.add(fact)
-            self.leads_disk |= pace is not Pace.LATER
+            self.leads_disk |= isinstance(fact, Committed) and bool(fact.commit.limit)
         return self._take(fact)
 
     def receive(self, fact: Fact) -> Order | None:
@@ -108,7 +120,7 @@ class Replica:
         own, received = self._own, self._received
         if self.unsynced:
             own.here, received.here = own.count, received.count
-            pace = Pace.URGENT if self._awaited else Pace.LATER
+            pace = Pace.TWICE if self._awaited else Pace.LATER
             self._channel.send(Synced(own.here, received.here), pace)
         self._awaited = False
 
@@ -130,6 +142,6 @@ class Replica:
         return fact
 
     def _take(self, fact: Fact) -> Order | None:
-        awaited = isinstance(fact, _AWAITED) or (isinstance(fact, Decided) and fact.hurry)
+        awaited = _is_awaited(fact)
         self._awaited |= awaited
         return self.save(fact, urgent=awaited)

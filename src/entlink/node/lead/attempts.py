@@ -49,7 +49,7 @@ class Attempts:
     def take(self, halves: Iterable[int]) -> list[Herald]:
         return [self.spare.pop(half) for half in halves]
 
-    def arm(self, decision: Decision, now: int) -> None:
+    def arm(self, decision: Decision, now: int, local_now: int) -> None:
         """Arm both ends, if the decision asks for anything that the present plan does not do."""
         old, plan = self._arm, self._arm.plan
         self._heard_until = self.heard_until(now)
@@ -62,7 +62,7 @@ class Attempts:
         if lapsing or keep_until != plan.keep_until or streams != plan.streams:
             expires = now + _LEASE_NS
             plan = Plan(plan.epoch, plan.nonce, plan.version + 1, expires, keep_until, streams)
-            self._end.peer.send(Attempt(plan))
+            self._end.peer.send(Attempt(plan), self._end.hardware.pace(plan))
         self.renew_at = plan.expires - _RENEW_WITHIN_NS if working else NEVER
 
         report_at, within_ns = old.report_at, old.report_within_ns
@@ -75,7 +75,7 @@ class Attempts:
         arm = Arm(plan, report_at, within_ns)
         if arm != old:
             self._arm = arm
-            self._end.hardware.station.send(arm)
+            self._end.hardware.arm(arm, local_now)
 
     def _keep_until(self, stock: int) -> int:
         if stock >= self._end.config.calibration.qubits:

@@ -5,8 +5,9 @@ the ends cannot file it differently, whatever is lost on the way.
 """
 
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.node.end import End
+from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import rules
 from entlink.node.history.order import Order
 from entlink.node.lead.attempts import Attempts
@@ -14,10 +15,13 @@ from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
 from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
-from entlink.planner.interface import Job, Policy, View
+from entlink.planner.interface import Decision, Job, Policy, View
+from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Drop, Request
 from entlink.wire.records import Commit, Committed, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Measured, Stored
+
+_UNHEARD_NS = 100 * MS
 
 
 class Queue:
@@ -107,20 +111,41 @@ class Queue:
                 self._fail(order, Reason.DEADLINE)
             else:
                 wake_at = min(wake_at, order.record.deadline)
+        if self._follower_may_be_gone(now):
+            self.stale = True  # its answer will wake this end
+        else:
+            wake_at = min(wake_at, self._carry_out(self._policy.decide(view), view, now))
+        self.wake_at = NEVER if wake_at == NEVER else self._end.clock.local_after(wake_at) + 1
+
+    def _follower_may_be_gone(self, now: int) -> bool:
+        """A commit to a dead follower fails its order. Pairs that can wait do so, for a probe."""
+        end = self._end
+        if not self.attempts.spare:
+            return False
+        if is_silent(end.peer, now):
+            return True
+        life_ns = end.config.calibration.life_ns
+        can_wait = now - end.peer.heard_at > _UNHEARD_NS and all(
+            life_ns(job.terms.min_fidelity) > HANDOVER_LIMIT_NS for job in self._jobs.values()
+        )
+        if can_wait and self._jobs and not end.peer.waiting_ns(now):
+            end.peer.probe()
+        return can_wait and bool(self._jobs)
+
+    def _carry_out(self, decision: Decision, view: View, now: int) -> int:
+        """Returns when to decide again."""
         attempts = self.attempts
-        decision = self._policy.decide(view)
         for job, halves in decision.assign:
             self._commit_stored(self._running[job.name], halves, view, now)
         if decision.drop:
             attempts.take(decision.drop)
             self._end.memory.drop(decision.drop)
-            self._end.peer.send(Drop(decision.drop))
+            self._end.peer.send(Drop(decision.drop), Pace.TWICE)
         for job, reason in decision.fail:
             self._fail(self._running[job.name], reason)
         decision.shares = [share for share in decision.shares if share.job.ready]
-        attempts.arm(decision, view.now)
-        wake_at = min(wake_at, decision.wake_at, attempts.renew_at)
-        self.wake_at = NEVER if wake_at == NEVER else self._end.clock.local_after(wake_at) + 1
+        attempts.arm(decision, view.now, now)
+        return min(decision.wake_at, attempts.renew_at)
 
     def _fail(self, order: Order, reason: Reason) -> None:
         self._epochs.end(order, reason)

@@ -94,7 +94,7 @@ class Progress:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
         self._unrecorded[order.name] = (connection, decided)
-        end.replica.publish(decided, Pace.URGENT if request.hurry else Pace.ONCE)
+        end.replica.publish(decided, Pace.TWICE if order.stored else Pace.URGENT)
 
     def recorded(self, decided: Decided) -> None:
         if decided.verdict.state != "unconfirmed" and decided.name in self._unrecorded:
@@ -116,9 +116,9 @@ class Progress:
             unknowable = record.ended and (record.failure is None or record.doubted)
             if order.side == REQUESTER and unknowable and record.verdict is None:
                 away_ns = now - max(order.left_at, self.caught_up_at)
-                gone = order not in self._readers and away_ns > VERDICT_GRACE_NS
+                gone = not self._readers.has_holder(order) and away_ns > VERDICT_GRACE_NS
                 if deadlines.overdue_ns(order, now) > (0 if gone else 2 * LINGER_NS):
-                    end.replica.publish(Decided(order.name, Verdict("unconfirmed")), Pace.ONCE)
+                    end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
 
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
@@ -128,9 +128,9 @@ class Progress:
         else:
             completes = not self._end.leads and through >= terms.pairs
         if completes:
-            return Pace.URGENT
+            return Pace.TWICE if order.stored else Pace.URGENT
         unheard = record.committed - order.cursor.through
-        return Pace.ONCE if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
+        return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
 
 
 def _is_new(run: Lost, acknowledged: int, through: int, committed: int) -> bool:

@@ -37,6 +37,10 @@ class Readers:
     def __contains__(self, order: Order) -> bool:
         return order.name in self._readers
 
+    def has_holder(self, order: Order) -> bool:
+        reader = self._readers.get(order.name)
+        return reader is not None and reader.connection.client == order.record.holder
+
     def connections(self) -> list[Connection]:
         return [reader.connection for reader in self._readers.values()]
 
@@ -91,7 +95,7 @@ class Readers:
             if record.failure and replica.is_safe(order):
                 self._tally.refuse(connection, record.ticket, refusal(record.failure), now)
                 # A refused client gives no verdict, and can never say `fulfilled`.
-                replica.publish(Decided(order.name, Verdict("failed", record.failure)), Pace.ONCE)
+                replica.publish(Decided(order.name, Verdict("failed", record.failure)), Pace.TWICE)
                 self._unlink(order.name)
             return False
         if order.side == REQUESTER:
