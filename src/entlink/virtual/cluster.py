@@ -1,6 +1,6 @@
 """A whole network in one process. The same seed gives the same history, byte for byte."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from random import Random
 
 from msgspec import json
@@ -12,7 +12,7 @@ from entlink.audit.records import HistoryRecord, TruthRecord
 from entlink.audit.report import Report
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, SECOND
 from entlink.runtime.faults import Fault
 from entlink.runtime.keyring import as_written, node_config, station_configs
 from entlink.runtime.network import OPERATOR
@@ -21,7 +21,7 @@ from entlink.runtime.vault import issue_secrets
 from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.application import ApplicationProcess
-from entlink.virtual.injector import Injector
+from entlink.virtual.injector import Injector, Moment
 from entlink.virtual.loop import Loop
 from entlink.virtual.network import Network
 from entlink.virtual.node import NodeProcess
@@ -105,7 +105,7 @@ class Cluster:
     ) -> None:
         """Strike now, or when the target next reaches `step`. A rollback waits `value` seconds."""
         at_s = self.now_s + (value if action == "rollback" else 0)
-        self.faults.schedule(Fault(at_s, action, target, for_s, value), step, NEVER)
+        self.faults.schedule(Fault(at_s, action, target, for_s, value), Moment(step=step))
         self.run(0)
 
     def run(self, for_s: float) -> None:
@@ -140,6 +140,10 @@ class Cluster:
         history = json.decode(json.encode(self.history), type=list[HistoryRecord])
         return audit(history, self.truth, physics)
 
+    def _record(self, record: HistoryRecord) -> None:
+        self.history.append(record)
+        self.faults.observe(record)
+
     def _rng(self, purpose: str) -> Random:
         return Random(f"{self._seed}/{purpose}")
 
@@ -171,7 +175,7 @@ class Cluster:
             network.bind(as_written(entry), node)
             for app, token in vault.tokens[name].items():
                 credential = Credential(app, name, entry.host, entry.port, token)
-                record = (lambda _: None) if app == OPERATOR else self.history.append
+                record = (lambda _: None) if app == OPERATOR else self._record
                 rng = self._rng(f"{name}/{app}")
                 process = ApplicationProcess(credential, node, record, *common, rng)
                 if app == OPERATOR:
@@ -183,16 +187,14 @@ class Cluster:
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.start()
-        while waiting := self._not_serving():
+        while waiting := next(self._not_serving(), None):
             if self.loop.now >= READY_WITHIN_NS:
-                raise NotReady(f"{len(waiting)} parts are not serving, such as {waiting[0]}")
+                raise NotReady(f"{waiting} is not serving")
             self.loop.run_until(self.loop.now + READY_POLL_NS)
 
-    def _not_serving(self) -> list[str]:
-        links = [
-            f"{name}'s link to {peer}"
-            for name, process in self.nodes.items()
-            for peer, state in process.node.link_states().items()
-            if state in ("down", "catching_up")
-        ]
-        return links or [n for n, a in self.applications.items() if not a.player.accepting]
+    def _not_serving(self) -> Iterator[str]:
+        for name, process in self.nodes.items():
+            for peer, state in process.node.link_states().items():
+                if state in ("down", "catching_up"):
+                    yield f"{name}'s link to {peer}"
+        yield from (name for name, a in self.applications.items() if not a.player.accepting)

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
 
+from msgspec import Struct
+
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
 from entlink.model.time import MS, NEVER, SECOND
@@ -26,6 +28,21 @@ APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect"})
 Heal = Callable[[], object]
 
 
+class Moment(Struct, frozen=True):
+    """What a fault waits for once its time has come: first a cue and a lag, then a step."""
+
+    cue: type[HistoryRecord] | None = None
+    """The kind of record that any application must make."""
+    lag_ns: int = 0
+    step: Step | None = None
+    """Where its victim must be. Faults of the network have no victim."""
+    patience_ns: int = NEVER
+    """How long it waits for each, before it strikes anyway."""
+
+
+ON_TIME = Moment()
+
+
 class Injector:
     """An application is named `node/app`. A node's name aims at all of its applications."""
 
@@ -46,6 +63,7 @@ class Injector:
         self._record = record
         self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
         self._full_disks: Counter[str] = Counter()
+        self._awaiting_cue: list[tuple[Moment, Callable[[], object]]] = []
         self.start_ns = 0
         """When the faults' times count from."""
         self.healed_at = 0
@@ -53,23 +71,45 @@ class Injector:
         self.pending = 0
         """How many have yet to strike."""
 
-    def schedule(self, fault: Fault, step: Step | None = None, patience_ns: int = NEVER) -> None:
-        """With a `step`, the fault waits up to `patience_ns` for its victim to get there."""
+    def schedule(self, fault: Fault, moment: Moment = ON_TIME) -> None:
         at = self.start_ns + round(fault.at_s * SECOND)
+        strikes: list[Callable[[], object]] = []
         if fault.action in NETWORK_ACTIONS | TAMPERING:
+            strikes.append(partial(self._impair, fault))
+        else:
+            for victim in self._victims(fault):
+                if fault.action == "rollback":
+                    copied_at = at - round(fault.value * SECOND)
+                    self._loop.call_at(copied_at, self._copy_disk, fault, victim)
+                strike = partial(self._strike, fault, victim)
+                if moment.step:
+                    strike = partial(victim.trap, moment.step, strike, moment.patience_ns)
+                strikes.append(strike)
+        for action in strikes:
             self.pending += 1
-            self._network.add_fault(fault, self.start_ns)
-            self._loop.call_at(at, self._announce, fault, fault.target, _length_ns(fault))
-            return
-        for victim in self._victims(fault):
-            self.pending += 1
-            if fault.action == "rollback":
-                self._loop.call_at(at - round(fault.value * SECOND), self._copy_disk, fault, victim)
-            strike = partial(self._strike, fault, victim)
-            if step is None:
-                self._loop.call_at(at, strike)
-            else:
-                self._loop.call_at(at, victim.trap, step, strike, patience_ns)
+            self._loop.call_at(at, self._await_cue, moment, action)
+
+    def observe(self, record: HistoryRecord) -> None:
+        """An application has recorded something, which may be a fault's cue."""
+        for waiting in self._awaiting_cue[:]:
+            if type(record) is waiting[0].cue:
+                self._take_cue(waiting)
+
+    def _await_cue(self, moment: Moment, strike: Callable[[], object]) -> None:
+        if moment.cue is None:
+            strike()
+        else:
+            self._awaiting_cue.append((moment, strike))
+            self._loop.call_in(moment.patience_ns, self._take_cue, (moment, strike))
+
+    def _take_cue(self, waiting: tuple[Moment, Callable[[], object]]) -> None:
+        if waiting in self._awaiting_cue:
+            self._awaiting_cue.remove(waiting)
+            self._loop.call_in(waiting[0].lag_ns, waiting[1])
+
+    def _impair(self, fault: Fault) -> None:
+        self._network.add_fault(fault)
+        self._announce(fault, fault.target, _length_ns(fault))
 
     def _victims(self, fault: Fault) -> list[Process]:
         action, target = fault.action, fault.target

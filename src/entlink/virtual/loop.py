@@ -21,7 +21,8 @@ class Loop:
         self._tie_breaker = itertools.count()
 
     def call_at(self, time: int, function: Callable[..., object], *args: object) -> None:
-        heapq.heappush(self._calls, (max(time, self.now), next(self._tie_breaker), function, args))
+        time = time if time > self.now else self.now
+        heapq.heappush(self._calls, (time, next(self._tie_breaker), function, args))
 
     def call_in(self, delay_ns: int, function: Callable[..., object], *args: object) -> None:
         self.call_at(self.now + delay_ns, function, *args)

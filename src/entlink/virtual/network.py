@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from random import Random
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from entlink.model.config import Address
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime.faults import Fault, Timeline
@@ -49,22 +51,20 @@ class Network:
         self._paths: dict[Route, _Path] = {}
         self._senders: dict[str | None, _Sender] = {}
         self._tampering: Timeline | None = None
-        self._start_ns = 0
-        self._schedule: list[Fault] = []
+        self._faults: list[Fault] = []
         self.datagrams_sent = 0
 
     def bind(self, address: Address, socket: Socket) -> None:
         self._sockets[address] = socket
 
-    def add_fault(self, fault: Fault, start_ns: int) -> None:
-        """`start_ns` is when the schedule's times count from, the same for all faults."""
-        self._start_ns = start_ns
-        self._schedule.append(fault)
+    def add_fault(self, fault: Fault) -> None:
+        """It starts now, whatever its `at_s`."""
+        now_s = self._loop.now / SECOND
+        self._faults = [earlier for earlier in self._faults if earlier.until_s > now_s]
+        self._faults.append(replace(fault, at_s=now_s))
         self._senders.clear()
-        if fault.action in TAMPERING:
-            self._tampering = Timeline(
-                (f for f in self._schedule if f.action in TAMPERING), start_ns
-            )
+        tampering = [fault for fault in self._faults if fault.action in TAMPERING]
+        self._tampering = Timeline(tampering, start_ns=0) if tampering else None
 
     def send(self, node: str | None, datagrams: list[Datagram]) -> None:
         """`node` is the sender, or None for a station."""
@@ -74,7 +74,7 @@ class Network:
                 datagrams = [d for d in datagrams if self._survives(fault, d)]
         sender = self._senders.get(node)
         if sender is None:
-            impairment = Impairment(self._schedule, self._start_ns, node=node, rng=self._rng)
+            impairment = Impairment(self._faults, 0, node=node, rng=self._rng)
             sender = self._senders[node] = _Sender(impairment)
         self._impair(sender, datagrams)
 

@@ -168,7 +168,8 @@ class Process(ABC):
         if self._in_turn:
             return
         self._in_turn = True
-        self.note("")
+        if self.loop.trace:
+            self.loop.trace(self.name, "")
         while not (self._pauses or self._blocked):
             if self._turn is None:
                 if not self._turn_wanted:

@@ -1,7 +1,8 @@
 """Replays a scenario on a virtual cluster."""
 
 import gc
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Report
 
 POLL_NS = SECOND // 10
+ALLOCATIONS_PER_COLLECTION = 200_000
 
 
 def replay(
@@ -29,21 +31,29 @@ def replay(
 
     `progress` is told the scenario's time, ten times a virtual second.
     """
-    cluster = Cluster(scenario.links, scenario.applications, seed=seed, policy=policy)
-    for fault in scenario.faults:
-        cluster.faults.schedule(fault)
-    gc.freeze()  # Otherwise each full collection walks thousands of channels.
-    try:
+    with _rare_collections():
+        cluster = Cluster(scenario.links, scenario.applications, seed=seed, policy=policy)
+        for fault in scenario.faults:
+            cluster.faults.schedule(fault)
         _play(cluster, scenario, drain_s, progress or (lambda _: None))
         cluster.finish()
-    finally:
-        gc.unfreeze()
     reports = [cluster.inspect(name) for name, node in cluster.nodes.items() if node.running]
     cluster.close()
     out.mkdir(parents=True, exist_ok=True)
     _write(out / "history.jsonl", cluster.history)
     _write(out / "truth.jsonl", cluster.truth)
     return reports
+
+
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    """A metro is millions of long-lived objects, which the collector would walk again and again."""
+    usual = gc.get_threshold()
+    gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*usual)
 
 
 def _play(

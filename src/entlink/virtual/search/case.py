@@ -8,8 +8,8 @@ from msgspec import Struct
 from entlink.model.orders import Terms
 from entlink.runtime.faults import Fault
 from entlink.scenario import Link
+from entlink.virtual.injector import Moment
 from entlink.virtual.player import Habits
-from entlink.virtual.process import Step
 from entlink.virtual.timing import Timing
 
 Verb = Literal["cancel", "look_up"]
@@ -37,7 +37,7 @@ class Request(Struct, frozen=True):
 
 class Strike(Struct, frozen=True):
     fault: Fault
-    step: Step | None = None
+    moment: Moment
 
 
 class Case(Struct, frozen=True):
@@ -61,4 +61,6 @@ class Case(Struct, frozen=True):
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms}{extras}"
         for strike in self.strikes:
-            yield f"{strike.fault}{f', {strike.step.value}' if strike.step else ''}"
+            cue, step = strike.moment.cue, strike.moment.step
+            after = f", after a record of {cue.__name__}" if cue else ""
+            yield f"{strike.fault}{after}{f', {step.value}' if step else ''}"

@@ -5,9 +5,17 @@ from collections.abc import Sequence
 from random import Random
 from typing import TypeVar
 
+from entlink.audit import records
+from entlink.model.time import MS, US
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.scenario import Link
-from entlink.virtual.injector import APPLICATION_ACTIONS, NODE_ACTIONS, STATION_ACTIONS
+from entlink.virtual.injector import (
+    APPLICATION_ACTIONS,
+    NODE_ACTIONS,
+    ON_TIME,
+    STATION_ACTIONS,
+    Moment,
+)
 from entlink.virtual.network import TAMPERING
 from entlink.virtual.process import Step
 from entlink.virtual.search.case import Strike
@@ -24,6 +32,11 @@ WEIGHTS = {
     "kill_app": 3, "pause_app": 2, "disconnect": 3,
 }  # fmt: skip
 ANSWER_STEPS = (Step.RECEIVED, Step.DECIDED, Step.SENDING)
+CUES: tuple[type[records.HistoryRecord], ...] = (
+    records.Submitted, records.Acknowledged, records.Incoming, records.Stored, records.Stored,
+    records.Measured, records.Released, records.Lost, records.Outcome, records.Resumed,
+)  # fmt: skip
+PATIENCE_NS = 250 * MS
 MIN_REBOOT_S = 0.3
 """No station's machine is back sooner."""
 BOTH_DISKS_CHANCE = 0.15
@@ -47,19 +60,19 @@ def draw_strikes(
     actions = rng.choices(list(WEIGHTS), list(WEIGHTS.values()), k=rng.randint(1, 6))
     strikes: list[Strike] = []
     for _ in range(rng.choice((0, 1, 2, 2, 3, 3, 4, 5, 6, 9))):
-        action, cue_s = rng.choice(actions), rng.choice(busy_times)
+        action, near_s = rng.choice(actions), rng.choice(busy_times)
         if strikes and rng.random() < 0.4:
-            cue_s = rng.choice((strikes[-1].fault.at_s, strikes[-1].fault.until_s))
-        at_s = round(cue_s + log_uniform(rng, 0.0001, 0.4), 5)
+            near_s = rng.choice((strikes[-1].fault.at_s, strikes[-1].fault.until_s))
+        at_s = round(max(near_s - 0.001 + log_uniform(rng, 0.0001, 0.2), 0), 5)
         target = _draw_target(rng, action, links, fragile if action in LOSES_DISK else nodes)
         if action in APPLICATION_ACTIONS:
             target = rng.choice(applications)
         fault = Fault(at_s, action, target, _draw_length_s(rng, action), _draw_value(rng, action))
-        strikes.append(Strike(fault, _draw_step(rng, action)))
+        strikes.append(Strike(fault, _draw_moment(rng, action)))
     if rng.random() < 0.4:
         until_s = max((strike.fault.at_s for strike in strikes), default=busy_times[-1]) + 0.3
         loss = rng.choice((0.01, 0.01, 0.1, 0.3))
-        strikes.append(Strike(Fault(0, "loss", EVERYTHING, round(until_s, 3), loss)))
+        strikes.append(Strike(Fault(0, "loss", EVERYTHING, round(until_s, 3), loss), ON_TIME))
     return tuple(strikes)
 
 
@@ -95,6 +108,13 @@ def _draw_value(rng: Random, action: str) -> float:
         case "corrupt":
             return rng.choice((0, 1))
     return 0
+
+
+def _draw_moment(rng: Random, action: str) -> Moment:
+    cue = rng.choice(CUES) if rng.random() < 0.6 else None
+    lag_ns = round(log_uniform(rng, 10 * US, 5 * MS)) if cue else 0
+    step = _draw_step(rng, action) if cue is None or rng.random() < 0.3 else None
+    return Moment(cue, lag_ns, step, PATIENCE_NS)
 
 
 def _draw_step(rng: Random, action: str) -> Step | None:

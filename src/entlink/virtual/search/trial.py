@@ -13,17 +13,15 @@ from msgspec import Struct
 from entlink.audit import records
 from entlink.audit.report import Report
 from entlink.model.names import order_name
-from entlink.model.time import MS
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.search import checks
 from entlink.virtual.search.case import Case, Meddling, Request
 from entlink.virtual.search.checks import PROBE, Failure
 
-STEP_PATIENCE_NS = 150 * MS
-"""How long a fault waits for its victim to reach the step at which it should strike."""
 MAX_CPU_S = 10
 """A hundred times what a case needs."""
+_PEER_COMPLAINTS = ("entlink.client", "entlink.wire")
 
 Trace = Callable[[int, str, str], None]
 
@@ -79,7 +77,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
 def _play(cluster: Cluster, case: Case) -> None:
     """Run until the last order is placed and the last fault is over."""
     for strike in case.strikes:
-        cluster.faults.schedule(strike.fault, strike.step, STEP_PATIENCE_NS)
+        cluster.faults.schedule(strike.fault, strike.moment)
     for request in case.requests:
         requester = cluster.app(request.node, request.app)
         cluster.at(request.at_s, requester.post, _place, requester, request)
@@ -125,16 +123,23 @@ def _crash(error: BaseException) -> Failure:
 
 
 class _Alarms(logging.Handler):
-    """No fault in the model should make a process swallow an exception, or misread another."""
+    """No fault in the model should make a process swallow an exception, or misread another.
+
+    A node may hang up on a client only over a disk error that it has itself reported.
+    """
 
     def __init__(self, failures: list[Failure]) -> None:
         super().__init__(logging.WARNING)
         self._failures = failures
+        self._disk_errors: set[str] = set()
 
     def emit(self, record: logging.LogRecord) -> None:
+        facts = [str(arg) for arg in record.args or ()]
         if record.exc_info and record.exc_info[1]:
             self._failures.append(_crash(record.exc_info[1]))
-        elif record.name in ("entlink.client", "entlink.wire"):
+        elif record.name == "entlink.node":
+            self._disk_errors.update(facts)
+        elif record.name in _PEER_COMPLAINTS and self._disk_errors.isdisjoint(facts[-1:]):
             self._failures.append(Failure("protocol_error", record.getMessage()))
 
 
