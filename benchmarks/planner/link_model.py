@@ -258,6 +258,8 @@ class LinkModel:
         assert job.ready and len(halves) <= job.credit
         assert not job.terms.together or len(halves) == job.remaining
         self.costs.counts["commits"] += 1
+        assert halves[0] > job.newest
+        job.newest = halves[-1]
         self._take(halves)
         took_ns, delays = self._handover_ns(), self._delays
         away_ns = job.terms.hold_ns + delays.plan_ns

@@ -8,7 +8,7 @@ from entlink.model.time import MS, SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.fairness import Flow, Standing
 from entlink.planner.forecast import Forecast, Outlook
-from entlink.planner.interface import Job
+from entlink.planner.interface import Job, View
 from entlink.planner.pacing import TURN_AFTER_NS
 from entlink.planner.placement import Placement, Placer
 from entlink.planner.state import LinkState
@@ -40,6 +40,11 @@ class Verdict(NamedTuple):
     """The part of its risk that more time would not remove."""
 
 
+def _chance(forecast: Forecast, entry: Entry, outlook: Outlook) -> float:
+    in_time = 1 - outlook.risk(entry.reserve_ns)
+    return min(in_time * max(1 - forecast.miss_risk(entry) - MIN_ALLOWANCE, 0.0), MAX_CHANCE)
+
+
 class Admission:
     """Judges orders against one view of the link, and changes nothing."""
 
@@ -48,7 +53,12 @@ class Admission:
         self._forecast = forecast
         self._now = forecast.view.now
         self._placer = Placer(forecast, state.queue)
+        self._at_best: Forecast | None = None
         self._booked = state.pacer.needed(state.queue, self._now)
+
+    @property
+    def queued(self) -> int:
+        return len(self._state.queue)
 
     def judge(self, job: Job) -> Verdict:
         entry = self.entry(job)
@@ -64,7 +74,7 @@ class Admission:
 
     def entry(self, job: Job) -> Entry:
         life_ns = self._state.calibration.life_ns(job.terms.min_fidelity)
-        return Entry(job, life_ns, job.terms.mode == "keep", allowance=MIN_ALLOWANCE)
+        return Entry(job, life_ns, job.terms.mode == "keep", job.remaining, allowance=MIN_ALLOWANCE)
 
     def job(self, terms: Terms, flow: str = "", weight: float = 1.0) -> Job:
         """An order with these terms, as it would arrive now."""
@@ -73,11 +83,14 @@ class Admission:
         return Job("", flow, weight, terms, deadline, terms.pairs, terms.pairs)
 
     def idle_chance(self, terms: Terms) -> float:
-        """The chance of an order that finds the link empty."""
+        """The chance of an order that finds the link empty, and its messages at their fastest."""
+        if self._at_best is None:
+            view = View(self._now, [], self._now, [], *self._state.best_delays)
+            self._at_best = Forecast(self._state.source, view, self._state.shapes, None)
         entry = self.entry(self.job(terms))
         if self._impossible(entry):
             return 0.0
-        return self._chance(entry, self._forecast.alone(entry))
+        return _chance(self._at_best, entry, self._at_best.alone(entry))
 
     def _impossible(self, entry: Entry) -> Reason | None:
         terms = entry.job.terms
@@ -86,10 +99,6 @@ class Admission:
         if entry.stored and terms.together and terms.pairs > self._state.source.qubits:
             return Reason.TOO_FEW_QUBITS
         return None
-
-    def _chance(self, entry: Entry, outlook: Outlook) -> float:
-        in_time = 1 - outlook.risk(entry.reserve_ns)
-        return min(in_time * (1 - self._forecast.miss_risk(entry) - MIN_ALLOWANCE), MAX_CHANCE)
 
     def _judge(self, entry: Entry) -> Verdict:
         state, job, terms = self._state, entry.job, entry.job.terms
@@ -102,12 +111,12 @@ class Admission:
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence)
-        chance = self._chance(entry, placement.outlook)
+        chance = _chance(self._forecast, entry, placement.outlook)
         competes = entry.stored or state.pacer.is_short(job)
         reason = None
         if chance < terms.confidence:
             entry.reserve_ns = 0.0
-            chance = self._chance(entry, placement.outlook)
+            chance = _chance(self._forecast, entry, placement.outlook)
             if chance >= terms.confidence:
                 reason = Reason.OVER_SHARE
             elif self.idle_chance(terms) < terms.confidence:
@@ -200,7 +209,10 @@ class Admission:
         placer = Placer(self._forecast, queue)
         for probe in self._probes([flow for flow, _ in standing.underserved]):
             confidence = probe.job.terms.confidence
-            if self._chance(probe, placer.place(probe, 1 - confidence).outlook) < confidence:
+            if (
+                _chance(self._forecast, probe, placer.place(probe, 1 - confidence).outlook)
+                < confidence
+            ):
                 return True
         return False
 

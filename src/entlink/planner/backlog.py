@@ -14,6 +14,8 @@ class Entry:
     life_ns: int
     """How long a pair stays good enough for it."""
     stored: bool
+    first_remaining: int = 0
+    """How many pairs it lacked when this planner took it on."""
     linger_ns: int = 0
     """How long its one-by-one pairs may wait for each other, to share a commit."""
     reserve_ns: float = 0.0

@@ -9,8 +9,8 @@ from entlink.planner.backlog import Entry
 from entlink.planner.interface import Decision, View
 from entlink.planner.physics import Source
 
-WARM_DROP_FRACTION = 0.12
-"""A warm memory drops, with each half that expires, those in this last part of their life."""
+WARM_TICK_NS = 12 * MS
+"""A warm memory drops, with each half that expires, those that would within about this long."""
 LEFTOVER_COST = 0.1
 """The successes that a qubit may forgo by carrying a leftover half to an order further back."""
 MIN_TICK_NS = MS // 2
@@ -46,7 +46,7 @@ class Dispatcher:
             wanted = min(job.remaining, job.credit) if job.ready else job.remaining
             if (job.terms.together and wanted < job.remaining) or job.deadline < too_late:
                 continue
-            start = bisect_right(self._free, self._oldest_usable(entry.life_ns))
+            start = bisect_right(self._free, max(self._oldest_usable(entry.life_ns), job.newest))
             if (self.head or measuring) and not self._harmless(entry):
                 start = len(self._free)
             halves = self._free[start : start + wanted]
@@ -88,21 +88,25 @@ class Dispatcher:
         if not head.job.terms.together:
             decision.report_within_ns = head.linger_ns
         else:
+            patience_ns = max(patience_ns, head.job.terms.deadline_ns // 40)
             within_ns = min(patience_ns, head.life_ns - 2 * self._view.slow_handover_ns)
             decision.report_within_ns = within_ns if within_ns * source.full_rate > 0.7 else 0
         return decision
 
     def _keep_warm(self, life_ns: int, patience_ns: int) -> None:
         decision, free = self.decision, self._free
-        oldest = self._oldest_usable(life_ns)
+        oldest, tick_ns = (
+            self._oldest_usable(life_ns),
+            min(max(WARM_TICK_NS, life_ns // 8), life_ns // 2),
+        )
         if free and free[0] <= oldest:
-            stale = bisect_right(free, oldest + int(life_ns * WARM_DROP_FRACTION))
+            stale = bisect_right(free, oldest + tick_ns)
             decision.drop, free = free[:stale], free[stale:]
         if free:
             self._wake_when_stale(free[0], life_ns)
         decision.stock = self._source.qubits
         decision.report_at = NEVER
-        decision.report_within_ns = min(patience_ns, life_ns // 4)
+        decision.report_within_ns = min(max(patience_ns, tick_ns // 2), life_ns // 2)
 
     def _harmless(self, entry: Entry) -> bool:
         """Whether it may take leftovers out of turn: the qubits must be back before they matter."""
@@ -113,10 +117,13 @@ class Dispatcher:
 
     def _oldest_usable(self, life_ns: int) -> int:
         """A half made after this time can still be handed over."""
-        return self._view.now + self._view.slow_handover_ns - life_ns
+        return self._view.now - usable_life_ns(life_ns, self._view.slow_handover_ns)
 
     def _wake_when_stale(self, half: int, life_ns: int) -> None:
-        stale_at = max(half + life_ns - self._view.slow_handover_ns, self._view.now + MIN_TICK_NS)
+        stale_at = max(
+            half + usable_life_ns(life_ns, self._view.slow_handover_ns),
+            self._view.now + MIN_TICK_NS,
+        )
         self.decision.wake_at = min(self.decision.wake_at, stale_at, NEVER)
 
     def _crowded(self, halves: int) -> bool:
@@ -144,6 +151,14 @@ class Dispatcher:
             doomed += 1
         # Wait until the first has nearly expired: more will have joined it by then.
         return doomed if doomed and halves[0] - oldest < entry.life_ns // 5 else 0
+
+
+def usable_life_ns(life_ns: int, slow_handover_ns: int) -> int:
+    """Up to what age a half is committed.
+
+    When hand-overs get so slow that no half would be safe, a fresh one is still the best hope.
+    """
+    return max(life_ns - slow_handover_ns, life_ns // 3)
 
 
 def earliest_completion(view: View) -> int:

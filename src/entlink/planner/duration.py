@@ -12,6 +12,7 @@ MIN_SKEW = 0.1
 """Less would need long series. Rounding skew up only thickens the late tail."""
 NEGLIGIBLE = 1e-9
 _PRECISION = 1e-10
+_MAX_TERMS = 256
 
 
 class Duration(NamedTuple):
@@ -61,11 +62,12 @@ class Duration(NamedTuple):
 
     def quantile(self, risk: float) -> float:
         """A time that is exceeded with a chance of at most `risk`, and not much less."""
-        spread = max(math.sqrt(self.variance), 1e-9 * self.mean)
-        low, high = self.mean - 4 * spread, self.mean + spread
-        while self.exceeds(high) > max(risk, NEGLIGIBLE):
-            low, high = high, high + 2 * (high - self.mean)
-        while high - low > spread / 32 + 1e-9 * abs(high):
+        if self.variance <= 0:
+            return self.mean
+        spread = math.sqrt(self.variance)
+        # By Cantelli's inequality, whatever the distribution.
+        low, high = self.mean - 4 * spread, self.mean + spread / math.sqrt(max(risk, NEGLIGIBLE))
+        for _ in range(math.ceil(math.log2(32 * (4 + 1 / math.sqrt(max(risk, NEGLIGIBLE)))))):
             middle = (low + high) / 2
             low, high = (middle, high) if self.exceeds(middle) > risk else (low, middle)
         return high
@@ -106,10 +108,11 @@ def _upper_gamma(a: float, x: float) -> tuple[float, float]:
         return float(x < a), edge
     if x < a + 4:
         term = total = 1 / a
-        while term > total * _PRECISION:
-            a += 1
-            term *= x / a
+        for i in range(1, _MAX_TERMS):
+            term *= x / (a + i)
             total += term
+            if term < total * _PRECISION:
+                break
         return max(1 - edge * total, 0.0), edge
     # Legendre's continued fraction, from the inside out.
     fraction, base = 0.0, x + 1 - a

@@ -66,6 +66,8 @@ class Flows:
             if flow is not own and now - flow.last_seen < FORGET_AFTER_NS
         ]
         weights = weight + sum(flow.weight for flow in others)
+        if booked and all(flow.terms.mode == "keep" for flow in others):
+            weights += 1  # for whoever placed the measured orders, long ago
         demand = own.demand * demand_fade if own else 0.0
         total = booked + demand + sum(flow.demand for flow in others) * demand_fade
         usage_ns = (own.usage_ns * usage_fade if own else 0.0) + cost_ns
@@ -80,8 +82,7 @@ class Flows:
                 underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
         underserved.sort(key=lambda pair: pair[0].usage_ns / pair[0].weight)
         share = weight / weights
-        greedy = demand > min(share, max(1 - booked, 0.0) / 2 if booked else 1.0)
-        return Standing(share, greedy, total > 1, underserved)
+        return Standing(share, demand > share, total > 1, underserved)
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
+from entlink.planner.dispatch import usable_life_ns
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
@@ -15,6 +16,8 @@ BASE_MISS = 0.0005
 """The chance allowed to every order for a message or a process that is unusually late."""
 SLOW_HANDOVER_SHARE = 0.01
 """How many hand-overs are slower than `View.slow_handover_ns`."""
+MAX_WINDOW_NS = SECOND // 5
+"""The protocol gives no hand-over longer than this."""
 MAX_CACHED_SHAPES = 512
 MAX_HOLD_GROUPS = 4
 _SAFE_SIGMAS = 12
@@ -128,12 +131,15 @@ class Forecast:
         if not entry.stored:
             return BASE_MISS
         terms = entry.job.terms
-        window = min(entry.life_ns - entry.linger_ns, SECOND // 5)
-        # Hand-over times have a long tail. Take it to fall with the fourth power.
-        miss = SLOW_HANDOVER_SHARE * min(self._slow / max(window, 1), 1.0) ** 4
+        window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
+        # Hand-over times have a long tail. Take it to fall with the third power.
+        miss = SLOW_HANDOVER_SHARE * (self._slow / window) ** 3
+        miss = min(max(miss, (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
-            miss += SLOW_HANDOVER_SHARE * min(terms.pairs * self._slow / max(window, 1) / 3, 1.0)
-            return BASE_MISS + miss
+            oldest = max(entry.life_ns - usable_life_ns(entry.life_ns, self._slow), 1)
+            marginal = min(terms.pairs * oldest / window / 6, 1.0)
+            miss += marginal * SLOW_HANDOVER_SHARE * (self._slow / oldest) ** 3
+            return min(BASE_MISS + miss, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
         return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
 
@@ -154,7 +160,7 @@ class Forecast:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
             return False, job.remaining, qubits, 0
-        usable_ns = entry.life_ns - self._slow - self._hop
+        usable_ns = usable_life_ns(entry.life_ns, self._slow) - self._hop
         if job.terms.together or usable_ns <= 0:
             return True, job.remaining, qubits, usable_ns
         return False, job.remaining, qubits, self.occupied_ns(entry) + entry.linger_ns * 2 // 3
@@ -192,7 +198,9 @@ class Forecast:
             return self._heads[entry]
         now, shape = self.view.now, self._shape(entry)
         together, pairs, qubits, time_ns = shape
-        usable_ns = entry.life_ns - self._slow - (0 if entry.job.ready else self._hop * 3)
+        usable_ns = usable_life_ns(entry.life_ns, self._slow) - (
+            0 if entry.job.ready else self._hop * 3
+        )
         usable = halves[bisect_right(halves, now - usable_ns) :]
         if len(usable) >= pairs:
             return INSTANT, usable[pairs:]

@@ -13,7 +13,8 @@ from entlink.planner.state import Fading
 
 MAX_CACHED_TERMS = 64
 FULL_ANSWERS_PER_S = 5
-"""Beyond this rate a link's refusals carry one counter-offer, so that a flood stays cheap."""
+SHORT_QUEUE = 12
+"""Beyond either, a refusal carries one counter-offer, so that it stays cheap."""
 LOWEST_FIDELITY = 0.51
 """At one half a Werner pair is no longer entangled."""
 MAX_STRETCH = 100
@@ -33,7 +34,7 @@ class Refusals:
 
     def explain(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         self._rate.add(1, now)
-        thorough = self._rate.value(now) <= FULL_ANSWERS_PER_S
+        thorough = self._rate.value(now) <= FULL_ANSWERS_PER_S and admission.queued <= SHORT_QUEUE
         offerer = _Offerer(admission, job)
         if verdict.reason in _NEVER_ADMITTED:
             offers = offerer.verified(self._variants(admission, job.terms), thorough)

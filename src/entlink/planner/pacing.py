@@ -14,7 +14,8 @@ MAX_DEBT_NS = SECOND // 2
 MAX_CREDIT_NS = 2 * SECOND
 TURN_AFTER_NS = SECOND
 """Measured orders that are owed time, and get no gap for this long, interrupt stored ones."""
-MAX_BATCH_NS = 1 << 32  # about 4.3 s
+MAX_BATCH_NS = 3 * SECOND
+FIRST_BATCH_NS = SECOND // 2
 MIN_BATCH_NS = 1 << 21
 FULL_WEIGHT = 1 << 16
 SHORT_NS = 2 * SECOND
@@ -37,13 +38,11 @@ class Pacer:
     def needed(self, queue: list[Entry], now: int) -> float:
         """The fraction of the link that the measured orders need, with slack.
 
-        Beside long orders, short ones count as competition and not as need.
+        Short ones need no pace: their place in the queue protects them.
         """
         jobs = [entry.job for entry in queue if not entry.stored and not entry.stalled]
-        if not jobs:
-            return 0.0
-        paced = [job for job in jobs if not self.is_short(job)] or jobs
-        return min(max(sum(self._pace_of(job, now) for job in paced), MIN_PACE), 1.0)
+        pace = sum(self._pace_of(job, now) for job in jobs if not self.is_short(job))
+        return min(max(pace, MIN_PACE), 1.0) if jobs else 0.0
 
     def is_short(self, job: Job) -> bool:
         return job.terms.pairs < SHORT_NS * self._rate
@@ -87,7 +86,10 @@ class Pacer:
             in_front &= entry is not head
             if not entry.stored and not entry.stalled:
                 first = job.remaining if in_front else max(job.remaining - entry.turn_until, 0)
-                shares.append(Share(job, self._weights[job], first, batch_ns(job, now)))
+                batch = batch_ns(job, now)
+                if job.remaining == entry.first_remaining and not self.is_short(job):
+                    batch = min(batch, FIRST_BATCH_NS)  # show that it runs
+                shares.append(Share(job, self._weights[job], first, batch))
         return shares
 
     def _weigh(self, jobs: list[Job], now: int) -> None:

@@ -8,8 +8,8 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.planner.admission import MAX_ALLOWANCE, Admission, Verdict
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import Dispatcher, earliest_completion
-from entlink.planner.duration import Duration, stages
-from entlink.planner.forecast import Forecast, Shape, Storing
+from entlink.planner.duration import stages
+from entlink.planner.forecast import Forecast, Storing
 from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
 from entlink.planner.pacing import batch_ns
@@ -32,7 +32,6 @@ class Planner:
     def __init__(self, calibration: Calibration) -> None:
         self._state = LinkState(calibration)
         self._refusals = Refusals(calibration.fidelity, calibration.qubits)
-        self._shapes: dict[Shape, Duration] = {}
         self._storing: Storing | None = None
         self._regret = Fading(WARM_WINDOW_NS)
         self._warm_life_ns = 0
@@ -88,7 +87,9 @@ class Planner:
         return decision
 
     def _forecast(self, view: View) -> Forecast:
-        return Forecast(self._state.source, view, self._shapes, self._storing)
+        state = self._state
+        state.best_delays = min(state.best_delays, (view.handover_ns, view.slow_handover_ns))
+        return Forecast(state.source, view, state.shapes, self._storing)
 
     def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         if verdict.reason is None:

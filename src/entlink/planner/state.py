@@ -3,11 +3,16 @@
 import math
 
 from entlink.model.physics import Calibration
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.planner.backlog import Entry
+from entlink.planner.duration import Duration
 from entlink.planner.fairness import Flows
+from entlink.planner.forecast import Shape
 from entlink.planner.pacing import Pacer
 from entlink.planner.physics import Source
+
+NORMAL_HANDOVER_NS = 1_300_000
+FIBRE_NS_PER_KM = 5_000
 
 
 class Fading:
@@ -30,6 +35,10 @@ class LinkState:
         self.calibration = calibration
         self.source = Source(calibration)
         self.queue: list[Entry] = []
+        self.shapes: dict[Shape, Duration] = {}
+        usual_ns = NORMAL_HANDOVER_NS + int(2 * calibration.km * FIBRE_NS_PER_KM)
+        self.best_delays = (usual_ns, 2 * usual_ns + MS // 2)
+        """The usual and the slow hand-over time when nothing is in trouble."""
         self.flows = Flows()
         self.pacer = Pacer(self.source.full_rate)
         self.busy = Fading(3 * SECOND)

@@ -1,0 +1,70 @@
+"""How a modest application fares beside each kind of rival, on a 20-qubit link.
+
+python benchmarks/planner/fairness.py [--seconds 300]
+"""
+
+import argparse
+from random import Random
+
+from calibration import hardware, poisson
+from link_model import Request
+from replay import Trial, play_all
+
+from entlink.model.orders import Terms
+
+SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)
+MODEST_PER_S = 2
+RIVALS: dict[str, list[tuple[Terms, float]]] = {
+    "none": [],
+    "a flood of the same orders": [(SENSING, 58)],
+    "a flood with 5 s deadlines": [(Terms("keep", 8, 0.9, 5000, True, 5), 58)],
+    "a flood of large one-by-one orders": [(Terms("keep", 100, 0.9, 3000, False, 5), 6)],
+    "a flood of short measured orders": [(Terms("measure", 100, 0.9, 10_000), 6)],
+    "tiny urgent orders": [(Terms("keep", 1, 0.9, 40, False, 5), 500)],
+    "holding 8 qubits for 100 ms": [(Terms("keep", 8, 0.9, 1000, True, 100), 30)],
+    "holding 8 qubits for 1 s": [(Terms("keep", 8, 0.9, 1000, True, 1000), 5)],
+    "holding single qubits for 10 s": [(Terms("keep", 1, 0.9, 1000, False, 10_000), 5)],
+    "booking 15% for 3 hours, again and again": [(Terms("measure", 324_000, 0.9, 10.8e6), 1)],
+    "a flood, and two that hold for 100 ms": [
+        (SENSING, 50),
+        (Terms("keep", 4, 0.9, 500, False, 100), 2),
+        (Terms("keep", 2, 0.9, 120, True, 100), 2),
+    ],
+}
+
+
+def served(requests: list[Request], flow: str) -> float:
+    own = [request for request in requests if request.flow.startswith(flow)]
+    return sum(request.fulfilled for request in own) / max(len(own), 1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=300)
+    seconds, link, trials = parser.parse_args().seconds, hardware(20, 20, 80), []
+    for rivals in RIVALS.values():
+        rng = Random(1)
+        requests = poisson(rng, "modest", SENSING, MODEST_PER_S, seconds)
+        for i, (terms, rate) in enumerate(rivals):
+            requests += poisson(rng, f"rival{i}", terms, rate, seconds)
+        trials.append(Trial(link, requests, seconds))
+    rng = Random(2)
+    weighted = [poisson(rng, flow, SENSING, 30, seconds) for flow in ("heavy", "light")]
+    for request in weighted[0]:
+        request.weight = 3
+    *trials, floods = play_all([*trials, Trial(link, [*weighted[0], *weighted[1]], seconds)])
+    print("| Rival | Modest orders fulfilled | Rival's pairs a second | Kept, in all |")
+    print("|---|---|---|---|")
+    for name, trial in zip(RIVALS, trials, strict=True):
+        pairs = sum(r.pairs for r in trial.requests if r.flow != "modest") / seconds
+        ended = [r for r in trial.requests if r.admitted and r.ended]
+        kept = sum(r.fulfilled for r in ended) / len(ended)
+        print(f"| {name} | {served(trial.requests, 'modest'):.1%} | {pairs:.0f} | {kept:.1%} |")
+    ratio = served(floods.requests, "heavy") / served(floods.requests, "light")
+    total = sum(r.fulfilled for r in floods.requests) / seconds
+    print(f"\nTwo floods with weights 3 and 1 are served {ratio:.2f} to 1, {total:.1f} a second.")
+    print("Slowest admit:", max(max(t.costs.admit_ns) for t in trials) // 1000, "us")
+
+
+if __name__ == "__main__":
+    main()
