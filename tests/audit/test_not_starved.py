@@ -138,3 +138,19 @@ def test_a_measured_order_survives_a_restart_if_its_deadline_allows(run, pairs, 
     run.fault("kill", "a", 2, 8)
     run.end(8 * SECOND, name, "failed", "link_down")
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("stall_ms", "reason", "found"),
+    [
+        (3, "deadline", {"chances_overstated"}),
+        (5, "deadline", set()),
+        (1, "handover_missed", set()),
+    ],
+)
+def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, reason, found):
+    for i in range(9):
+        t = SECOND + i * 300 * MS
+        run.failed_order(t, reason=reason)
+        run.history.append(r.Frozen(t + 50 * MS, "*", "*", t + (50 + stall_ms) * MS))
+    assert run.found() == found

@@ -222,3 +222,26 @@ def test_an_order_that_nobody_submitted(run):
     run.sensing_order()
     run.drop(r.Submitted)
     assert run.found() == {"unknown_order"}
+
+
+def test_a_receiver_cannot_know_the_outcome_once_both_disks_are_lost(run):
+    run.sensing_order()
+    run.change(r.Outcome, "b", t=3 * SECOND, state="unconfirmed")
+    run.fault("wipe", "a", 1.1, 1.2)
+    assert run.found() == {"needless_unconfirmed"}
+    run.fault("wipe", "b", 1.1, 1.2)
+    assert run.found() == set()
+
+
+def test_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(run):
+    name = run.sensing_order()
+    got = run.find(r.Stored, "b")
+    run.history += [
+        r.Killed(5 * SECOND, "b", "x"),
+        r.Resumed(6 * SECOND, "b", "x", name, 0),
+        r.Lost(6 * SECOND, "b", "x", name, got.prefix, got.seqs, got.bells),
+    ]
+    run.fault("rollback", "a", 2, 3)
+    assert "false_fulfilment" in run.found()
+    run.fault("wipe", "b", 2, 3)
+    assert "false_fulfilment" not in run.found()

@@ -4,10 +4,13 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from entlink.audit.disruptions import Disruptions, applications
+from entlink.audit.links import MS
 from entlink.audit.report import Findings, Kind
 from entlink.audit.stories import Story
 
 SIGNIFICANCE = 1e-6
+BRIEF_SHARE = 0.02
+"""Applications that stand still for less of an order's deadline hardly change its chance."""
 
 
 def check_chances(
@@ -48,4 +51,11 @@ def _is_fair_trial(story: Story, ended: int, disruptions: Disruptions) -> bool:
     if any(disruptions.killed(who, story.submitted, ended) for who in applications(story)):
         return False
     start, end = clocks.earliest(story.submitted), clocks.latest(ended)
-    return not any(spells.touch(start, end) for spells in disruptions.trouble(story))
+    on_link, *idleness = disruptions.trouble(story)
+    if on_link.touch(start, end):
+        return False
+    assert story.terms is not None and story.verdict is not None
+    if story.verdict.reason == "handover_missed":  # which the briefest stall can cause
+        return not any(spells.touch(start, end) for spells in idleness)
+    idle_ns = max((spells.length_within(start, end) for spells in idleness), default=0)
+    return idle_ns <= BRIEF_SHARE * story.terms.deadline_ms * MS

@@ -86,7 +86,7 @@ class Disruptions:
         return Spells(spells)
 
     def trouble(self, story: Story) -> Iterator[Spells]:
-        """When the link or the applications were not running normally."""
+        """When the link, and then each of the applications, was not running normally."""
         yield self._on_link(story.link, only_blocking=False)
         yield from self._idleness(story)
 

@@ -100,7 +100,9 @@ def _check_single(
     for told in reports:
         if told.state == "failed" and not told.reason:
             findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
-        elif told.state == "unconfirmed" and not disruptions.killed(who, story.submitted, told.at):
+        elif told.state == "unconfirmed" and not (
+            disruptions.killed(who, story.submitted, told.at) or disruptions.history_lost(story)
+        ):
             detail = "reported unconfirmed, though the requesting client was not lost"
             findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
 
@@ -136,7 +138,9 @@ def _check_fulfilment(
     if told is None:
         return
     if story.shared < story.terms.pairs:
-        if _records_may_be_missing(story, told.at, disruptions):
+        if _records_may_be_missing(story, told.at, disruptions) or _was_offered_again(
+            story, disruptions
+        ):
             findings.doubt(Doubt.ORDER_RECORDS)
         else:
             detail = f"fulfilled, but both ends got only {story.shared} of {story.terms.pairs}"
@@ -155,6 +159,16 @@ def _check_fulfilment(
             findings.violation(Kind.FALSE_FULFILMENT, detail, story.name)
         elif latest > 0:
             findings.doubt(Doubt.TIMING)
+
+
+def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
+    """Whether both ends did get every pair, before the loss of both disks undid the record of it.
+
+    A new client is then told that the pairs which its predecessor had are lost.
+    """
+    assert story.terms is not None
+    handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
+    return len(handed) >= story.terms.pairs and disruptions.history_lost(story)
 
 
 def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) -> bool:
