@@ -51,6 +51,8 @@ def test_a_lazy_message_is_acknowledged_only_with_the_next_keepalive(network, pa
     network.dialer.channel.send(Note(0), pace)
     network.run(4 * SECOND)
     assert counts(network) == (copies, 0) and len(network.listener.received) == bool(copies)
+    network.run(6 * SECOND + MS)
+    assert network.listener.numbers == [0] and network.dialer.channel.backlog == 0
     network.run(60 * SECOND)
     assert counts(network) == (copies + 1, 1) and network.listener.numbers == [0]
 
