@@ -161,8 +161,10 @@ class Injector:
 
     def _after_kill(self, fault: Fault, victim: Process) -> None:
         match fault.action, victim:
-            case "power_cut" | "power_cut_station", NodeProcess() | StationProcess():
+            case "power_cut", NodeProcess():
                 victim.lose_power()
+            case "power_cut_station", StationProcess():
+                victim.lose_power(wall_clock_error_ns=round(fault.value * MS))
             case "wipe", NodeProcess():
                 victim.disk.wipe()
                 victim.clock = victim.new_clock()

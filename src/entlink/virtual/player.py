@@ -41,7 +41,9 @@ class Habits(Struct, frozen=True):
     measure: float = 0
     """The chance that it flips its qubits and measures them along Z, and does not release them."""
     resumes: bool = True
-    """Whether, after a kill, it takes its measured orders over and retries its other open ones."""
+    """Whether, after a kill, it takes its measured orders over and asks about its other ones."""
+    retries: bool = True
+    """Whether it asks by placing them again, which is safe while the link has its history."""
 
 
 class Placed(NamedTuple):
@@ -95,7 +97,7 @@ class QuirkyPlayer(Player):
         for name, placed in list(notebook.open.items()):
             if name in notebook.cursors:
                 continue
-            if self._clock() < placed.submitted + placed.terms.deadline_ns:
+            if self.habits.retries and self._clock() < placed.submitted + placed.terms.deadline_ns:
                 self._place(placed)
             else:
                 del notebook.open[name]

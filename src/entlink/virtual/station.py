@@ -14,7 +14,6 @@ from entlink.virtual.process import Process, Step, Turn
 from entlink.virtual.timing import Timing
 
 WALL_CLOCK_NS = 1_800_000_000 * SECOND
-MAX_WALL_CLOCK_ERROR_NS = 3600 * SECOND
 
 
 class StationProcess(Process):
@@ -43,12 +42,11 @@ class StationProcess(Process):
         self.clock = Clock()
         self._darkness = 0
 
-    def lose_power(self) -> None:
-        """Follows a kill: the machine comes back with a wall clock that may be far off."""
+    def lose_power(self, wall_clock_error_ns: int) -> None:
+        """Follows a kill: the machine starts its monotonic clock anew."""
         self._boots += 1
         self._drift_ppb = self.new_clock().drift_ppb
-        error_ns = self.rng.randint(-MAX_WALL_CLOCK_ERROR_NS, MAX_WALL_CLOCK_ERROR_NS)
-        self._wall_clock_ns = WALL_CLOCK_NS + error_ns
+        self._wall_clock_ns = WALL_CLOCK_NS + wall_clock_error_ns
 
     def darken(self, change: int) -> None:
         """The fibre is dark while the changes add up to more than 0."""

@@ -15,7 +15,7 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.search.case import Case
 from entlink.virtual.search.draw import PERFECT_DECAY_MS
-from entlink.virtual.search.strikes import LOSES_DISK
+from entlink.virtual.search.strikes import both_disks_lost
 from entlink.wire import client_messages as wire
 
 PROBE = "probe"
@@ -89,7 +89,7 @@ def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
             and order.outcome == "failed"
             and not any(meddling.verb == "cancel" for meddling in request.meddling)
             and not gone & {f"{node}/{request.app}" for node in (request.node, request.peer)}
-            and not _both_disks_lost(case, order.link)
+            and not both_disks_lost(case.strikes, order.link)
         ):
             yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
 
@@ -169,11 +169,6 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
             answer.state == "unknown"
             and answer.order in acknowledged
             and case.retention_s >= DEFAULT_RETENTION_S
-            and not _both_disks_lost(case, links[answer.order])
+            and not both_disks_lost(case.strikes, links[answer.order])
         ):
             yield Failure("order_forgotten", detail)
-
-
-def _both_disks_lost(case: Case, link: str) -> bool:
-    losers = {strike.fault.target for strike in case.strikes if strike.fault.action in LOSES_DISK}
-    return losers >= set(link.split(":"))

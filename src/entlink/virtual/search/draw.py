@@ -15,7 +15,7 @@ from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.player import Habits
 from entlink.virtual.search.case import Case, Meddling, Request, Verb
-from entlink.virtual.search.strikes import draw_strikes, log_uniform, some_of
+from entlink.virtual.search.strikes import both_disks_lost, draw_strikes, log_uniform, some_of
 from entlink.virtual.timing import Span, Timing
 
 TOPOLOGIES = {("ab",): 14, ("ab", "bc"): 4, ("ab", "ac"): 1, ("ab", "bc", "ac"): 1}
@@ -37,11 +37,13 @@ def draw_case(seed: int) -> Case:
     links = tuple(_draw_link(rng, *ends) for ends in topology)
     nodes = sorted(set("".join(topology)))
     apps = ("x", "y")[: rng.choice((1, 1, 2))]
-    habits = {f"{node}/{app}": _draw_habits(rng) for node in nodes for app in apps}
+    everyone = [f"{node}/{app}" for node in nodes for app in apps]
     seconds = log_uniform(rng, 0.1, 2) if rng.random() < 0.85 else rng.uniform(3, 8)
     idle_s = rng.choice((0, 0, 0, log_uniform(rng, 1, 100)))  # in which clocks drift apart
     times = sorted(round(idle_s + rng.uniform(0, seconds), 4) for _ in range(rng.randint(2, 14)))
-    strikes = draw_strikes(rng, links, list(habits), times)
+    strikes = draw_strikes(rng, links, everyone, times)
+    retries = not any(both_disks_lost(strikes, link.name) for link in links)
+    habits = {who: _draw_habits(rng, retries) for who in everyone}
     healed_s = max((strike.fault.until_s for strike in strikes), default=0)
 
     shapes, meddlesome = some_of(rng, SHAPES), rng.choice((0, 0.2, 0.6))
@@ -108,7 +110,7 @@ def _draw_meddling(rng: Random) -> Meddling:
     return Meddling(after_s, rng.choice(_VERBS), by_receiver)
 
 
-def _draw_habits(rng: Random) -> Habits:
+def _draw_habits(rng: Random, retries: bool) -> Habits:
     return Habits(
         dawdle=rng.choice((0, 0, 0, 0.1, 0.7)),
         dawdle_ns=rng.choice((2, 30, 400)) * MS,
@@ -116,6 +118,7 @@ def _draw_habits(rng: Random) -> Habits:
         hoard=rng.choice((0, 0, 0, 0.3)),
         measure=rng.choice((0, 0.5, 1)),
         resumes=rng.random() < 0.8,
+        retries=retries,
     )
 
 

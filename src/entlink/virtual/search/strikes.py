@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from random import Random
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from entlink.audit import records
 from entlink.model.time import MS, US
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
@@ -12,6 +14,7 @@ from entlink.scenario import Link
 from entlink.virtual.injector import (
     APPLICATION_ACTIONS,
     NODE_ACTIONS,
+    NODE_KILLS,
     ON_TIME,
     STATION_ACTIONS,
     Moment,
@@ -51,6 +54,11 @@ def some_of(rng: Random, options: Sequence[T]) -> list[T]:
     return rng.sample(options, rng.randint(1, len(options)))
 
 
+def both_disks_lost(strikes: Sequence[Strike], link: str) -> bool:
+    losers = {strike.fault.target for strike in strikes if strike.fault.action in LOSES_DISK}
+    return losers >= set(link.split(":"))
+
+
 def draw_strikes(
     rng: Random, links: Sequence[Link], applications: Sequence[str], busy_times: Sequence[float]
 ) -> tuple[Strike, ...]:
@@ -73,7 +81,19 @@ def draw_strikes(
         until_s = max((strike.fault.at_s for strike in strikes), default=busy_times[-1]) + 0.3
         loss = rng.choice((0.01, 0.01, 0.1, 0.3))
         strikes.append(Strike(Fault(0, "loss", EVERYTHING, round(until_s, 3), loss), ON_TIME))
-    return tuple(strikes)
+    return tuple(_within_known_limits(strike, strikes) for strike in strikes)
+
+
+def _within_known_limits(strike: Strike, strikes: Sequence[Strike]) -> Strike:
+    """If both ends restart too, nobody can tell that a station came back with a wrong wall clock.
+
+    Open orders may then fail early, as docs/guarantees.md says.
+    """
+    fault = strike.fault
+    killed = {other.fault.target for other in strikes if other.fault.action in NODE_KILLS}
+    if fault.action == "power_cut_station" and killed >= set(fault.target.split(":")):
+        return replace(strike, fault=replace(fault, value=0))
+    return strike
 
 
 def _draw_target(rng: Random, action: str, links: Sequence[Link], nodes: Sequence[str]) -> str:
@@ -105,6 +125,8 @@ def _draw_value(rng: Random, action: str) -> float:
             return round(log_uniform(rng, 1, 400), 1)
         case "rollback":
             return round(log_uniform(rng, 0.001, 3) if rng.random() < 0.7 else rng.uniform(1, 8), 4)
+        case "power_cut_station":
+            return round(rng.choice((-1, 1)) * log_uniform(rng, 10, 3_600_000))
         case "corrupt":
             return rng.choice((0, 1))
     return 0
