@@ -6,6 +6,7 @@ import select
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -149,3 +150,34 @@ def test_every_command_has_help(name, capsys):
         main([name, "--help"])
     assert exit_.value.code == 0
     assert f"usage: entlink {name}" in capsys.readouterr().out
+
+
+def test_up_stops_when_its_terminal_closes(layout):
+    terminal, side = os.openpty()
+    command = [sys.executable, "-m", "entlink", "up", "links.csv"]
+    with subprocess.Popen(command, stdout=side, stderr=side) as up:
+        try:
+            os.close(side)
+            with open(terminal) as lines:
+                assert any(line.startswith("Ready") for line in lines)
+            up.send_signal(signal.SIGHUP)
+            up.wait(PATIENCE_S)
+        finally:
+            up.kill()
+    assert locks.running(layout) == {}
+
+
+def test_sighup_makes_up_start_a_new_node(layout, spawn, tmp_path):
+    up = spawn("up", "links.csv")
+    await_ready(up)
+    (tmp_path / "more.csv").write_text(LINKS.replace("a,b,20", "b,c,20"))
+    assert main(["link", "add", "more.csv"]) == 0
+    up.send_signal(signal.SIGHUP)
+    eventually(lambda: link_state(layout, "c", "b") not in UNREADY_STATES)
+    assert up.poll() is None
+
+
+def test_the_manuals_example_runs(layout, capsys):
+    manual = (Path(__file__).parents[2] / "docs" / "operations.md").read_text()
+    exec(manual.partition("```python\n")[2].partition("```")[0], {})
+    assert "serving after" in capsys.readouterr().out

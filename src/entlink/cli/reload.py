@@ -30,9 +30,14 @@ def run(args: argparse.Namespace) -> int:
         node_config(network, node, load_keyring(layout, node))
     for station in running.keys() & network.stations.keys():
         station_configs(network, station, load_keyring(layout, station))
-    for pid in running.values():
+    supervised = {
+        part
+        for part, at in network.parts.items()
+        if running.keys() & {locks.supervisor_name(None), locks.supervisor_name(at.host)}
+    }
+    for name in running.keys() - supervised:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, control.RELOAD)
+            os.kill(running[name], control.RELOAD)
     print(f"Told {len(running)} processes to reload.")
     return 0
 

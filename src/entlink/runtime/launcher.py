@@ -31,7 +31,7 @@ class Launcher:
         self._loop = Loop()
         self._grace_s: float | None = None
         layout, host, options = owner.recv()
-        locks.claim(layout, f"{locks.SUPERVISOR_PREFIX}{host or 'all'}")
+        locks.claim(layout, locks.supervisor_name(host))
         options.schedule_file.unlink(missing_ok=True)
         self._fleet = Fleet(self._loop, layout, host, options)
         self._loop.watch(owner.fileno(), self._answer)

@@ -11,8 +11,11 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.files import PRIVATE, make_private_directory
 from entlink.runtime.layout import Layout
 
-SUPERVISOR_PREFIX = "supervisor."
 _FLOCK = struct.Struct("hhqqi4x")
+
+
+def supervisor_name(host: str | None) -> str:
+    return f"supervisor.{host or 'all'}"
 
 
 def claim(layout: Layout, name: str) -> None:

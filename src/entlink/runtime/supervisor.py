@@ -12,7 +12,7 @@ from typing import Concatenate, ParamSpec, Self, TypeVar, cast
 
 import msgspec
 
-from entlink.runtime import control, disks, files, linux
+from entlink.runtime import control, disks, files, linux, locks
 from entlink.runtime.control import PartOptions, Schedule, Status
 from entlink.runtime.disks import Snapshot
 from entlink.runtime.errors import NetworkError, NotReady
@@ -52,7 +52,7 @@ class Supervisor:
         record_truth: bool = True,
     ) -> None:
         self.layout = layout
-        self._schedule_file = layout.run / f"faults.{host or 'all'}.json"
+        self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
         self._lock = threading.RLock()
         ours, theirs = socket.socketpair()
         with theirs:
