@@ -65,6 +65,16 @@ def test_a_removed_link_leaves_the_dashboard(cluster, dashboard):
     assert dashboard.get("api/links/b:c")[0] == 404
 
 
+def test_it_carries_on_through_a_rotation_of_secrets(cluster, dashboard):
+    for phase in ("prepare", "switch", "retire"):
+        assert main(["rotate", phase, "-d", str(cluster.layout.directory)]) == 0
+        cluster.supervisor.reload()
+    cluster.kill_and_restart("a")
+    restarted_s = dashboard.json("api/network")["time_s"]
+    eventually(lambda: dashboard.json("api/network")["time_s"] > restarted_s + 0.5)
+    eventually(lambda: dashboard.get("healthz")[0] == 200)
+
+
 def test_it_serves_only_its_own_pages_and_only_locally(cluster, dashboard, capsys):
     address = urlsplit(dashboard.url)
     assert address.hostname == "127.0.0.1"
@@ -76,11 +86,12 @@ def test_it_serves_only_its_own_pages_and_only_locally(cluster, dashboard, capsy
     assert "between 0 and 65535" in capsys.readouterr().err
 
 
-def test_history_is_bounded(cluster, monkeypatch):
+def test_history_is_bounded_and_a_lost_network_file_is_logged_once(cluster, monkeypatch, caplog):
     monkeypatch.setattr(watch, "HISTORY_SAMPLES", 3)
 
     async def histories():
         watcher, seen = watch.Watcher(cluster.layout, 0.01, 2), {}
+        cluster.layout.network_file.unlink()
         running = asyncio.create_task(watcher.run())
         while len(seen) < 10:
             await asyncio.sleep(0.01)
@@ -92,3 +103,4 @@ def test_history_is_bounded(cluster, monkeypatch):
 
     seen = asyncio.run(histories())
     assert max(map(len, seen.values())) == 3
+    assert caplog.text.count("still watching the network as it was") == 1

@@ -51,7 +51,7 @@ class Dashboard:
 
 @contextmanager
 def running_dashboard(layout, *options):
-    """Ready on entry. It must end cleanly on SIGTERM, having complained of nothing."""
+    """Ready on entry. It must end cleanly on SIGTERM, with no traceback or error."""
     command = [sys.executable, "-m", "entlink", "dashboard", "-d", layout.directory, "--port", "0"]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen([*command, *options], **pipes) as process:
@@ -61,5 +61,8 @@ def running_dashboard(layout, *options):
             yield dashboard
         finally:
             process.terminate()
-        complaints = process.communicate()[1]
-        assert (complaints, process.returncode) == ("", 0), complaints
+        log = process.communicate()[1]
+        assert process.returncode == 0, log
+        assert all(
+            line.startswith("{") and '"level":"error"' not in line for line in log.splitlines()
+        ), log

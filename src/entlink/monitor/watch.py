@@ -137,7 +137,8 @@ class Watcher:
     def _follow_network_file(self) -> None:
         try:
             if (stamp := self._stamp()) != self._network_stamp:
-                self._network_stamp, network = stamp, load_network(self._layout)
+                self._network_stamp = stamp
+                network = load_network(self._layout)
                 self._watched, self._network = watched_nodes(self._layout, network), network
         except NetworkError as error:
             logger.error("still watching the network as it was: %s", error)

@@ -12,7 +12,7 @@ WIDTH = 96
 MEANINGS = {
     Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
     Reason.TOO_FEW_QUBITS: "the link has too few qubits to hold that many pairs at once",
-    Reason.HOPELESS: "even with nothing else to do, the link would too seldom finish it in time",
+    Reason.HOPELESS: "the link would too seldom finish it in time, even when idle",
     Reason.OVERLOADED: "the link had already promised too much to other orders",
     Reason.OVER_SHARE: "the link was contended, and this application had used up its share",
     Reason.LINK_DARK: "the station was heralding no photons",
@@ -75,7 +75,8 @@ def _fate(story: Story) -> Iterable[str]:
             yield f"It was refused{because}."
             yield from _advice(status.refusal, status.terms) if status.refusal else ()
         elif story.outcome == "failed":
-            yield f"It failed{because}. The link had made {made}."
+            yield f"It failed{because}."
+            yield f"The link had made {made}."
         elif status.committed >= status.terms.pairs:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:

@@ -56,8 +56,9 @@ export class Chart {
       const style = { "--colour": `var(--${colour})` };
       const points = (values) => values.map((value, i) => `${x(times[i])},${y(value)}`);
       const outline = [...points(high), ...points(low).reverse()].join(" ");
+      // A run starts with a dash, so that a lone value shows.
       const moves = points(high).map((point, i) =>
-        high[i] === null ? "" : `${high[i - 1] == null ? `M${point}` : ""}L${point}`,
+        high[i] === null ? "" : high[i - 1] == null ? `M${point}m-2,0h4` : `L${point}`,
       );
       if (this.filled) marks.push(svg("polygon", { points: outline, style }));
       marks.push(svg("path", { d: moves.join(""), style }));

@@ -19,6 +19,7 @@ export function arrange(nodes, links) {
   }
   alignLongestAxis(nodes);
   for (const axis of ["x", "y"]) spread(nodes, axis);
+  if (nodes[0].x > 0.5) for (const node of nodes) node.x = 1 - node.x; // names read left to right
 }
 
 function relax(nodes, links, maxMove) {

@@ -10,6 +10,7 @@ const NODE_REACH_PX = 9;
 const LINK_REACH_PX = 6;
 const DRAG_PX = 4;
 const CROWD = 60; // with fewer links, nothing needs to fade
+const LOUD_LINKS = 40; // with more in trouble, they fade too, and leave the eye to their nodes
 const LABELS = 14; // at the widest view of a crowd, besides those of trouble and the selection
 const LETTER_PX = 6.7;
 
@@ -87,13 +88,16 @@ export class NetworkMap {
     const { links } = this.#network;
     const top = Math.max(1, ...links.map((link) => link.fulfilled));
     const floor = crowded ? 0.17 * this.#view.zoom ** 0.4 : 0.6;
+    const isLoud = (link) => isTrouble(link) || link.state === "overloaded";
+    const volume = Math.min(1, LOUD_LINKS / links.filter(isLoud).length) ** 0.7;
     for (const link of links) {
       const load = link.fulfilled / top;
       // A long line would otherwise take more of the eye than a short one with the same traffic.
       const length = Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
       const weight = crowded ? Math.min(1, 0.15 / length) ** 0.7 : 1;
       const singled = near.has(link) || link.state === this.#only;
-      const loud = singled || isTrouble(link) || link.state === "overloaded";
+      const loud = singled || isLoud(link);
+      const strength = singled ? 1 : loud ? volume : Math.min(1, floor * weight + 0.9 * load);
       const faded = !singled && (this.#only || fadeOthers);
       const shape = set(this.#shapes.get(link), {
         x1: link.a.px,
@@ -101,7 +105,7 @@ export class NetworkMap {
         x2: link.b.px,
         y2: link.b.py,
         class: `${link.state}${link === this.#selected ? " chosen" : ""}`,
-        opacity: (loud ? 1 : Math.min(1, floor * weight + 0.9 * load)) * (faded ? 0.22 : 1),
+        opacity: faded ? 0.22 * strength : strength,
         "stroke-width": (crowded ? 0.8 : 2) + 1.8 * load + (loud ? 0.4 : 0),
       });
       if (loud) this.layers.links.append(shape);
@@ -122,8 +126,8 @@ export class NetworkMap {
       const clashes = (l) => Math.abs(l.x - x) < l.half + half + 4 && Math.abs(l.y - y) < 14;
       if (!placed.some(clashes)) placed.push({ node, x, y, half });
     }
-    const text = ({ node, x, y }) =>
-      svg("text", { x, y, class: near.has(node) ? "near" : isTrouble(node) ? node.state : "" }, node.name);
+    const look = (node) => (near.has(node) ? "near" : isTrouble(node) ? node.state : "");
+    const text = ({ node, x, y }) => svg("text", { x, y, class: look(node) }, node.name);
     this.layers.labels.replaceChildren(...placed.map(text));
   }
 

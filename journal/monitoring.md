@@ -1,0 +1,41 @@
+# Watching 400 nodes without slowing them
+
+The whole metro has four cores, and a node's cost is mostly wake-ups. Whatever watches it adds one
+wake-up a poll. Figures are CPU time from `benchmarks/monitor_cost.py`, 20 s each, on an idle metro,
+with the shared 32-core machine at a load average of about 25. The unwatched service used 0.290
+cores before and 0.291 after.
+
+| Polling | Added to the service | For each poll | The watcher |
+|---|---|---|---|
+| Open connections, 400 polls a second | 0.141 cores | 0.35 ms | 0.131 cores |
+| **Open connections, 100 polls a second** | 0.044 cores | 0.44 ms | 0.065 cores |
+| A new connection a poll, as `entlink status` does | | about 0.8 ms | about 1.5 ms a poll, with start-up |
+
+The last row is 0.52 s of the service's CPU in a 0.71 s run, less its idle use, over 400 nodes.
+
+Polling each node every second would take 7% of the budget, counting the watcher. So the default is
+a budget of 100 polls a second, 3%, and a small network still refreshes every second. A link that
+someone has opened is polled on demand, and viewers share that poll. I did not measure polling under
+load: the machine's noise was far larger than 0.04 cores.
+
+An HTTP endpoint in each node was not built. It would put a server in 400 processes that must start
+quickly, and a scrape's formatting on the data path.
+
+## Rates
+
+Polls are spread over the interval, and one can be late. Dividing a sum of counters by the watcher's
+own interval would then count a node twice in one sample and not at all in the next. Each node's
+rate is taken between its own two reports, on its own uptime, and the rates are added up.
+
+## The map
+
+Tidewater is a ring with random chords, so no layout untangles it. What I saw in screenshots of
+loaded runs:
+
+- Opacity by traffic alone left a mesh of long lines that hid the nodes. Fading long links more than
+  short ones, and making brightness linear in traffic, left the busy and troubled ones standing out.
+- The nodes' own `busy` is an instant. Orders last about 50 ms, so only 91 of 1,200 links were busy,
+  and the second busiest, at 8.5 orders a second, was labelled idle. The dashboard now also counts
+  a link that served since the last poll: 484 links at 2 s.
+- I had drawn all trouble at full strength. In a run in which 80 nodes stopped answering, their 500
+  links made the map one red mass. Past 40, troubled links fade too, and the nodes remain.
