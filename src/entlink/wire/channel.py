@@ -79,8 +79,9 @@ class Channel:
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
         self.wake_at = 0
-        """When to call `transmit` again, as of the last call."""
-        self._touched = True
+        """When to call `transmit` again, or 0 if something has happened since the last call."""
+        self.silent_since = NEVER
+        """Since when, as of the last `transmit`, an answer has been owed."""
         self.rejected = 0
         """Datagrams that were garbled, forged or from another session."""
         self.last_rejection = ""
@@ -111,7 +112,7 @@ class Channel:
 
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
-        return self._current.waiting_ns(now) if self._current else 0
+        return max(0, now - self._current.silent_since) if self._current else 0
 
     def receive(self, datagram: bytes, now: int) -> list[Any]:
         """The messages that a datagram completes. It may instead begin a new `session`."""
@@ -128,7 +129,7 @@ class Channel:
                 raise Rejected("there is no session")
             if self._current.is_repeat(number):
                 return []
-            self._touched = True
+            self.wake_at = 0
             return [self._decode(data) for data in self._current.receive(number, datagram, now)]
         except Rejected as cause:
             self.rejected += 1
@@ -147,44 +148,44 @@ class Channel:
             self.reset()
             return
         self._current.send(self._encode(message), pace)
-        self._touched = True
+        self.wake_at = 0
 
     def probe(self) -> None:
         """Ask for a prompt answer, which refreshes the clock bounds and `waiting_ns`."""
         if self._current:
             self._current.probe()
-            self._touched = True
+            self.wake_at = 0
 
     def repeat(self, sent_before: int) -> None:
         """Send unacknowledged messages once more, unless they last went at or after this time."""
         if self._current:
             self._current.repeat(sent_before)
-            self._touched = True
+            self.wake_at = 0
 
     def reset(self) -> None:
         """End the session. A new one follows."""
         self._current = None
         self.session = 0
         self._handshake.reset()
-        self._touched = True
+        self.wake_at = 0
 
     def transmit(self, now: int, out: list[Datagram]) -> None:
         """Append the datagrams that are due, and update `wake_at`."""
-        if not self._touched and now < self.wake_at:
+        if now < self.wake_at:
             return
-        self._touched = False
         datagrams = self._handshake.transmit(now)
         self.wake_at = self._handshake.wake_at
         if self._current:
             datagrams += self._current.transmit(now)
             self.wake_at = min(self.wake_at, self._current.wake_at)
+            self.silent_since = self._current.silent_since
         for datagram in datagrams:
             out.append((self.route, datagram))
 
     def _greeted(self, datagram: bytes, now: int) -> None:
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
-        self._touched = True
+        self.wake_at = 0
         if agreement:
             self._sessions_begun += 1
             self.session = self._sessions_begun

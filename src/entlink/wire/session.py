@@ -107,11 +107,11 @@ class Session:
     def repeat(self, sent_before: int) -> None:
         self._must_send |= self._last_unacknowledged_at < sent_before
 
-    def waiting_ns(self, now: int) -> int:
-        since = self._prompt_since
-        if not self._dials:
-            since = min(since, self.heard_at + self._keepalive_ns + KEEPALIVE_GRACE_NS)
-        return now - since if now > since else 0
+    @property
+    def silent_since(self) -> int:
+        if self._dials:
+            return self._prompt_since
+        return min(self._prompt_since, self.heard_at + self._keepalive_ns + KEEPALIVE_GRACE_NS)
 
     def is_repeat(self, number: int) -> bool:
         """Whether a datagram has arrived before, or is too old to tell."""
