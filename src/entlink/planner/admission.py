@@ -12,6 +12,7 @@ from entlink.planner.interface import Job, View
 from entlink.planner.pacing import TURN_AFTER_NS
 from entlink.planner.placement import Placement, Placer
 from entlink.planner.state import LinkState
+from entlink.planner.warmth import BUSY
 
 MAX_CHANCE = 0.999
 MIN_ALLOWANCE = 0.0005
@@ -102,17 +103,16 @@ class Admission:
 
     def _judge(self, entry: Entry) -> Verdict:
         state, job, terms = self._state, entry.job, entry.job.terms
-        work_ns = self._forecast.alone(entry).work.mean
+        work_ns = self._forecast.work(entry).mean
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
         standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
-        # A brief order that finds no stored one ahead need leave no room: the link would be idle.
-        yields = work_ns > TURN_AFTER_NS or any(other.stored for other in state.queue)
+        # A brief order that finds only long measured ones need leave no room: the link would be idle.
+        yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence)
         chance = _chance(self._forecast, entry, placement.outlook)
-        competes = entry.stored or state.pacer.is_short(job)
         reason = None
         if chance < terms.confidence:
             entry.reserve_ns = 0.0
@@ -128,7 +128,7 @@ class Admission:
         elif (
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
-            or (standing.greedy and competes and state.pacer.behind(self._now))
+            or (standing.greedy and state.pacer.competes(entry) and state.pacer.behind(self._now))
             or (yields and self._crowds_out(entry, placement, standing))
         ):
             reason = Reason.OVER_SHARE
@@ -149,11 +149,12 @@ class Admission:
     def _linger_ns(self, entry: Entry) -> int:
         """How long its pairs may wait to share a commit, at little cost in qubits or in life."""
         source, view = self._state.source, self._forecast.view
-        spare_life_ns = entry.life_ns * 3 // 4 - 2 * view.slow_handover_ns
+        slow_ns = max(view.slow_handover_ns, int(self._state.slowest_handover.value(self._now)))
+        spare_life_ns = entry.life_ns * 3 // 4 - 2 * slow_ns
         linger_ns = min(MAX_LINGER_NS, spare_life_ns, entry.job.terms.deadline_ns // 6)
         occupied_ns = self._forecast.occupied_ns(entry)
         least = source.throughput(source.qubits, occupied_ns)
-        least *= 0.95 if self._state.busy.value(self._now) > 0.6 else 0.8
+        least *= 0.96 if self._state.warmth.demand.value(self._now) > BUSY else 0.8
         while linger_ns * source.full_rate > 0.5:
             if source.throughput(source.qubits, occupied_ns + linger_ns * 2 / 3) >= least:
                 return linger_ns >> 18 << 18  # coarse, so that like orders share a forecast

@@ -8,11 +8,11 @@ from entlink.model.time import MS, NEVER
 from entlink.planner.backlog import Entry
 from entlink.planner.interface import Decision, View
 from entlink.planner.physics import Source
+from entlink.planner.warmth import Warm
 
-WARM_TICK_NS = 12 * MS
-"""A warm memory drops, with each half that expires, those that would within about this long."""
 LEFTOVER_COST = 0.1
 """The successes that a qubit may forgo by carrying a leftover half to an order further back."""
+MIN_PATIENCE_NS = 5 * MS
 MIN_TICK_NS = MS // 2
 
 
@@ -68,45 +68,39 @@ class Dispatcher:
             if not self._free and self._lacking >= self._source.qubits:
                 break
 
-    def finish(self, patience_ns: int, warm_life_ns: int = 0) -> Decision:
-        """Settle what is left. `patience_ns` is how stale the planner's knowledge may get.
-
-        With a `warm_life_ns`, keep the memory full of halves of that life for orders yet to come.
-        """
+    def finish(self, patience_ns: int, warm: Warm | None = None) -> Decision:
+        """Settle what is left. `patience_ns` is how long a success may go unreported."""
         decision, head, source = self.decision, self.head, self._source
-        if head is None and warm_life_ns:
-            self._keep_warm(warm_life_ns, patience_ns)
+        if head is None and warm:
+            self._keep_warm(warm, patience_ns)
             return decision
         if head is None or self._crowded(len(self._free) + self._claimed):
             decision.drop, self._free = self._free, []
         kept = self._claimed + len(self._free)
         if head is None:
             return decision
-        always = warm_life_ns or head.churns
+        always = head.churns or (warm and warm.stock == source.qubits)
         decision.stock = source.qubits if always else kept + self._lacking
         decision.report_at += kept
         if not head.job.terms.together:
             decision.report_within_ns = head.linger_ns
         else:
-            patience_ns = max(patience_ns, head.job.terms.deadline_ns // 40)
+            patience_ns = max(patience_ns, min(head.job.terms.deadline_ns // 40, MIN_PATIENCE_NS))
             within_ns = min(patience_ns, head.life_ns - 2 * self._view.slow_handover_ns)
             decision.report_within_ns = within_ns if within_ns * source.full_rate > 0.7 else 0
         return decision
 
-    def _keep_warm(self, life_ns: int, patience_ns: int) -> None:
+    def _keep_warm(self, warm: Warm, patience_ns: int) -> None:
         decision, free = self.decision, self._free
-        oldest, tick_ns = (
-            self._oldest_usable(life_ns),
-            min(max(WARM_TICK_NS, life_ns // 8), life_ns // 2),
-        )
+        oldest = self._oldest_usable(warm.life_ns)
         if free and free[0] <= oldest:
-            stale = bisect_right(free, oldest + tick_ns)
+            stale = bisect_right(free, oldest + warm.tick_ns)
             decision.drop, free = free[:stale], free[stale:]
         if free:
-            self._wake_when_stale(free[0], life_ns)
-        decision.stock = self._source.qubits
+            self._wake_when_stale(free[0], warm.life_ns)
+        decision.stock = self._claimed + warm.stock
         decision.report_at = NEVER
-        decision.report_within_ns = min(max(patience_ns, tick_ns // 2), life_ns // 2)
+        decision.report_within_ns = min(max(patience_ns, MIN_PATIENCE_NS), warm.life_ns // 2)
 
     def _harmless(self, entry: Entry) -> bool:
         """Whether it may take leftovers out of turn: the qubits must be back before they matter."""

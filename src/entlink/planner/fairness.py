@@ -12,6 +12,8 @@ FORGET_AFTER_NS = 60 * SECOND
 TOLERANCE_NS = 0.4 * SECOND
 """How far one flow's usage may run ahead of another's."""
 CLEARLY_MORE = 1.7
+CONTENDED = 1.3
+"""Below this demand, room left for a rare flow would often go unused."""
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
 """One order adds at most a whole link's worth of demand."""
@@ -44,7 +46,7 @@ class Standing:
     greedy: bool
     """It asks for more than that."""
     contended: bool
-    """All flows together ask for more than the link has."""
+    """All flows together ask for clearly more than the link has."""
     underserved: list[tuple[Flow, float]]
     """Flows that have had clearly less than it, least first, each with the fraction owed to it."""
 
@@ -82,7 +84,7 @@ class Flows:
                 underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
         underserved.sort(key=lambda pair: pair[0].usage_ns / pair[0].weight)
         share = weight / weights
-        return Standing(share, demand > share, total > 1, underserved)
+        return Standing(share, demand > share, total > CONTENDED, underserved)
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool

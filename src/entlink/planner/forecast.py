@@ -46,7 +46,6 @@ class Storing(NamedTuple):
 class Outlook(NamedTuple):
     """One entry's prospects. Times run from now."""
 
-    work: Duration
     finish: Duration
     due_ns: float
 
@@ -57,6 +56,20 @@ class Outlook(NamedTuple):
             return 0.0
         risk = finish.exceeds(limit)
         return risk + _BODY_ERROR * max(risk - 0.05, 0.0) * (1 - risk)
+
+
+class _Step(NamedTuple):
+    """The link after one entry of a walk. Walks that start alike share their steps."""
+
+    entry: Entry | None
+    outlook: Outlook
+    clock: Duration
+    holds: Holds
+    halves: list[int] | None
+    """What is left of those stored now; None once an entry has had to wait for more."""
+    latest_due: float
+    may_fail: bool
+    next: dict[Entry, "_Step"]
 
 
 class Forecast:
@@ -75,47 +88,48 @@ class Forecast:
         self._handover = _round_up(view.handover_ns)
         self._slow = _round_up(view.slow_handover_ns)
         self._hop = self._handover // 4  # one message: a plan, a herald or a release
-        self._holds: Holds = _merged(
-            sorted((max(until - view.now, self._hop), count) for until, count in view.held)
-        )
-        self._heads: dict[Entry, tuple[Duration, list[int]]] = {}
+        # From an order's last success until its requester hears that it is complete.
+        self._finale_ns = 1.5 * self._handover + self._slow / 4
+        # The wait for a new plan, with the spread of all the protocol's delays.
+        start = Duration(0 if storing else self._hop, (self._handover / 2) ** 2)
+        holds = _merged(sorted([(max(at - view.now, self._hop), n) for at, n in view.held]))
+        self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, {})
         self._works: dict[tuple[Shape, Holds], Duration] = {}
 
     def walk(self, queue: Sequence[Entry]) -> list[Outlook]:
         """The prospects of every entry, if the link serves them in this order."""
-        now, finale = self.view.now, self._finale_ns
-        clock, holds = self._start(), self._holds
-        halves, first = self.view.halves, True
-        outlooks: list[Outlook] = []
-        latest_due, previous, stored = 0.0, None, None
+        step, outlooks = self._origin, []
         for entry in queue:
-            job = entry.job
-            due = job.deadline - now - finale
-            if entry.stalled:
-                outlooks.append(Outlook(INSTANT, INSTANT, due))
-                continue
-            if first and entry.stored:
-                work, halves = self._head_work(entry, halves, holds)
-                first = work is INSTANT
-            else:
-                work, first = self._work(entry, holds), False
-            if not entry.stored and not job.ready:  # it is not attempted for until then
-                clock = _not_before(clock, self._hop * 5)
-            if stored is not None and stored != entry.stored:  # the plan must change
-                clock = clock.plus(2 * self._hop)
-            stored = entry.stored
-            finish = clock.then(work)
-            if previous is not None:
-                finish = self._relieved(finish, work, entry, *previous)
-            outlook = Outlook(
-                work, finish if job.ready else _not_before(finish, self._hop * 3), due
-            )
-            outlooks.append(outlook)
-            risky = due >= latest_due and finish.usual_limit * 2 - finish.mean > due
-            previous = (entry, outlook) if risky else None
-            clock, latest_due = finish, max(latest_due, due)
-            holds = self._holds_after(entry, work.mean, holds)
+            if (following := step.next.get(entry)) is None:
+                following = step.next[entry] = self._step(step, entry)
+            step = following
+            outlooks.append(step.outlook)
         return outlooks
+
+    def _step(self, last: "_Step", entry: Entry) -> "_Step":
+        job, clock, halves = entry.job, last.clock, last.halves
+        due = job.deadline - self.view.now - self._finale_ns
+        if entry.stalled:
+            return last._replace(outlook=Outlook(INSTANT, due), next={})
+        if halves is not None and entry.stored:
+            work, halves = self._head_work(entry, halves, last.holds)
+        else:
+            work, halves = self._work(entry, last.holds), None
+        if not entry.stored and not job.ready:  # it is not attempted for until then
+            clock = _not_before(clock, self._hop * 5)
+        if last.entry and last.entry.stored != entry.stored:  # the plan must change
+            clock = clock.plus(2 * self._hop)
+        finish = clock.then(work)
+        if last.entry and last.may_fail:
+            finish = self._relieved(finish, work, entry, last.entry, clock)
+        outlook = Outlook(finish if job.ready else _not_before(finish, self._hop * 3), due)
+        may_fail = due >= last.latest_due and finish.usual_limit * 2 - finish.mean > due
+        holds = self._holds_after(entry, work.mean, last.holds)
+        return _Step(entry, outlook, finish, holds, halves, max(last.latest_due, due), may_fail, {})
+
+    def work(self, entry: Entry) -> Duration:
+        """The link time that it needs, starting from an empty memory."""
+        return self._cold(self._shape(entry), 0)
 
     def alone(self, entry: Entry, taken: int = 0) -> Outlook:
         """Its prospects, were it new, on an empty link that lacks `taken` qubits."""
@@ -123,7 +137,7 @@ class Forecast:
         terms = entry.job.terms
         due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns
         return Outlook(
-            work, work.then(self._start()).plus(0 if entry.stored else self._hop * 4), due
+            work.then(self._origin.clock).plus(0 if entry.stored else self._hop * 4), due
         )
 
     def miss_risk(self, entry: Entry) -> float:
@@ -146,15 +160,6 @@ class Forecast:
     def occupied_ns(self, entry: Entry) -> int:
         """From a commit until its qubits attempt again."""
         return self._handover + entry.job.terms.hold_ns + 2 * self._hop
-
-    @property
-    def _finale_ns(self) -> float:
-        """From an order's last success until its requester hears that it is complete."""
-        return 1.5 * self._handover + self._slow / 4
-
-    def _start(self) -> Duration:
-        """The wait for a new plan, with the spread of all the protocol's delays."""
-        return Duration(0 if self._storing else self._hop, (self._handover / 2) ** 2)
 
     def _shape(self, entry: Entry) -> Shape:
         job, qubits = entry.job, self.source.qubits
@@ -191,11 +196,8 @@ class Forecast:
 
     def _head_work(
         self, entry: Entry, halves: list[int], holds: Holds
-    ) -> tuple[Duration, list[int]]:
+    ) -> tuple[Duration, list[int] | None]:
         """The work of an entry that has first call on `halves`, and the halves that it leaves."""
-        at_front = halves is self.view.halves
-        if at_front and entry in self._heads:
-            return self._heads[entry]
         now, shape = self.view.now, self._shape(entry)
         together, pairs, qubits, time_ns = shape
         usable_ns = usable_life_ns(entry.life_ns, self._slow) - (
@@ -218,9 +220,7 @@ class Forecast:
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]
         work = work.plus(-unheard_ns)
-        if at_front:
-            self._heads[entry] = work, []
-        return work, []
+        return work, None
 
     def _hindered(self, shape: Shape, holds: Holds, expiries: Sequence[float] = ()) -> Duration:
         """An order's work while some qubits are still away."""
@@ -268,12 +268,12 @@ class Forecast:
         return _merged(later)
 
     def _relieved(
-        self, finish: Duration, work: Duration, entry: Entry, before: Entry, outlook: Outlook
+        self, finish: Duration, work: Duration, entry: Entry, before: Entry, clock: Duration
     ) -> Duration:
         """Correct `finish` for the case that the entry before fails, and stops at its deadline."""
         # A failing order keeps the link until it is plainly too late, which is after it is due.
         stops_ns = before.job.deadline - self.view.now - self._handover
-        chance, late = outlook.finish.past(stops_ns)
+        chance, late = clock.past(stops_ns)
         if chance < _NOTICEABLE_RISK:
             return finish
         mine, its = entry.job.terms, before.job.terms

@@ -9,7 +9,7 @@ from entlink.model.orders import MAX_DEADLINE_MS, CounterOffer, Quote, Reason, T
 from entlink.model.time import MS, SECOND
 from entlink.planner.admission import MAX_BOOKED, MAX_CHANCE, Admission, Verdict
 from entlink.planner.interface import Job
-from entlink.planner.state import Fading
+from entlink.planner.fading import Fading
 
 MAX_CACHED_TERMS = 64
 FULL_ANSWERS_PER_S = 5

@@ -44,8 +44,17 @@ class Pacer:
         pace = sum(self._pace_of(job, now) for job in jobs if not self.is_short(job))
         return min(max(pace, MIN_PACE), 1.0) if jobs else 0.0
 
+    def competes(self, entry: Entry) -> bool:
+        """Whether it takes time from the paced orders, and is not one of them."""
+        return entry.stored or self.is_short(entry.job)
+
     def is_short(self, job: Job) -> bool:
         return job.terms.pairs < SHORT_NS * self._rate
+
+    @property
+    def pace(self) -> float:
+        """What `needed` was at the last `account`."""
+        return self._pace
 
     def behind(self, now: int) -> bool:
         return self._debt_at(now) > MAX_DEBT_NS

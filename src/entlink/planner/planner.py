@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, NEVER
 from entlink.planner.admission import MAX_ALLOWANCE, Admission, Verdict
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import Dispatcher, earliest_completion
@@ -14,18 +14,10 @@ from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
 from entlink.planner.pacing import batch_ns
 from entlink.planner.placement import Placer, charge
-from entlink.planner.state import Fading, LinkState
+from entlink.planner.state import LinkState
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which the contract lets an order be failed early."""
-WARM_ABOVE_REFUSALS = 1.5
-WARM_WINDOW_NS = 10 * SECOND
-"""The memory is kept warm while this many recent refusals might have been avoided by it."""
-WARM_REACH = 4
-"""Warm halves can save an order whose risk is up to this many times what it accepts."""
-ATTENTIVE_ABOVE_BUSY = 0.5
-ATTENTIVE_PAIRS = 1.0
-"""On a busy link, about this many successes may go unreported."""
 
 
 class Planner:
@@ -33,8 +25,6 @@ class Planner:
         self._state = LinkState(calibration)
         self._refusals = Refusals(calibration.fidelity, calibration.qubits)
         self._storing: Storing | None = None
-        self._regret = Fading(WARM_WINDOW_NS)
-        self._warm_life_ns = 0
 
     def quote(self, job: Job, view: View) -> Quote:
         admission = Admission(self._state, self._forecast(view))
@@ -70,15 +60,14 @@ class Planner:
         measuring = stored < len(active)
         dispatcher = Dispatcher(state.source, view, unheard_ns)
         dispatcher.serve(active)
-        warm = not measuring and self._regret.value(now) > WARM_ABOVE_REFUSALS
-        attentive = warm or stored > 1 or state.busy.value(now) > ATTENTIVE_ABOVE_BUSY
-        patience_ns = int(ATTENTIVE_PAIRS / state.source.full_rate) if attentive else SECOND
-        decision = dispatcher.finish(patience_ns, self._warm_life_ns if warm else 0)
-        decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
         head = dispatcher.head
-        self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
-
         state.pacer.account(queue, now, blocked=head is not None)
+        state.slowest_handover.raise_to(view.slow_handover_ns, now)
+        short = any(not entry.stored and state.pacer.competes(entry) for entry in active)
+        warm = None if short else state.warmth.warm(state.pacer.pace, now)
+        decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
+        decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
+        self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
         if measuring:
             if now >= state.pacer.turn_at:
                 self._grant_turn(view)
@@ -102,23 +91,17 @@ class Planner:
         job, terms = entry.job, entry.job.terms
         if verdict.placement is None or verdict.standing is None:
             return
-        near = 1 - verdict.chance < WARM_REACH * (1 - terms.confidence) and verdict.chance > 0.5
-        avoidable = verdict.reason is Reason.OVERLOADED or (
-            verdict.reason is Reason.HOPELESS and near
-        )
-        if avoidable and entry.stored and entry.life_ns > 8 * view.handover_ns:
-            self._regret.add(min(1, 3 * WARM_ABOVE_REFUSALS - self._regret.value(now)), now)
-            self._warm_life_ns = min(entry.life_ns, 60 * SECOND)
+        if verdict.reason and entry.stored:
+            state.warmth.refused(entry, verdict.reason, verdict.chance, view.handover_ns, now)
         if verdict.reason is Reason.HOPELESS:
             return
         admitted = verdict.reason is None
         state.flows.asked(job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted)
         if entry.stored:
-            state.busy.add(min(verdict.cost_ns / state.busy.window_ns, 0.2), now)
+            state.warmth.asked(verdict.cost_ns, now)
         if not admitted and not (verdict.standing.greedy and verdict.standing.contended):
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)
-            if (more := wanted - state.wanted_allowance.value(now)) > 0:
-                state.wanted_allowance.add(more, now)
+            if state.wanted_allowance.raise_to(wanted, now):
                 state.wanting_deadline_ns = terms.deadline_ns
 
     def _doomed(self, view: View, unheard_ns: int) -> list[Entry]:
