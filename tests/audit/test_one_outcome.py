@@ -245,3 +245,11 @@ def test_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(run):
     assert "false_fulfilment" in run.found()
     run.fault("wipe", "b", 2, 3)
     assert "false_fulfilment" not in run.found()
+
+
+@pytest.mark.parametrize(("frozen_s", "found"), [(2, {"needless_unconfirmed"}), (4, set())])
+def test_a_requester_that_is_frozen_for_long_seems_lost(run, frozen_s, found):
+    name = run.sensing_order()
+    run.history.append(r.Frozen(SECOND + 52 * MS, "a", "x", (1 + frozen_s) * SECOND))
+    run.history.append(r.LookedUp(5 * SECOND, "b", "x", name, 5 * SECOND, "unconfirmed"))
+    assert run.found() == found

@@ -9,6 +9,8 @@ from entlink.audit.stories import Story, Told
 
 THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""
+SEEMS_LOST_NS = 2_800 * MS
+"""A node cannot tell a client that is frozen for 3 s, less the time to redial, from a lost one."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -101,10 +103,17 @@ def _check_single(
         if told.state == "failed" and not told.reason:
             findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
         elif told.state == "unconfirmed" and not (
-            disruptions.killed(who, story.submitted, told.at) or disruptions.history_lost(story)
+            _holder_seemed_lost(story, told.at, disruptions) or disruptions.history_lost(story)
         ):
             detail = "reported unconfirmed, though the requesting client was not lost"
             findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
+
+
+def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:
+    if disruptions.killed(applications(story)[0], story.submitted, until):
+        return True
+    freezes = disruptions.freezes(story.requester, story.submitted, until)
+    return freezes.length_within(story.submitted, until) >= SEEMS_LOST_NS
 
 
 def _check_handovers(story: Story, disruptions: Disruptions, findings: Findings) -> None:
