@@ -69,6 +69,10 @@ class Forger:
         entry = {key: value for key, value in like.items() if key != "client"}
         self._parts[like["client"].name].append(entry | changes)
 
+    def forget_faults(self) -> None:
+        for part in self.records.parts:
+            part[:] = [entry for entry in part if entry["kind"] not in ("fault", "stall")]
+
     def birth(self, order: Order) -> dict:
         pair_id = next(iter(order.requester.got))
         born = (entry for entry in self.records.truth if entry["type"] == "born")
@@ -205,9 +209,7 @@ def admitted_below_its_confidence(f: Forger):
 
 @forgery("5.2")
 def every_stored_order_starved(f: Forger):
-    f.records.parts[:] = [
-        [e for e in part if e["kind"] not in ("fault", "stall")] for part in f.records.parts
-    ]
+    f.forget_faults()
     for order in f.orders():
         f.edit(order.outcome, state="failed", reason="deadline")
 
@@ -216,6 +218,16 @@ def every_stored_order_starved(f: Forger):
 def a_stream_that_stands_still(f: Forger):
     order = next(o for o in f.orders("measure") if not o.requester["dawdled"])
     f.edit(order.outcome, t=order.outcome["t"] + 3600 * SECOND)
+
+
+@forgery("5.7")
+def links_that_never_come_back(f: Forger):
+    f.forget_faults()
+    for order in f.orders():
+        f.edit(order.requester["answer"][0], state="refused", reason="link_down")
+    for order in f.history.orders:
+        if order.answer == "refused":
+            f.edit(order.requester["answer"][0], reason="link_down")
 
 
 @forgery("5.4")

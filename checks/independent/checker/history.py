@@ -90,6 +90,12 @@ class Order:
         return submitted + round(self.terms["deadline_ms"] * MS)
 
     @property
+    def margin(self) -> int:
+        """How long before the deadline a client gives up."""
+        deadline_ms = self.terms["deadline_ms"]
+        return round(min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50) * MS)
+
+    @property
     def answer(self) -> str | None:
         return next((entry["state"] for entry in self.requester["answer"]), None)
 

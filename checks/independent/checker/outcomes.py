@@ -44,8 +44,7 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
             findings.expect("3.3 a reason is given", bool(entry["reason"]), order.id)
         if entry["client"].clock == order.client.clock:
             late = entry["t"] - order.deadline
-            margin = min(max(order.terms["deadline_ms"] * 0.02, 1), 50) * MS
-            frozen = entry["client"].stalled_for(order.deadline - margin, entry["t"]) >= late
+            frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
             frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
             evidence = order.id, f"{entry['state']} {late / MS:.2f} ms late"
             findings.expect("3.2 by the deadline", late <= 0, evidence, frozen)

@@ -6,10 +6,13 @@ from itertools import pairwise
 
 from . import odds
 from .findings import Findings
-from .history import SECOND, History, Order
+from .history import MS, SECOND, History, Order
 from .truth import Truth
 
 STANDSTILL = 7 * SECOND  # batches may be 5 s apart
+TAKE_OVER_TRIP = 20 * MS
+LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
+PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 MODEST_APP = "modest"
 MODEST_SHARE_FULFILLED = 0.85
 
@@ -36,6 +39,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
             _keeps_moving(order, history, truth, findings)
             _survives(order, findings)
     _hopeless_means_hopeless(history, findings)
+    _links_come_back(history, findings)
     for link, orders in by_link.items():
         _rare("5.2 chances are true", link, orders, [1 - _chance(o) for o in orders], findings)
     if modest:
@@ -53,6 +57,24 @@ def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
     for order in history.orders:
         if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
             findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+
+
+def _links_come_back(history: History, findings: Findings) -> None:
+    """In a calm spell, no application is told for a whole second that its link is out."""
+    out_since: dict[tuple[str, str], int] = {}
+    for order in sorted(history.orders, key=lambda order: order.submit["t"]):
+        key, at = (order.link, order.client.name), order.submit["t"]
+        answers = order.requester["answer"]
+        out = any(a.get("reason") in LINK_IS_OUT or a["state"] == "unanswered" for a in answers)
+        if order.terms["deadline_ms"] < PATIENT_MS or not answers:
+            continue
+        if not out:
+            out_since.pop(key, None)
+        since = out_since.setdefault(key, at) if out else at
+        if history.is_calm(order, since, answers[0]["t"]):
+            findings.expect("5.7 links come back", at - since < SECOND, (order.id, order.link))
+        else:
+            out_since.pop(key, None)
 
 
 def _warm(order: Order) -> int:
@@ -92,6 +114,8 @@ def _survives(order: Order, findings: Findings) -> None:
     holds = reason in (None, "deadline", "hopeless") or any(
         end["cancel"] for _, end, _ in order.ends
     )
-    near_deadline = order.outcome["t"] > order.deadline - order.terms["deadline_ms"] * 0.03 * 1e6
+    # The client gives up a margin early, and one that took the order over a second margin earlier.
+    margins = 1 if order.outcome["client"] is order.client else 2
+    near_deadline = order.outcome["t"] > order.deadline - margins * order.margin - TAKE_OVER_TRIP
     evidence = order.id, reason
     findings.expect("5.4 measured orders survive", holds or near_deadline, evidence)

@@ -24,7 +24,7 @@ class Application(ABC):
         self.life = len(earlier)
         self.past = [entry for path in earlier for entry in _whole_lines(path)]
         self.rng = Random(f"{seed}/{node}/{app}/{self.life}")
-        self.known = {e["order"] for e in self.past if e["kind"] in ("answer", "incoming")}
+        self.known = [e["order"] for e in self.past if e["kind"] in ("answer", "incoming")]
         self.record = Record(
             records,
             f"{node}.{app}.{self.life:03}",
@@ -62,7 +62,7 @@ class Application(ABC):
         give_up = now() + PATIENCE_S * SECOND
         while self.open_orders() and now() < give_up:
             await asyncio.sleep(0.1)
-        for name in sorted(self.known):
+        for name in dict.fromkeys(self.known):
             if not await self._final_look_up(name, give_up):
                 self.record.observe("0.2 nothing crashes", False, f"{self.node} does not answer")
                 break
@@ -100,7 +100,7 @@ class Application(ABC):
                 terms = load.terms(self.app, peers[peer], self.rng)
                 self.spawn(self.place(f"{self.life}-{count}", peer, terms))
             if self.known and self.rng.random() < 0.3:
-                self.spawn(self.note_status(self.rng.choice(sorted(self.known))))
+                self.spawn(self.note_status(self.rng.choice(self.known)))
 
     async def note_status(self, name: str) -> None:
         if status := await self.look_up(name):

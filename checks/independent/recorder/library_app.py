@@ -58,7 +58,7 @@ class LibraryApplication(Application):
             return
         except entlink.Unanswered as error:
             self.record.write("answer", **answer, state="unanswered", reason=error.reason)
-            self.known.add(name)
+            self.known.append(name)
             return
         self.record.write("answer", **answer, state="acknowledged", chance=order.chance)
         if self.rng.random() < RETRIED:
@@ -102,7 +102,7 @@ class LibraryApplication(Application):
             self.spawn(self._read(await self._client.receive()))
 
     async def _read(self, order) -> None:
-        self.known.add(order.name)
+        self.known.append(order.name)
         self._open.add(order.name)
         if self.app not in load.CONTESTANTS and self.rng.random() < CANCELLED:
             delay_s = self.rng.random() * min(order.terms.deadline_ms / 4000, 1)

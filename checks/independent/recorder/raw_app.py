@@ -14,7 +14,6 @@ from .application import SECOND, Application
 from .record import now
 
 MS = 1_000_000
-TIMER_SLACK = 3 * MS  # asyncio's timers fire late
 QUESTION_TIMEOUT_S = 5
 LINE_LIMIT = 1 << 24
 
@@ -75,8 +74,8 @@ class RawApplication(Application):
         order = self._orders[name] = RawOrder(name, peer, terms, bases, request)
         for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
             self._send("order", **request)
-        margin = min(max(terms["deadline_ms"] * 0.02, 1), 50) * MS
-        await asyncio.sleep((order.deadline - margin - TIMER_SLACK - now()) / SECOND)
+        margin = min(max(terms["deadline_ms"] * 0.02, min(3, terms["deadline_ms"] / 2)), 50) * MS
+        await asyncio.sleep((order.deadline - margin - now()) / SECOND)
         self._decide(order, "deadline" if self._writer else "node_unreachable")
 
     async def _stay_connected(self) -> None:
@@ -144,7 +143,7 @@ class RawApplication(Application):
         bases = [[b.get("theta", 0), b.get("phi", 0), b.get("weight", 1)] for b in event["bases"]]
         start = {"through": event.get("position", 0), "lost": event.get("lost", [])}
         self._orders[name] = RawOrder(name, event["peer"], terms, bases, acknowledged=True, **start)
-        self.known.add(name)
+        self.known.append(name)
         self.record.write("incoming", order=name, terms=terms)
         self.record.write("bases", order=name, bases=bases)
 
@@ -179,7 +178,7 @@ class RawApplication(Application):
 
     def _answer(self, order: RawOrder, state: str, **fields) -> None:
         if state != "refused":
-            self.known.add(order.name)
+            self.known.append(order.name)
         submitted = order.request["submitted"]
         self.record.write("answer", order=order.name, submitted=submitted, state=state, **fields)
 
