@@ -26,7 +26,7 @@ class Desk:
         self._node = node
         self._links = links
         self._clients = clients
-        self._parked: dict[str, tuple[Link, list[tuple[Connection, _AboutAnOrder]]]] = {}
+        self.parked: dict[str, tuple[Link, list[tuple[Connection, _AboutAnOrder]]]] = {}
         self._quotes = 0
 
     def handle(self, connection: Connection, request: client.Request, now: int) -> None:
@@ -59,9 +59,9 @@ class Desk:
 
     def unpark(self, link: Link, now: int) -> None:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
-        for name, (waited_for, requests) in list(self._parked.items()):
+        for name, (waited_for, requests) in list(self.parked.items()):
             if waited_for is link and not self._must_wait(link, name):
-                del self._parked[name]
+                del self.parked[name]
                 for connection, request in requests:
                     connection.parked -= 1
                     self._about(name, connection, request, now)
@@ -72,14 +72,14 @@ class Desk:
             link = self._links.use(link_of_order)
             if link and (order := link.end.book.open.get(name)):
                 link.readers.detach(order, now)
-        for name, (_, requests) in list(self._parked.items()) if connection.parked else ():
+        for name, (_, requests) in list(self.parked.items()) if connection.parked else ():
             requests[:] = [parked for parked in requests if parked[0] is not connection]
             if not requests:
-                del self._parked[name]
+                del self.parked[name]
 
     def _about(self, name: str, connection: Connection, request: _AboutAnOrder, now: int) -> None:
         if isinstance(request, client.Ack | client.Cancel):
-            parked = self._parked.get(name)
+            parked = self.parked.get(name)
             link = parked[0] if parked else self._links.of_order(name)
             if link is None and isinstance(request, client.Cancel):
                 link = next((k for k in self._links if name in k.placing.asked), None)
@@ -120,7 +120,7 @@ class Desk:
 
     def _park(self, name: str, link: Link, connection: Connection, request: _AboutAnOrder) -> None:
         connection.parked += 1
-        self._parked.setdefault(name, (link, []))[1].append((connection, request))
+        self.parked.setdefault(name, (link, []))[1].append((connection, request))
         if connection.parked > MAX_PARKED:
             connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
 
@@ -154,7 +154,7 @@ class Desk:
                 link.placing.reconnect(order, connection)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
-        elif name not in link.placing.asked and (reason := link.trouble(now)):
+        elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
         else:
             deadline = _deadline(link, connection, request.terms, request.submitted)
@@ -163,7 +163,7 @@ class Desk:
 
     def _quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
-        reason = link.trouble(now) if link else Reason.NO_SUCH_LINK
+        reason = link.readiness.trouble(now) if link else Reason.NO_SUCH_LINK
         if reason:
             connection.send(client.Quoted(request.ref, refusal(reason)))
         elif link:

@@ -7,6 +7,7 @@ from msgspec import msgpack
 from entlink.model.config import LinkEnd
 from entlink.model.names import link_name
 from entlink.model.orders import Reason
+from entlink.node.alarms import Alarms
 from entlink.node.hardware.hardware import Hardware
 from entlink.node.hardware.memory import Memory
 from entlink.node.hardware.readout import Readout
@@ -43,11 +44,12 @@ class End:
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
         )
+        self.alarms = Alarms()
         self.book = Book(self.link, node, log.ledger, index)
         self.replica = Replica(self.book, self.peer, log)
         self.hardware = Hardware(self.link, node, config, random_bytes, now)
         self.clock = self.hardware.clock
-        self.memory = Memory(self.link, self.hardware, int.from_bytes(random_bytes(7)))
+        self.memory = Memory(self.link, self.hardware, self.alarms, int.from_bytes(random_bytes(7)))
         self.readout = Readout(self.hardware.device, self.replica)
         self.to_lead: list[ToLead] = []
         """Requests from this end. The link passes them on, within the process if it leads."""

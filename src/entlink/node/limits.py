@@ -14,6 +14,9 @@ ANSWER_PATIENCE_NS = SECOND
 VERDICT_GRACE_NS = 3 * SECOND
 """Past its deadline, an order whose holder has been away this long is `unconfirmed`."""
 
+RECONNECT_GRACE_NS = SECOND // 2
+"""After this, an order whose receiving client has gone passes to another of that application."""
+
 LINGER_NS = 30 * SECOND
 """How long an ended order stays open for its applications' last acknowledgements."""
 

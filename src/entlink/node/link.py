@@ -1,16 +1,21 @@
-"""One end of a link, put together: it routes each message to the part that acts on it."""
+"""One end of a link, put together: it routes each message to the part that acts on it.
+
+A node wakes with cold caches, and pays for each function that it enters. So the checks for whether
+a part has anything to do are made here, on plain attributes.
+"""
 
 from collections.abc import Callable
 from typing import Any
 
-from entlink.model.orders import Quote, Reason
+from entlink.model.orders import Quote
 from entlink.model.time import NEVER
 from entlink.node.end import End
-from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.lead.lead import Lead
+from entlink.node.limits import RECONNECT_GRACE_NS
+from entlink.node.readiness import Readiness
 from entlink.node.refusals import refusal
 from entlink.node.service import handover
 from entlink.node.service.clients import Clients
@@ -21,14 +26,15 @@ from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
 from entlink.node.watch import Watch
 from entlink.wire import peer_messages as peer
+from entlink.wire import records
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.client_messages import LinkState
 from entlink.wire.datagram import Datagram
-from entlink.wire.device_messages import Done
-from entlink.wire.records import Committed, Decided, Ended, Epoch, Fact, Held, Known, Retimed
-from entlink.wire.station_messages import Arm
+from entlink.wire.device_messages import Done, Outcomes
+from entlink.wire.station_messages import Arm, Light, Measured, Stored
 
 _SHORT_HOLD_MS = 50
+
+Handler = Callable[[Any, int], object]
 
 
 class Link:
@@ -36,99 +42,75 @@ class Link:
         self, end: End, clients: Clients, log: Log, random_bytes: Callable[[int], bytes]
     ) -> None:
         self.end = end
+        self.lead = Lead(end, clients.config.policy, random_bytes) if end.leads else None
+        self.readiness = Readiness(end, self.lead, log)
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
         self.placing = Placing(end, self.readers, self.tally)
         self.progress = Progress(end, self.readers, self.tally)
         self.receiving = Receiving(end, self.readers, clients)
         self.watch = Watch(end)
-        self.lead: Lead | None = None
-        if end.leads:
-            self.lead = Lead(end, clients.config.policy, random_bytes)
         self.channels = (end.peer, end.hardware.station, end.hardware.device)
-        self.draining = False
         self.just_caught_up = False
-        self._log = log
-        self._peer_session = self._device_session = 0
-        self._condition: tuple[int, Reason | None] | None = None  # as the lead last heard it
-        self._alarm_at = NEVER
-
-    def trouble(self, now: int) -> Reason | None:
-        """Why this end would refuse any order now."""
-        end = self.end
-        if not end.replica.caught_up:
-            return Reason.CATCHING_UP if end.peer.session else Reason.LINK_DOWN
-        if not end.replica.in_step or is_silent(end.peer, now):
-            return Reason.LINK_DOWN
-        return self._own_trouble(now) or (self.lead.trouble(now) if self.lead else None)
-
-    def state(self, now: int) -> LinkState:
-        match self.trouble(now):
-            case Reason.CATCHING_UP:
-                return "catching_up"
-            case Reason.LINK_DOWN | Reason.DISK_TROUBLE:
-                return "down"
-            case Reason.LINK_DARK:
-                return "dark"
-        if self.tally.is_overloaded(now):
-            return "overloaded"
-        running = any(not order.record.ended for order in self.end.book.open.values())
-        return "busy" if running else "idle"
+        self._alarm_at = 0
+        self._handlers = self._routes()
 
     def receive(self, channel: Channel, datagram: bytes, now: int) -> None:
-        end = self.end
+        session = channel.session
         messages = channel.receive(datagram, now)
-        self._notice_sessions()
+        if channel.session != session:
+            self.readiness.follow_sessions(now)
         for message in messages:
-            if channel is end.peer:
-                self._from_peer(message, now)
-            elif channel is end.hardware.station:
-                if self.lead:
-                    self.lead.from_station(message, now)
-            elif isinstance(message, Done):
-                end.memory.done(message)
-            else:
-                end.readout.read(message)
-
-    def synced(self) -> None:
-        self.end.replica.synced_here()
+            self._handlers[type(message)](message, now)
 
     def settle(self, now: int) -> None:
         """Act on everything that has happened, until nothing more follows from it."""
-        end, lead = self.end, self.lead
-        self._notice_sessions()
-        if end.replica.catch_up and not end.replica.in_step:
-            end.replica.catch_up.send_more()
-        self._review_touched(now)
+        end, lead, readiness = self.end, self.lead, self.readiness
+        replica, (to_peer, station, device) = end.replica, self.channels
+        if readiness.sessions != (to_peer.session, station.session, device.session):
+            readiness.follow_sessions(now)
+        if not replica.in_step and replica.catch_up:
+            replica.catch_up.send_more()
+        if replica.touched or end.to_lead:
+            self._review_touched(now)
         if now >= self._alarm_at:
-            end.memory.reclaim(now)
-            self.placing.give_up(now)
-            self.watch.probe_if_late(now)
+            end.alarms.ring(now)
         if end.memory.freed:
             self._pass_on_freed(now)
         while True:
-            self._review_touched(now)
-            if lead:
-                lead.advance(now)
-            if not end.replica.touched:
+            if replica.touched or end.to_lead:
+                self._review_touched(now)
+            queue = lead.queue if lead else None
+            if queue and (queue.stale or now >= queue.wake_at):
+                queue.decide(now)
+            if not replica.touched:
                 break
         if not lead:
-            self._report_condition(now)
+            owed = station.silent_since != NEVER or device.silent_since != NEVER
+            if owed or not readiness.reported or readiness.reported[1]:
+                readiness.report(now)
 
     def transmit(self, out: list[Datagram], now: int, *, syncing: bool) -> int:
         """Returns when the link next needs attention."""
-        end, replica = self.end, self.end.replica
-        end.hardware.device.transmit(now, out)
-        end.hardware.station.transmit(now, out)
-        # An answer that can ride on the coming `Synced` saves the peer a wake-up.
-        if replica.leads_disk or not (syncing and replica.unsynced):
+        end, watch = self.end, self.watch
+        replica, (to_peer, station, device) = end.replica, self.channels
+        if now >= device.wake_at:
+            device.transmit(now, out)
+        if now >= station.wake_at:
+            station.transmit(now, out)
+        # What can ride on the coming `Synced` waits for it, which saves the peer a wake-up.
+        waiting = syncing and replica.unsynced
+        if now >= to_peer.wake_at and (replica.leads_disk or not waiting):
             replica.leads_disk = False
-            end.peer.transmit(now, out)
-        if not (syncing and replica.unsynced):
-            self.watch.note_progress(now)
-        self._alarm_at = min(end.memory.wake_at, self.placing.wake_at, self.watch.wake_at)
-        lead_wake_at = self.lead.wake_at if self.lead else NEVER
-        return min(self._alarm_at, lead_wake_at, end.peer.wake_at, end.hardware.wake_at(now))
+            to_peer.transmit(now, out)
+        if waiting:
+            return NEVER  # it settles again after the sync
+        if replica.awaits_peer and not watch.unsafe_since:
+            watch.expect_sync(now)
+        self._alarm_at = min(end.alarms.values()) if end.alarms else NEVER
+        queue = self.lead.queue if self.lead else None
+        decide_at = queue.wake_at if queue else NEVER
+        return min(self._alarm_at, decide_at, to_peer.wake_at, station.wake_at, device.wake_at)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
         if not self.end.replica.caught_up:
@@ -136,37 +118,71 @@ class Link:
         for order in self.end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
+        self.receiving.adopt_orphans(left_before=now - RECONNECT_GRACE_NS)
         self.progress.note_missing_verdicts(now)
         if self.lead:
             self.lead.file_lingering(retention_ns, now)
+            self.lead.reconsider_epoch()
 
     def take_safe_facts(self, now: int) -> None:
-        end = self.end
-        while (fact := end.replica.pop_safe()) is not None:
-            match fact:
-                case Epoch():
-                    self._epoch_is_safe(fact, now)
-                case Decided():
-                    self.progress.recorded(fact)
-                case Known(record):
-                    self._order_is_safer(record.ticket.name, fact, now)
-                case Committed(name) | Ended(name) | Held(name) | Retimed(name):
-                    self._order_is_safer(name, fact, now)
+        end, replica = self.end, self.end.replica
+        for fact in replica.newly_safe():
+            if isinstance(fact, records.Decided):
+                self.progress.recorded(fact)
+            elif isinstance(fact, records.Epoch):
+                self._epoch_is_safe(fact, now)
+            else:
+                name = fact.record.ticket.name if isinstance(fact, records.Known) else fact.name
+                if order := end.book.open.get(name):
+                    replica.touched[order] = None
+                    if isinstance(fact, records.Committed):
+                        handover.permit(end, order, fact.commit)
+                if self.lead and self.lead.queue:
+                    self.lead.queue.delays.safe_through(replica.safe_stamp, now)
 
-    def _order_is_safer(self, name: str, fact: Fact, now: int) -> None:
-        end = self.end
-        if self.lead and self.lead.queue:
-            self.lead.queue.delays.safe_through(end.replica.safe_stamp, now)
-        if order := end.book.open.get(name):
-            end.replica.touched[order] = None
-            if isinstance(fact, Committed):
-                handover.permit(end, order, fact.commit)
+    def _routes(self) -> dict[type, Handler]:
+        end, lead = self.end, self.lead
+        routes: dict[type, Handler] = dict.fromkeys(records.FACTS, self._on_fact)
+        routes |= dict.fromkeys((peer.Summary, peer.Backlog, peer.Merged), self.readiness.catch_up)
+        routes[peer.Synced] = self._on_synced
+        routes[Done] = lambda done, _: end.memory.done(done)
+        routes[Outcomes] = lambda outcomes, _: end.readout.read(outcomes)
+        if lead:
+            routes |= dict.fromkeys((Stored, Measured, Light), lead.from_station)
+            routes |= dict.fromkeys(peer.NOTICES, lead.receive)
+            routes[peer.Request] = self._on_request
+        else:
+            routes[peer.Attempt] = self._on_attempt
+            routes[peer.Drop] = lambda drop, _: end.memory.drop(drop.halves)
+            routes[peer.Answer] = lambda a, now: self.placing.answered(a.name, a.quote, now)
+        return routes
 
-    def _epoch_is_safe(self, epoch: Epoch, now: int) -> None:
+    def _on_fact(self, fact: records.Fact, now: int) -> None:
+        order = self.end.replica.receive(fact)
+        if order and isinstance(fact, records.Committed):
+            self.end.take(order, fact.commit, now)
+
+    def _on_synced(self, synced: peer.Synced, now: int) -> None:
+        self.end.replica.synced_there(synced)
+        if self.watch.unsafe_since:
+            self.watch.forget_sync()
+        self.take_safe_facts(now)
+
+    def _on_attempt(self, attempt: peer.Attempt, now: int) -> None:
+        if self.end.hardware.generation:
+            self.end.begin(attempt.plan.nonce)
+            self.end.hardware.arm(Arm(attempt.plan), now, for_clock=True)
+
+    def _on_request(self, request: peer.Request, now: int) -> None:
+        self._review_touched(now)
+        if answer := self._answer(request, now):
+            self.end.peer.send(peer.Answer(request.ticket.name, answer), Pace.TWICE)
+
+    def _epoch_is_safe(self, epoch: records.Epoch, now: int) -> None:
         end = self.end
         new_session = not end.replica.in_step
         if self.lead:
-            self.lead.epoch_is_safe(epoch, now)
+            self.lead.epoch_is_safe(epoch)
         end.replica.in_step = True
         orders = end.book.open.values()
         end.replica.touched.update(dict.fromkeys(orders))
@@ -177,30 +193,40 @@ class Link:
             self.readers.report_attendance(*orders)
             self.placing.ask_again()
         self.progress.ask_again(new_session=new_session)
+        if self.lead:
+            self.lead.reconsider_epoch()
 
     def _review_touched(self, now: int) -> None:
         end, touched = self.end, self.end.replica.touched
         if not end.replica.caught_up:
             touched.clear()  # every open order is reviewed once this end has caught up
         while touched or end.to_lead:
-            requests, end.to_lead = end.to_lead, []
-            for request in requests:
-                self._to_lead(request, now)
-            if touched:
-                order = next(iter(touched))
-                self._review(order, now)
+            if end.to_lead:
+                self._to_lead(end.to_lead.pop(0), now)
+            else:
+                self._review(next(iter(touched)), now)
 
     def _review(self, order: Order, now: int) -> None:
-        deadlines.note(order, self.end.clock)
-        self.placing.review(order)
-        self.receiving.review(order)
-        self.progress.review(order, now)
-        del self.end.replica.touched[order]
-        self.readers.update(order, now)
-        self.end.readout.review(order)
-        self.watch.review(order, now)
+        """Bring every part up to date with the order's record."""
+        end, record, watch = self.end, order.record, self.watch
+        if order.timed_for != record.deadline:
+            deadlines.note(order, end.clock)
+        if self.placing.asked:
+            self.placing.review(order)
+        if record.receiver_bases is None:
+            self.receiving.review(order)
+        if self.progress.claims:
+            self.progress.review(order, now)
+        del end.replica.touched[order]
+        attended = self.readers.update(order, now) and order.cancelled is None
+        if not order.stored:
+            end.readout.review(order)
+        elif record.verdict or order.name not in end.book.open:
+            if order in watch.orders:
+                watch.forget(order)
+        elif order not in watch.orders:
+            watch.expect(order, now)
         if self.lead:
-            attended = order in self.readers and order.cancelled is None
             self.lead.review(order, now, attended_here=attended)
 
     def _to_lead(self, request: peer.ToLead, now: int) -> None:
@@ -209,82 +235,17 @@ class Link:
                 self.end.peer.send(request)
         elif not isinstance(request, peer.Request):
             self.lead.receive(request, now)
-        elif quote := self._answer(self.lead, request, now):
+        elif quote := self._answer(request, now):
             self.placing.answered(request.ticket.name, quote, now)
 
-    def _answer(self, lead: Lead, request: peer.Request, now: int) -> Quote | None:
+    def _answer(self, request: peer.Request, now: int) -> Quote | None:
         """The lead's answer, or None for an admitted order: its record is the answer."""
-        reason = self.trouble(now) or self.receiving.objection(request)
-        quote = refusal(reason) if reason else lead.answer(request, now)
-        self.tally.answered(quote, now)
+        assert self.lead is not None
+        reason = self.readiness.trouble(now) or self.receiving.objection(request)
+        quote = refusal(reason) if reason else self.lead.answer(request, now)
+        if quote.reason:
+            self.tally.answered(quote, now)
         return quote if quote.reason or request.holder is None else None
-
-    def _from_peer(self, message: Any, now: int) -> None:
-        end, lead = self.end, self.lead
-        if isinstance(message, Fact):
-            order = end.replica.receive(message)
-            if order and isinstance(message, Committed):
-                end.take(order, message.commit, now)
-            return
-        match message:
-            case peer.Synced():
-                end.replica.synced_there(message)
-                self.take_safe_facts(now)
-            case peer.Attempt(plan) if end.hardware.generation(now):
-                end.begin(plan.nonce)
-                end.hardware.arm(Arm(plan), now, for_clock=True)
-            case peer.Drop(halves):
-                end.memory.drop(halves)
-            case peer.Answer(name, quote):
-                self.placing.answered(name, quote, now)
-            case peer.Request(ticket) if lead:
-                self._review_touched(now)
-                if answer := self._answer(lead, message, now):
-                    end.peer.send(peer.Answer(ticket.name, answer), Pace.TWICE)
-            case peer.Summary() | peer.Backlog() | peer.Merged():
-                self._catch_up(message, now)
-            case _ if lead:
-                lead.receive(message, now)
-
-    def _catch_up(self, message: peer.Summary | peer.Backlog | peer.Merged, now: int) -> None:
-        end = self.end
-        assert end.replica.catch_up is not None
-        if isinstance(message, peer.Backlog) and message.open is not None:
-            end.readout.forgo_unshared(message.open)
-        end.replica.catch_up.receive(message)
-        end.replica.catch_up.send_more()
-        if isinstance(message, peer.Merged) and not end.replica.caught_up and end.clock.known:
-            commits = (commit for o in end.book.open.values() for commit in o.record.commits)
-            if max((commit.limit for commit in commits), default=0) > end.clock.at_least(now):
-                end.hardware.keep_quiet(now)
-
-    def _notice_sessions(self) -> None:
-        end = self.end
-        if self._peer_session != end.peer.session:
-            self._peer_session, self._condition = end.peer.session, None
-            end.replica.restart()
-            if self.lead:
-                self.lead.restart()
-        if self._device_session != end.hardware.device.session:
-            self._device_session = end.hardware.device.session
-            end.memory.repeat_commands()
-            end.readout.begin(None)
-
-    def _own_trouble(self, now: int) -> Reason | None:
-        if self._log.trouble:
-            return Reason.DISK_TROUBLE
-        if self.draining:
-            return Reason.DRAINING
-        hardware = self.end.hardware
-        return Reason.LINK_DOWN if hardware.is_silent(now) or not hardware.generation(now) else None
-
-    def _report_condition(self, now: int) -> None:
-        end = self.end
-        condition = (end.hardware.generation(now), self._own_trouble(now))
-        if condition != self._condition:
-            self._condition = condition
-            moved = deadlines.corrections(end.book.open.values(), end.clock)
-            end.peer.send(peer.Condition(*condition, moved))
 
     def _pass_on_freed(self, now: int) -> None:
         for hold in self.end.memory.freed:

@@ -41,7 +41,9 @@ class Links:
         return self.use(link)
 
     def stir_all(self) -> None:
-        self.stirred.update(dict.fromkeys(self))
+        for link in self:
+            link.readiness.reported = None  # the lead hears this end's condition again
+            self.stirred[link] = None
 
     def recover(self) -> None:
         for name, entry in self._log.recover():

@@ -13,7 +13,9 @@ and sleeps until more input comes, or until `output.wake_at`.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+
+import msgspec
 
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER, SECOND
@@ -30,12 +32,14 @@ from entlink.wire import client_messages as client
 from entlink.wire.channel import channel_id
 from entlink.wire.datagram import Datagram
 
+_encode_lines = msgspec.json.Encoder().encode_lines
+
 
 @dataclass(slots=True)
 class Output:
-    datagrams: list[Datagram] = field(default_factory=list)
-    writes: list[tuple[int, bytes]] = field(default_factory=list)
-    closes: list[int] = field(default_factory=list)
+    datagrams: list[Datagram]
+    writes: list[tuple[int, bytes]]
+    closes: list[int]
     """Connections to close, after the writes."""
     sync: bool = False
     wake_at: int = NEVER
@@ -52,6 +56,8 @@ class Node:
         self._started_at = self._now = now
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._tidying = False  # the next sync is one that nobody is waiting for
+        self._timers_at = now
+        self._synced: dict[Link, None] = {}
         self._unsynced: dict[Link, None] = {}
         self._draining = False
         self._links.configure(config, now)
@@ -84,41 +90,45 @@ class Node:
 
     def advance(self, now: int) -> Output:
         self._now = now
-        links, log, output = self._links, self._log, Output()
-        for link, wake_at in links.wake_at.items():
-            if wake_at <= now:
-                links.stirred[link] = None
-        if now >= self._housekeeping_at:
-            self._keep_house(now)
-        if now >= self._clients.wake_at:
-            self._clients.dismiss_strangers(now)
-        settled = self._settle(output, now)
+        links, log, clients = self._links, self._log, self._clients
+        if now >= self._timers_at:
+            self._run_timers(now)
+        output, settled = Output([], [], []), dict[Link, None]()
+        while links.stirred or clients.outbox:
+            while links.stirred:
+                link, _ = links.stirred.popitem()
+                settled[link] = None
+                try:
+                    self._settle(link, now)
+                except DiskError as error:
+                    self._lose_step(link, error, now)
+            if clients.outbox:
+                self._write_to_clients(output, now)
 
-        output.sync = (log.urgent or self._tidying) and now >= log.retry_at
+        syncing = output.sync = (log.urgent or self._tidying) and now >= log.retry_at
         for link in settled:
-            links.wake_at[link] = link.transmit(output.datagrams, now, syncing=output.sync)
+            links.wake_at[link] = link.transmit(output.datagrams, now, syncing=syncing)
             if link.end.replica.unsynced:
                 self._unsynced[link] = None
-        output.wake_at = min(
-            self._housekeeping_at,
-            self._clients.wake_at,
-            log.retry_at if log.trouble else NEVER,
-            *links.wake_at.values(),
-        )
+        wake_at = min(self._housekeeping_at, NEVER, *links.wake_at.values())
+        if clients.strangers:
+            wake_at = min(wake_at, next(iter(clients.strangers.values())))
+        if log.trouble:
+            wake_at = min(wake_at, log.retry_at)
+        output.wake_at = self._timers_at = wake_at
         return output
 
     def sync(self) -> None:
         log, now = self._log, self._now
         had_trouble = log.trouble
+        self._links.stirred.update(self._unsynced)
         if log.sync(now):
             for link in self._unsynced:
-                link.synced()
+                link.end.replica.synced_here()
+            self._synced.update(self._unsynced)
+            self._unsynced.clear()
             if self._tidying and log.wants_checkpoint(now):
                 log.checkpoint(self._links.snapshot(), now)
-        for link in self._unsynced:
-            self._links.use(link.end.link)
-        if not log.unsynced:
-            self._unsynced.clear()
         if log.trouble != had_trouble:
             self._links.stir_all()
         self._tidying = False
@@ -126,6 +136,7 @@ class Node:
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         self._clients.reconfigure(config)
         self._links.configure(config, now)
+        self._unsynced = {link: None for link in self._links if link in self._unsynced}
         self._drain(self._draining)
 
     def stop(self, now: int) -> None:
@@ -133,37 +144,38 @@ class Node:
         self._log.urgent = True
 
     def link_states(self) -> dict[str, client.LinkState]:
-        return {link.end.config.peer: link.state(self._now) for link in self._links}
+        return {link.end.config.peer: reports.state(link, self._now) for link in self._links}
 
-    def _settle(self, output: Output, now: int) -> dict[Link, None]:
-        stirred, settled = self._links.stirred, dict[Link, None]()
-        while True:
-            while stirred:
-                link = next(iter(stirred))
-                settled[link] = None
-                try:
-                    self._settle_link(link, now)
-                except DiskError as error:
-                    self._lose_step(link, error, now)
-                    stirred.pop(link, None)
-            for connection, data in self._clients.flush():
-                output.writes.append((connection.number, data))
-                if connection.closed and connection.number in self._clients.connections:
-                    output.closes.append(connection.number)
-                    self._hang_up(connection, now)
-            if not stirred:
-                return settled
+    def _run_timers(self, now: int) -> None:
+        links = self._links
+        for link, wake_at in links.wake_at.items():
+            if wake_at <= now:
+                links.stirred[link] = None
+        if now >= self._housekeeping_at:
+            self._keep_house(now)
+        self._clients.dismiss_strangers(now)
 
-    def _settle_link(self, link: Link, now: int) -> None:
-        link.take_safe_facts(now)
+    def _settle(self, link: Link, now: int) -> None:
+        if self._synced and link in self._synced:
+            del self._synced[link]
+            link.take_safe_facts(now)
         if link.just_caught_up:
             # Clients that are resuming their orders come before those that would adopt them.
             self._desk.unpark(link, now)
             link.receiving.adopt_orphans()
             link.just_caught_up = False
-        del self._links.stirred[link]
         link.settle(now)
-        self._desk.unpark(link, now)
+        if self._desk.parked:
+            self._desk.unpark(link, now)
+
+    def _write_to_clients(self, output: Output, now: int) -> None:
+        outbox = self._clients.outbox
+        while outbox:
+            connection, events = outbox.popitem()
+            output.writes.append((connection.number, _encode_lines(events)))
+            if connection.closed and connection.number in self._clients.connections:
+                output.closes.append(connection.number)
+                self._hang_up(connection, now)
 
     def _lose_step(self, link: Link, error: DiskError, now: int) -> None:
         """The archive could not be read, so a fact may be half applied: catch up afresh."""
@@ -178,7 +190,7 @@ class Node:
         for link in self._links:
             if link.end.book.open:
                 link.keep_house(retention_ns, now)
-                if link.end.replica.touched:
+                if link.end.replica.touched or link.end.replica.unsynced:
                     self._links.stirred[link] = None
         self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
 
@@ -206,7 +218,7 @@ class Node:
     def _drain(self, draining: bool) -> None:
         self._draining = draining
         for link in self._links:
-            link.draining = draining
+            link.readiness.draining = draining
         self._links.stir_all()
 
     def _report(self, request: client.Inspect, now: int) -> client.Report:

@@ -1,15 +1,30 @@
 """A node's account of its links, for applications and operators."""
 
+from entlink.model.orders import Reason
 from entlink.model.time import MS
 from entlink.node.link import Link
 from entlink.node.service.status import status
-from entlink.wire.client_messages import LinkReport, Neighbour
+from entlink.wire.client_messages import LinkReport, LinkState, Neighbour
 
 _MAX_QUEUE_SHOWN = 200
 
 
+def state(link: Link, now: int) -> LinkState:
+    match link.readiness.trouble(now):
+        case Reason.CATCHING_UP:
+            return "catching_up"
+        case Reason.LINK_DOWN | Reason.DISK_TROUBLE:
+            return "down"
+        case Reason.LINK_DARK:
+            return "dark"
+    if link.tally.is_overloaded(now):
+        return "overloaded"
+    running = any(not order.record.ended for order in link.end.book.open.values())
+    return "busy" if running else "idle"
+
+
 def neighbour(link: Link, now: int) -> Neighbour:
-    return Neighbour(link.end.config.peer, link.end.config.calibration, link.state(now))
+    return Neighbour(link.end.config.peer, link.end.config.calibration, state(link, now))
 
 
 def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
@@ -18,7 +33,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     rejected = sum(channel.rejected for channel in link.channels)
     report = LinkReport(
         end.config.peer,
-        link.state(now),
+        state(link, now),
         end.leads,
         end.book.epoch,
         len(running),

@@ -4,7 +4,10 @@ Most messages go twice and are not acknowledged, as an acknowledgement wakes a p
 case that both copies are lost, something is late, and a probe then repairs the loss.
 """
 
-from entlink.model.time import MS, NEVER, SECOND
+from functools import partial
+
+from entlink.model.time import MS, SECOND
+from entlink.node.alarms import Ring
 from entlink.node.end import End
 from entlink.node.history.order import Order
 
@@ -14,37 +17,35 @@ _LONGEST_WAIT_NS = SECOND
 
 class Watch:
     def __init__(self, end: End) -> None:
+        self.orders: dict[Order, Ring] = {}
+        """The stored orders that have no verdict yet."""
+        self.unsafe_since = 0
+        """Since when the peer has owed a sync; 0 if it does not."""
         self._end = end
-        self._orders: dict[str, int] = {}  # stored orders with no verdict, and when each is late
-        self._unsafe_since = self._unsafe_late_at = NEVER
-        self._safe_stamp = 0
+        self._alarms = end.alarms
 
-    @property
-    def wake_at(self) -> int:
-        return min(self._unsafe_late_at, *self._orders.values(), NEVER)
+    def expect(self, order: Order, now: int) -> None:
+        ring = self.orders[order] = partial(self._order_is_late, order)
+        half_ns = order.record.ticket.terms.deadline_ns // 2
+        self._alarms[ring] = now + min(half_ns, _LONGEST_WAIT_NS)
 
-    def review(self, order: Order, now: int) -> None:
-        record = order.record
-        if not order.stored or record.verdict or order.name not in self._end.book.open:
-            self._orders.pop(order.name, None)
-        elif order.name not in self._orders:
-            half_ns = record.ticket.terms.deadline_ns // 2
-            self._orders[order.name] = now + min(half_ns, _LONGEST_WAIT_NS)
+    def forget(self, order: Order) -> None:
+        self._alarms.pop(self.orders.pop(order), None)
 
-    def note_progress(self, now: int) -> None:
+    def expect_sync(self, now: int) -> None:
+        self.unsafe_since = now
+        self._alarms[self._sync_is_late] = now + max(_SAFE_WITHIN_NS, 2 * self._end.peer.rtt_ns)
+
+    def forget_sync(self) -> None:
+        self.unsafe_since = 0
+        self._alarms.pop(self._sync_is_late, None)
+
+    def _order_is_late(self, order: Order, now: int) -> None:
         end = self._end
-        if not end.replica.awaits_peer:
-            self._unsafe_since = self._unsafe_late_at = NEVER
-        elif self._unsafe_since == NEVER or self._safe_stamp != end.replica.safe_stamp:
-            self._unsafe_since, self._safe_stamp = now, end.replica.safe_stamp
-            self._unsafe_late_at = now + max(_SAFE_WITHIN_NS, 2 * end.peer.rtt_ns)
+        self._alarms[self.orders[order]] = now + _LONGEST_WAIT_NS
+        for channel in (end.peer, end.hardware.station, end.hardware.device):
+            channel.probe()
 
-    def probe_if_late(self, now: int) -> None:
-        end = self._end
-        if now >= self._unsafe_late_at:
-            self._unsafe_late_at = now + min(2 * (now - self._unsafe_since), _LONGEST_WAIT_NS)
-            end.peer.probe()
-        if late := [name for name, late_at in self._orders.items() if now >= late_at]:
-            self._orders.update(dict.fromkeys(late, now + _LONGEST_WAIT_NS))
-            for channel in (end.peer, end.hardware.station, end.hardware.device):
-                channel.probe()
+    def _sync_is_late(self, now: int) -> None:
+        self._alarms[self._sync_is_late] = now + min(now - self.unsafe_since, _LONGEST_WAIT_NS)
+        self._end.peer.probe()

@@ -1,5 +1,7 @@
 """What the two ends of a link tell each other, besides the facts of `records`."""
 
+from typing import get_args
+
 from msgspec import Struct
 
 from entlink.model.orders import Quote, Reason
@@ -97,6 +99,8 @@ class Drop(Struct, frozen=True, array_like=True, tag=52):
     halves: list[int]
 
 
-ToLead = Request | Cancel | TakeOver | Attendance | Freed | Condition
+Notice = Cancel | TakeOver | Attendance | Freed | Condition
+NOTICES: tuple[type, ...] = get_args(Notice)
+ToLead = Request | Notice
 FromLead = Answer | Attempt | Drop
 PeerMessage = Fact | Summary | Backlog | Merged | Synced | ToLead | FromLead

@@ -4,7 +4,7 @@ The same structures go over the wire and onto the disk. Fields may be added at t
 defaults; any other change needs a new version of both formats.
 """
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
@@ -158,6 +158,7 @@ class Retimed(Struct, frozen=True, array_like=True, tag=11):
 
 Change = Committed | Ended | Held | Retimed | Accepted | Acked | Decided
 Fact = Known | Filed | Epoch | Change
+FACTS: tuple[type, ...] = get_args(Fact)
 
 
 class Outcomes(Struct, frozen=True, array_like=True, tag=20):

@@ -30,6 +30,8 @@ LONGEST_HANDOVER_NS = int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT))
 
 
 def is_silent(channel: Channel, now: int) -> bool:
+    if channel.session and now - channel.silent_since <= SILENCE_NS:
+        return False
     return not channel.session or channel.waiting_ns(now) > max(SILENCE_NS, 4 * channel.rtt_ns)
 
 
@@ -58,16 +60,17 @@ class Hardware:
             clock=self.clock,
             keepalive_ns=NEVER,
         )
+        self.generation = 0
+        """Grows whenever either channel starts afresh; 0 while one is not ready."""
         # The peer may still be handing over pairs whose halves a previous process left here.
-        self._quiet_until = now + LONGEST_HANDOVER_NS
+        self.quiet_until = now + LONGEST_HANDOVER_NS
         self._quiet_spells = 0
         self._streams: tuple[Stream, ...] = ()
 
-    def generation(self, now: int) -> int:
-        """A number that grows whenever either channel starts afresh; 0 while one is not ready."""
+    def count_generation(self, now: int) -> None:
         station, device = self.station.session, self.device.session
-        ready = station and device and self.clock.known and now >= self._quiet_until
-        return station + device + self._quiet_spells if ready else 0
+        ready = station and device and self.clock.known and now >= self.quiet_until
+        self.generation = station + device + self._quiet_spells if ready else 0
 
     def pace(self, plan: Plan) -> Pace:
         """Nothing else would show that a measured order's arm, or an epoch's first, was lost."""
@@ -82,12 +85,6 @@ class Hardware:
 
     def keep_quiet(self, now: int) -> None:
         """The peer has only now stopped listening to an earlier process that was still running."""
-        self._quiet_until = now + LONGEST_HANDOVER_NS
+        self.quiet_until = now + LONGEST_HANDOVER_NS
         self._quiet_spells += 1
-
-    def is_silent(self, now: int) -> bool:
-        return is_silent(self.station, now) or is_silent(self.device, now)
-
-    def wake_at(self, now: int) -> int:
-        quiet_until = self._quiet_until if now < self._quiet_until else NEVER
-        return min(self.station.wake_at, self.device.wake_at, quiet_until)
+        self.generation = 0

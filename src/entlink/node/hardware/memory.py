@@ -3,9 +3,10 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from entlink.model.names import pair_id, pair_prefix
-from entlink.model.time import NEVER
+from entlink.node.alarms import Alarms, Ring
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
 from entlink.node.history.order import Order
 from entlink.wire import client_messages as client
@@ -31,6 +32,7 @@ class Hold:
     """By pair ID, those that the application has not released or measured."""
     untouchable_until: int
     reclaim_at: int
+    reclaim: Ring
 
 
 @dataclass(slots=True, eq=False)
@@ -42,13 +44,14 @@ class _Operation:
 
 
 class Memory:
-    def __init__(self, link: str, hardware: Hardware, first_operation: int) -> None:
+    def __init__(self, link: str, hardware: Hardware, alarms: Alarms, first_operation: int) -> None:
         self.holds: dict[int, Hold] = {}
         """By commit stamp."""
         self.freed: list[Hold] = []
         """Holds that have just emptied. The link passes them on and clears this."""
         self._link = link
         self._hardware = hardware
+        self._alarms = alarms
         self._device = hardware.device
         self._by_pair: dict[str, Hold] = {}
         self._released: deque[tuple[int, list[int]]] = deque()  # (when, halves), until T is past
@@ -59,10 +62,6 @@ class Memory:
     @property
     def qubits(self) -> int:
         return len(self._by_pair)
-
-    @property
-    def wake_at(self) -> int:
-        return min([hold.reclaim_at for hold in self.holds.values()]) if self.holds else NEVER
 
     def begin(self, nonce: int) -> None:
         """Start an epoch: reset every qubit that is not held for a commit."""
@@ -84,25 +83,23 @@ class Memory:
         pairs = [pair_id(prefix, seq) for seq in commit.seqs]
         reclaim_at = untouchable_until + order.record.ticket.terms.hold_ns
         halves = dict(zip(pairs, commit.attempts, strict=True))
-        hold = Hold(order, commit.stamp, halves, untouchable_until, reclaim_at)
+        reclaim = partial(self._reclaim, halves)
+        hold = Hold(order, commit.stamp, halves, untouchable_until, reclaim_at, reclaim)
+        self._alarms[reclaim] = reclaim_at
         self.holds[commit.stamp] = hold
         self._by_pair.update(dict.fromkeys(pairs, hold))
 
     def abandon(self, commit: Commit) -> None:
         """The application never got these pairs, so they need not be held past T."""
         if hold := self.holds.get(commit.stamp):
-            hold.reclaim_at = hold.untouchable_until
+            hold.reclaim_at = self._alarms[hold.reclaim] = hold.untouchable_until
 
     def drop(self, halves: list[int]) -> None:
         """Free halves that no commit has."""
         self._device.send(Release(halves, by_application=False), Pace.TWICE)
 
-    def reclaim(self, now: int) -> None:
-        for hold in [hold for hold in self.holds.values() if hold.reclaim_at <= now]:
-            self.drop(self._forget(list(hold.halves)))
-
     def release(self, app: str, pairs: Iterable[str], now: int) -> None:
-        if halves := self._forget(pair for pair in pairs if self._half(app, pair) != _NO_HALF):
+        if halves := self._forget(pairs, app):
             self._device.send(Release(halves, by_application=True), Pace.TWICE)
             while self._released and self._released[0][0] < now - LONGEST_HANDOVER_NS:
                 self._released.popleft()
@@ -152,11 +149,18 @@ class Memory:
         hold = self._by_pair.get(pair)
         return hold.halves[pair] if hold and hold.order.app == app else _NO_HALF
 
-    def _forget(self, pairs: Iterable[str]) -> list[int]:
+    def _reclaim(self, halves: dict[str, int], now: int) -> None:
+        self.drop(self._forget(list(halves)))
+
+    def _forget(self, pairs: Iterable[str], app: str | None = None) -> list[int]:
+        """Stop holding these pairs, or with `app`, those of them that are that application's."""
         halves = []
         for pair in pairs:
-            if hold := self._by_pair.pop(pair, None):
+            hold = self._by_pair.get(pair)
+            if hold and (app is None or app == hold.order.app):
+                del self._by_pair[pair]
                 halves.append(hold.halves.pop(pair))
                 if not hold.halves:
+                    self._alarms.pop(hold.reclaim, None)
                     self.freed.append(self.holds.pop(hold.stamp))
         return halves

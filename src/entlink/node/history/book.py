@@ -64,6 +64,8 @@ class Book:
 
     def apply(self, entry: Entry) -> Order | None:
         """Returns the order that the entry concerns, if this end has it."""
+        if isinstance(entry, Change):
+            return self._change(entry)
         match entry:
             case Known(record):
                 return self._learn(record)
@@ -83,8 +85,6 @@ class Book:
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)
                 self._forgotten_through = max(self._forgotten_through, forgotten_through)
-            case _:
-                return self._change(entry)
         return None
 
     def snapshot(self) -> Iterator[Entry]:

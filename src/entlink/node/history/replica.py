@@ -5,6 +5,7 @@ Any other fact is synced first and travels with its `Synced`, which saves the pe
 """
 
 from collections import deque
+from collections.abc import Iterator
 
 from entlink.node.history.book import Book
 from entlink.node.history.catch_up import CatchUp
@@ -25,11 +26,8 @@ from entlink.wire.records import (
     Retimed,
 )
 
-_AWAITED = (Known, Committed, Ended, Held, Retimed, Epoch)
-
-
-def _is_awaited(fact: Fact) -> bool:
-    return isinstance(fact, _AWAITED) or (isinstance(fact, Decided) and fact.hurry)
+_Awaited = Known | Committed | Ended | Held | Retimed | Epoch
+"""Someone is waiting for these to be safe, so they are synced at once."""
 
 
 class _Facts:
@@ -39,17 +37,7 @@ class _Facts:
 
     def __init__(self) -> None:
         self.awaited = self.count = self.here = self.there = 0
-        self.unsafe: deque[Fact] = deque()
-
-    def add(self, fact: Fact) -> None:
-        self.count += 1
-        self.unsafe.append(fact)
-        if _is_awaited(fact):
-            self.awaited = self.count
-
-    def pop_safe(self) -> Fact | None:
-        safe = self.count - len(self.unsafe) < min(self.here, self.there)
-        return self.unsafe.popleft() if safe else None
+        self.unsafe: deque[tuple[int, _Awaited | Decided]] = deque()
 
 
 class Replica:
@@ -62,26 +50,16 @@ class Replica:
         self.catch_up: CatchUp | None = None
         self.in_step = False
         """Whether an epoch has become safe in this session, and with it all older history."""
+        self.caught_up = False
+        """Whether this end can answer for the link. Once true, it stays true."""
+        self.unsynced = False
+        self.awaits_peer = False
+        """Whether the peer has yet to sync something that is being waited for."""
         self.leads_disk = False
         """Whether the peer should hear something before this end's next sync."""
         self._channel = channel
         self._log = log
         self._own, self._received = _Facts(), _Facts()
-        self._awaited = False
-
-    @property
-    def caught_up(self) -> bool:
-        """Whether this end can answer for the link. Once true, it stays true."""
-        return self.safe_stamp > 0
-
-    @property
-    def unsynced(self) -> bool:
-        return self._own.here != self._own.count or self._received.here != self._received.count
-
-    @property
-    def awaits_peer(self) -> bool:
-        """Whether something that is being waited for lacks only the peer's sync."""
-        return self._own.there < self._own.awaited or self._received.there < self._received.awaited
 
     def is_safe(self, order: Order) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
@@ -90,7 +68,7 @@ class Replica:
     def restart(self) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received = _Facts(), _Facts()
-        self.in_step = False
+        self.in_step = self.awaits_peer = False
         self.catch_up = None
         if self._channel.session:
             self.catch_up = CatchUp(
@@ -106,42 +84,56 @@ class Replica:
         return order
 
     def publish(self, fact: Fact, pace: Pace = Pace.URGENT) -> Order | None:
-        if self.catch_up and self.catch_up.sent_all:
-            self._channel.send(fact, pace)
-            self._own.add(fact)
-            self.leads_disk |= isinstance(fact, Committed) and bool(fact.commit.limit)
-        return self._take(fact)
+        if not (self.catch_up and self.catch_up.sent_all):
+            return self.save(fact, urgent=isinstance(fact, _Awaited))
+        self._channel.send(fact, pace)
+        if isinstance(fact, Committed) and fact.commit.limit:
+            self.leads_disk = True
+        return self._take(fact, self._own)
 
     def receive(self, fact: Fact) -> Order | None:
-        self._received.add(fact)
-        return self._take(fact)
+        return self._take(fact, self._received)
 
     def synced_here(self) -> None:
         own, received = self._own, self._received
-        if self.unsynced:
+        if own.here != own.count or received.here != received.count:
+            awaited = own.awaited > own.here or received.awaited > received.here
             own.here, received.here = own.count, received.count
-            pace = Pace.TWICE if self._awaited else Pace.LATER
+            pace = Pace.TWICE if awaited else Pace.LATER
             self._channel.send(Synced(own.here, received.here), pace)
-        self._awaited = False
+        self.unsynced = False
 
     def synced_there(self, synced: Synced) -> None:
-        self._own.there, self._received.there = synced.received, synced.own
+        own, received = self._own, self._received
+        own.there, received.there = synced.received, synced.own
+        self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
-    def pop_safe(self) -> Fact | None:
-        """The next fact to have become safe."""
-        fact = self._own.pop_safe() or self._received.pop_safe()
-        match fact:
-            case Known(record):
-                self.safe_stamp = record.opened
-            case Committed(_, commit):
-                self.safe_stamp = commit.stamp
-            case Ended(_, stamp) | Held(_, stamp) | Retimed(_, stamp):
-                self.safe_stamp = stamp
-            case Epoch(number):
-                self.safe_stamp = number << STAMP_BITS
-        return fact
+    def newly_safe(self) -> Iterator[_Awaited | Decided]:
+        """The facts that have become safe, of the kinds for which it matters."""
+        for facts in (self._own, self._received):
+            unsafe = facts.unsafe
+            while unsafe and facts.here >= unsafe[0][0] <= facts.there:
+                _, fact = unsafe.popleft()
+                if isinstance(fact, Committed):
+                    self.safe_stamp = fact.commit.stamp
+                elif isinstance(fact, Known):
+                    self.safe_stamp = fact.record.opened
+                elif isinstance(fact, Epoch):
+                    self.safe_stamp, self.caught_up = fact.number << STAMP_BITS, True
+                elif not isinstance(fact, Decided):
+                    self.safe_stamp = fact.stamp
+                yield fact
 
-    def _take(self, fact: Fact) -> Order | None:
-        awaited = _is_awaited(fact)
-        self._awaited |= awaited
+    def _take(self, fact: Fact, facts: _Facts) -> Order | None:
+        facts.count += 1
+        self.unsynced = True
+        awaited = False
+        if isinstance(fact, Decided):
+            facts.unsafe.append((facts.count, fact))
+            awaited = fact.hurry
+        elif isinstance(fact, _Awaited):
+            facts.unsafe.append((facts.count, fact))
+            awaited = True
+        if awaited:
+            facts.awaited, self.awaits_peer = facts.count, True
         return self.save(fact, urgent=awaited)

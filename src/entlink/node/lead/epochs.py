@@ -30,12 +30,12 @@ class Epochs:
         """The session with the follower has changed."""
         self.follower, self.active, self._current = Condition(0, None), False, None
 
-    def open_if_due(self, now: int) -> bool:
+    def open_if_due(self) -> bool:
         end = self._end
         catch_up = end.replica.catch_up
         if catch_up is None or not catch_up.done:
             return False
-        hardware = self._generations(now)
+        hardware = self._generations()
         if self._current is not None:
             renewed = hardware != self._hardware and all(hardware)
             used_up = self._stamp - (self._current.number << STAMP_BITS) > _LAST_COUNT
@@ -48,9 +48,9 @@ class Epochs:
         end.replica.publish(self._current)
         return True
 
-    def is_equipped(self, now: int) -> bool:
+    def is_equipped(self) -> bool:
         """Whether both ends still have the hardware sessions that the epoch was opened with."""
-        return self._hardware == self._generations(now) and all(self._hardware)
+        return self._hardware == self._generations() and all(self._hardware)
 
     def stamp(self) -> int:
         assert self.active
@@ -62,5 +62,5 @@ class Epochs:
         if not order.record.ended:
             self._end.replica.publish(Ended(order.name, self.stamp(), failure))
 
-    def _generations(self, now: int) -> tuple[int, int]:
-        return self._end.hardware.generation(now), self.follower.hardware
+    def _generations(self) -> tuple[int, int]:
+        return self._end.hardware.generation, self.follower.hardware

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from random import Random
 
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import NEVER
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
@@ -19,7 +18,15 @@ from entlink.node.limits import (
 from entlink.node.refusals import refusal
 from entlink.planner import policies
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import Attendance, Cancel, Condition, Freed, Request, TakeOver
+from entlink.wire.peer_messages import (
+    Attendance,
+    Cancel,
+    Condition,
+    Freed,
+    Notice,
+    Request,
+    TakeOver,
+)
 from entlink.wire.records import Epoch, Filed, Held, Retimed
 from entlink.wire.station_messages import FromStation, Light
 
@@ -35,15 +42,11 @@ class Lead:
         self._lit = True
         self._unattended: set[str] = set()  # by the follower's applications
 
-    @property
-    def wake_at(self) -> int:
-        return self.queue.wake_at if self.queue else NEVER
-
-    def trouble(self, now: int) -> Reason | None:
+    def trouble(self) -> Reason | None:
         """What stops the link from taking orders, that only the lead knows."""
         if self.epochs.follower.trouble:
             return self.epochs.follower.trouble
-        if self._working_queue(now) is None:
+        if self.queue is None:
             return Reason.LINK_DOWN
         return None if self._lit else Reason.LINK_DARK
 
@@ -52,12 +55,17 @@ class Lead:
         self.epochs.restart()
         self.queue = None
 
-    def epoch_is_safe(self, epoch: Epoch, now: int) -> None:
+    def reconsider_epoch(self) -> None:
+        """Call whenever a session, or either end's hardware, may have changed."""
+        if self.epochs.open_if_due() or not self.epochs.is_equipped():
+            self.queue = None
+
+    def epoch_is_safe(self, epoch: Epoch) -> None:
         end = self._end
         self.epochs.active = True
         if not end.replica.in_step:
             self._unattended = set(end.book.open)
-        if not self.epochs.is_equipped(now):
+        if not self.epochs.is_equipped():
             return
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         for name, deadline in (self.epochs.follower.deadlines | moved).items():
@@ -77,9 +85,7 @@ class Lead:
                 return refusal(Reason.TOO_MANY_ORDERS)
         return self.queue.answer(request, now) if self.queue else refusal(Reason.LINK_DOWN)
 
-    def receive(
-        self, message: Cancel | TakeOver | Attendance | Freed | Condition, now: int
-    ) -> None:
+    def receive(self, message: Notice, now: int) -> None:
         """Between epochs the lead ignores requests, and each end then repeats its own."""
         end = self._end
         match message:
@@ -87,6 +93,7 @@ class Lead:
                 self.freed(stamp, now, here=False)
             case Condition():
                 self.epochs.follower = message
+                self.reconsider_epoch()
             case Attendance(names, present):
                 for order in filter(None, map(end.book.open.get, names)):
                     (self._unattended.discard if present else self._unattended.add)(order.name)
@@ -101,7 +108,7 @@ class Lead:
     def from_station(self, message: FromStation, now: int) -> None:
         if isinstance(message, Light):
             self._lit = message.lit
-        elif queue := self._working_queue(now):
+        elif queue := self.queue:
             queue.heralded(message, now)
 
     def freed(self, stamp: int, now: int, *, here: bool) -> None:
@@ -114,16 +121,10 @@ class Lead:
         record = order.record
         if not record.ended and order.name in self._end.book.open:
             self._end_if_over(order)
-        if queue := self._working_queue(now):
+        if queue := self.queue:
             queue.review(order, now, attended=attended_here and order.name not in self._unattended)
         if record.verdict and rules.acknowledged(record) >= record.committed:
             self._file(order)
-
-    def advance(self, now: int) -> None:
-        if self.epochs.open_if_due(now):
-            self.queue = None
-        elif (queue := self._working_queue(now)) and (queue.stale or now >= queue.wake_at):
-            queue.decide(now)
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them."""
@@ -134,11 +135,6 @@ class Lead:
             lingered = order.quiet_since is not None and now - order.quiet_since >= linger_ns
             if lingered and (record.verdict or (record.failure and not record.doubted)):
                 self._file(order)
-
-    def _working_queue(self, now: int) -> Queue | None:
-        if self.queue and not self.epochs.is_equipped(now):
-            self.queue = None
-        return self.queue
 
     def _end_if_over(self, order: Order) -> None:
         record = order.record

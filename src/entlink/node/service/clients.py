@@ -4,38 +4,29 @@ from fnmatch import fnmatchcase
 from hashlib import sha256
 from hmac import compare_digest
 
-import msgspec
-
 from entlink.model.config import NodeConfig
 from entlink.model.orders import Reason, Terms
-from entlink.model.time import NEVER
 from entlink.node.limits import HELLO_WITHIN_NS
 from entlink.node.service.connection import Connection
 from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
-
-_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Clients:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
         self.connections: dict[int, Connection] = {}
-        self._strangers: dict[Connection, int] = {}  # and when they must have said hello
+        self.strangers: dict[Connection, int] = {}  # and when they must have said hello
         self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
-        self._outbox: dict[Connection, list[Event]] = {}
-
-    @property
-    def wake_at(self) -> int:
-        return next(iter(self._strangers.values())) if self._strangers else NEVER
+        self.outbox: dict[Connection, list[Event]] = {}
 
     def open(self, number: int, now: int) -> None:
-        connection = self.connections[number] = Connection(number, self._outbox, now)
-        self._strangers[connection] = now + HELLO_WITHIN_NS
+        connection = self.connections[number] = Connection(number, self.outbox, now)
+        self.strangers[connection] = now + HELLO_WITHIN_NS
 
     def forget(self, connection: Connection) -> None:
         connection.closed = True
         self.connections.pop(connection.number, None)
-        self._strangers.pop(connection, None)
+        self.strangers.pop(connection, None)
         clients = self._by_app.get(connection.app, {})
         if clients.get(connection.client) is connection:
             del clients[connection.client]
@@ -56,7 +47,7 @@ class Clients:
     def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
         connection.app, connection.client = hello.app, hello.client
         connection.token_digest, connection.greeted_at = digest, hello.now
-        del self._strangers[connection]
+        del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.get(hello.client):
             stale.reject(Error("busy", "this client has connected again"))
@@ -71,7 +62,7 @@ class Clients:
                 connection.reject(Error("busy", "this token has been withdrawn"))
 
     def dismiss_strangers(self, now: int) -> None:
-        for connection, limit in self._strangers.items():
+        for connection, limit in self.strangers.items():
             if limit <= now:
                 connection.reject(Error("busy", "no `hello` came in time"))
 
@@ -100,13 +91,6 @@ class Clients:
             ):
                 return connection
         return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING
-
-    def flush(self) -> list[tuple[Connection, bytes]]:
-        writes = [
-            (connection, _encode_lines(events)) for connection, events in self._outbox.items()
-        ]
-        self._outbox.clear()
-        return writes
 
     def _admits(self, app: str, digest: bytes) -> bool:
         known = self.config.applications.get(app)

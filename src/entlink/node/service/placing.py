@@ -1,9 +1,10 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
 from dataclasses import dataclass
+from functools import partial
 
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import NEVER
+from entlink.node.alarms import Ring
 from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
@@ -22,7 +23,7 @@ class _Asked:
     """None once the client has been refused for want of an answer."""
     ref: int | None
     """The client's reference, for a quote."""
-    give_up_at: int
+    give_up: Ring
 
 
 class Placing:
@@ -32,23 +33,21 @@ class Placing:
         self._readers = readers
         self._tally = tally
 
-    @property
-    def wake_at(self) -> int:
-        return min([asked.give_up_at for asked in self.asked.values()]) if self.asked else NEVER
-
     def ask(self, request: Request, connection: Connection, ref: int | None, now: int) -> None:
         ticket = request.ticket
         give_up_at = now + min(ANSWER_PATIENCE_NS, ticket.terms.deadline_ns // 2)
-        asked = _Asked(request, connection, ref, give_up_at)
+        asked = _Asked(request, connection, ref, partial(self._give_up, ticket.name))
         if earlier := self.asked.get(ticket.name):
             if (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
                 self._tell(asked, refusal(Reason.ID_IN_USE), now)
             else:
-                earlier.connection, earlier.give_up_at = connection, give_up_at
+                earlier.connection = connection
+                self._end.alarms[earlier.give_up] = give_up_at
         elif len(self.asked) >= MAX_OPEN_PER_LINK:
             self._tell(asked, refusal(Reason.TOO_MANY_ORDERS), now)
         else:
             self.asked[ticket.name] = asked
+            self._end.alarms[asked.give_up] = give_up_at
             self._end.to_lead.append(request)
 
     def reconnect(self, order: Order, connection: Connection) -> None:
@@ -58,8 +57,8 @@ class Placing:
         self._readers.attach(order, connection)
 
     def answered(self, name: str, quote: Quote, now: int) -> None:
-        if asked := self.asked.pop(name, None):
-            self._tell(asked, quote, now)
+        if name in self.asked:
+            self._tell(self._close(name), quote, now)
 
     def ask_again(self) -> None:
         """A new session has caught up, so what is still unknown was never admitted."""
@@ -67,7 +66,7 @@ class Placing:
             if name in self._end.book.open:
                 continue
             if asked.connection is None:
-                del self.asked[name]
+                self._close(name)
             else:
                 self._end.to_lead.append(asked.request)
 
@@ -79,7 +78,7 @@ class Placing:
         end, connection = self._end, asked.connection
         # Once the lead might be making pairs for it, the order can no longer be refused.
         if not end.leads or order.record.opened <= end.replica.safe_stamp or connection is None:
-            del self.asked[order.name]
+            self._close(order.name)
         if connection is None:
             end.cancel(order, Reason.LINK_DOWN)
         elif connection.closed:
@@ -87,16 +86,19 @@ class Placing:
         elif order not in self._readers:
             self._readers.attach(order, connection)
 
-    def give_up(self, now: int) -> None:
-        for name, asked in list(self.asked.items()):
-            if asked.give_up_at > now:
-                continue
-            self._tell(asked, refusal(Reason.LINK_DOWN), now)
-            asked.connection, asked.give_up_at = None, NEVER
-            if asked.ref is not None:
-                del self.asked[name]
-            elif order := self._end.book.open.get(name):
-                self._readers.detach(order, now)
+    def _give_up(self, name: str, now: int) -> None:
+        asked = self.asked[name]
+        self._tell(asked, refusal(Reason.LINK_DOWN), now)
+        asked.connection = None
+        if asked.ref is not None:
+            self._close(name)
+        elif order := self._end.book.open.get(name):
+            self._readers.detach(order, now)
+
+    def _close(self, name: str) -> _Asked:
+        asked = self.asked.pop(name)
+        self._end.alarms.pop(asked.give_up, None)
+        return asked
 
     def _tell(self, asked: _Asked, quote: Quote, now: int) -> None:
         if asked.connection is None:

@@ -23,7 +23,7 @@ class Progress:
         self._end = end
         self._readers = readers
         self._tally = tally
-        self._claims: dict[str, tuple[Connection, client.Resume]] = {}  # take-overs under way
+        self.claims: dict[str, tuple[Connection, client.Resume]] = {}  # take-overs under way
         self._unrecorded: dict[str, tuple[Connection, Decided]] = {}
 
     def acknowledge(self, order: Order, through: int, lost: tuple[Lost, ...]) -> None:
@@ -53,16 +53,16 @@ class Progress:
             return
         self.acknowledge(order, request.through, request.lost)
         order = self._end.book.open.get(order.name, order)
-        self._claims[order.name] = (connection, request)
+        self.claims[order.name] = (connection, request)
         if stranger and not record.ended:
             self._end.to_lead.append(TakeOver(order.name, connection.client))
         self.review(order, now)
 
     def review(self, order: Order, now: int) -> None:
         """Answer a resumption, once it is sure who holds the order."""
-        if order.name not in self._claims:
+        if order.name not in self.claims:
             return
-        connection, request = self._claims[order.name]
+        connection, request = self.claims[order.name]
         record = order.record
         holding = order.side == RECEIVER or record.holder == connection.client
         if request.take_over and order.side == REQUESTER:
@@ -70,7 +70,7 @@ class Progress:
                 return
             if holding and not order.timed_for:
                 return  # the new holder needs the time to its deadline
-        del self._claims[order.name]
+        del self.claims[order.name]
         if not connection.closed:
             connection.send(status(self._end, order, now, holding=holding))
             self._readers.attach(order, connection, resume_from=request.send_from)
@@ -103,7 +103,7 @@ class Progress:
 
     def ask_again(self, *, new_session: bool) -> None:
         end = self._end
-        for name, (connection, _) in self._claims.items():
+        for name, (connection, _) in self.claims.items():
             end.to_lead.append(TakeOver(name, connection.client))
         for _, decided in self._unrecorded.values() if new_session else ():
             end.replica.publish(decided)

@@ -71,21 +71,23 @@ class Readers:
             if names:
                 self._end.to_lead.append(Attendance(names, present))
 
-    def update(self, order: Order, now: int) -> None:
-        """Tell the order's reader whatever is safe and new to it."""
+    def update(self, order: Order, now: int) -> bool:
+        """Tell the order's reader whatever is safe and new to it. Returns whether it has one."""
         reader = self._readers.get(order.name)
         if reader is None:
-            return
-        if (reader.announced or self._announce(order, reader, now)) and self._send_pairs(
-            order, reader, now
+            return False
+        record = order.record
+        if (reader.announced or self._announce(order, reader, now)) and (
+            reader.sent >= record.committed or self._send_pairs(order, reader, now)
         ):
-            if (void := order.far_cursor.lost) != reader.void:
+            if (void := record.cursors[1 - order.side].lost) != reader.void:
                 reader.void = void
                 reader.connection.send(client.Void(order.name, void))
-            if order.record.ended and not reader.concluded and self._end.replica.is_safe(order):
+            if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                 self._conclude(order, reader)
         if order.name not in self._end.book.open:
             self._unlink(order.name)
+        return order.name in self._readers
 
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
         record, replica, connection = order.record, self._end.replica, reader.connection
@@ -115,7 +117,7 @@ class Readers:
         """Returns whether all that are safe have now been sent."""
         end = self._end
         reader.sent = max(reader.sent, order.cursor.through)
-        for commit in order.record.commits if reader.sent < order.record.committed else ():
+        for commit in order.record.commits:
             if commit.stamp > end.replica.safe_stamp:
                 break
             if commit.end > reader.sent:

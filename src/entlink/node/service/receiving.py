@@ -1,6 +1,7 @@
 """Finding a receiving application for the orders that come over one link."""
 
 from entlink.model.orders import Reason
+from entlink.model.time import NEVER
 from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.service.clients import Clients
@@ -39,12 +40,12 @@ class Receiving:
             end.replica.publish(accepted, Pace.LATER if rides_on_sync else Pace.URGENT)
             self._readers.attach(order, receiver)
 
-    def adopt_orphans(self) -> None:
+    def adopt_orphans(self, left_before: int = NEVER) -> None:
         """Give the orders that nobody is reading to a client of their receiver."""
         for order in self._end.book.open.values():
             record = order.record
             unfinished = not record.ended or order.cursor.through < record.committed
             orphan = order.side == RECEIVER and record.receiver_bases and order not in self._readers
-            if orphan and unfinished:
+            if orphan and unfinished and order.left_at < left_before:
                 for connection in self._clients.accepting(order.app, order.flow)[-1:]:
                     self._readers.attach(order, connection)

@@ -1,0 +1,15 @@
+"""One link's timers."""
+
+from collections.abc import Callable
+
+Ring = Callable[[int], None]
+"""Takes the time."""
+
+
+class Alarms(dict[Ring, int]):
+    """When to call each function, once. A link has few, so a plain dictionary is quickest."""
+
+    def ring(self, now: int) -> None:
+        for ring in [ring for ring, at in self.items() if at <= now]:
+            if self.pop(ring, None) is not None:
+                ring(now)

@@ -1,0 +1,92 @@
+"""Whether one end of a link can take orders, and following its channels' sessions to keep it so."""
+
+import logging
+
+from entlink.model.orders import Reason
+from entlink.node.end import End
+from entlink.node.hardware.hardware import is_silent
+from entlink.node.history import deadlines
+from entlink.node.history.log import Log
+from entlink.node.lead.lead import Lead
+from entlink.wire.peer_messages import Backlog, Condition, Merged, Summary
+
+_logger = logging.getLogger("entlink.node")
+
+
+class Readiness:
+    def __init__(self, end: End, lead: Lead | None, log: Log) -> None:
+        self.draining = False
+        self.sessions = (0, 0, 0)
+        """With the peer, the station and the device, as last acted on."""
+        self.reported: tuple[int, Reason | None] | None = None
+        """The follower's condition, as the lead last heard it."""
+        self._end = end
+        self._lead = lead
+        self._log = log
+        end.alarms[self.follow_sessions] = end.hardware.quiet_until
+
+    def trouble(self, now: int) -> Reason | None:
+        """Why this end would refuse any order now."""
+        end = self._end
+        if not end.replica.caught_up:
+            return Reason.CATCHING_UP if end.peer.session else Reason.LINK_DOWN
+        if not end.replica.in_step or is_silent(end.peer, now):
+            return Reason.LINK_DOWN
+        return self._own_trouble(now) or (self._lead.trouble() if self._lead else None)
+
+    def follow_sessions(self, now: int) -> None:
+        end, hardware = self._end, self._end.hardware
+        peer, _, device = self.sessions
+        self.sessions = (end.peer.session, hardware.station.session, hardware.device.session)
+        if peer != end.peer.session:
+            if peer:
+                _logger.info("the peer has a new session", extra={"link": end.link})
+            self.reported = None
+            end.replica.restart()
+            if self._lead:
+                self._lead.restart()
+        if device != hardware.device.session:
+            if device:
+                _logger.info("the hardware has a new session", extra={"link": end.link})
+            end.memory.repeat_commands()
+            end.readout.begin(None)
+        hardware.count_generation(now)
+        self._changed(now)
+
+    def catch_up(self, message: Summary | Backlog | Merged, now: int) -> None:
+        end, catch_up = self._end, self._end.replica.catch_up
+        assert catch_up is not None
+        if isinstance(message, Backlog) and message.open is not None:
+            end.readout.forgo_unshared(message.open)
+        catch_up.receive(message)
+        catch_up.send_more()
+        if isinstance(message, Merged) and not end.replica.caught_up and end.clock.known:
+            commits = (c for order in end.book.open.values() for c in order.record.commits)
+            if max((commit.limit for commit in commits), default=0) > end.clock.at_least(now):
+                end.hardware.keep_quiet(now)
+                end.alarms[self.follow_sessions] = end.hardware.quiet_until
+        self._changed(now)
+
+    def report(self, now: int) -> None:
+        """At the follower: tell the lead of any change."""
+        end = self._end
+        condition = (end.hardware.generation, self._own_trouble(now))
+        if condition != self.reported:
+            self.reported = condition
+            moved = deadlines.corrections(end.book.open.values(), end.clock)
+            end.peer.send(Condition(*condition, moved))
+
+    def _changed(self, now: int) -> None:
+        if self._lead:
+            self._lead.reconsider_epoch()
+        else:
+            self.report(now)
+
+    def _own_trouble(self, now: int) -> Reason | None:
+        if self._log.trouble:
+            return Reason.DISK_TROUBLE
+        if self.draining:
+            return Reason.DRAINING
+        hardware = self._end.hardware
+        silent = is_silent(hardware.station, now) or is_silent(hardware.device, now)
+        return Reason.LINK_DOWN if silent or not hardware.generation else None
