@@ -222,13 +222,20 @@ class QuirkyPlayer(Player):
             super()._release(name, pair_ids, now)
             return
         flips = [wire.Rotation(pair, "x", math.pi) for pair in pair_ids]
+        self.ask(wire.Operate, partial(self._measure_flipped, name, pair_ids), actions=flips)
+
+    def _measure_flipped(self, name: str, pair_ids: list[str], flipped: events.Answer) -> None:
+        """A request of its own, so that a flip that is done twice shows."""
+        if not isinstance(flipped, wire.Results):
+            super()._release(name, pair_ids, self._clock())
+            return
         readings = [wire.Measurement(pair, Z) for pair in pair_ids]
-        self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=[*flips, *readings])
-        self._record(records.Released(*self._about(name, now), len(pair_ids)))
+        self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=readings)
+        self._record(records.Released(*self._about(name, self._clock()), len(pair_ids)))
 
     def _note_bits(self, pair_ids: list[str], answer: events.Answer) -> None:
         if isinstance(answer, wire.Results):
-            for pair, bit in zip(pair_ids, answer.results[len(pair_ids) :], strict=True):
+            for pair, bit in zip(pair_ids, answer.results, strict=True):
                 if bit is not None:
                     self._notebook.flipped_bits[pair] = bit
 
