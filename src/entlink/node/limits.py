@@ -5,11 +5,11 @@ from entlink.model.time import MS, SECOND
 HANDOVER_LIMIT_NS = 200 * MS
 """T is at most this long after its commit, and a starting node leaves its memory alone as long."""
 
-SILENCE_NS = 50 * MS
+SILENCE_NS = 100 * MS
 """A channel that owes an answer for this long, and for four round trips, counts as down."""
 
 ANSWER_PATIENCE_NS = SECOND
-"""An order that the other end has not stored by then, or by half its deadline, is refused."""
+"""An order that the other end has not stored by then, or by 3/4 of its time, is refused."""
 
 VERDICT_GRACE_NS = 3 * SECOND
 """Past its deadline, an order whose holder has been away this long is `unconfirmed`."""

@@ -13,6 +13,7 @@ from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
+from entlink.node.lead.delays import NodeDelays
 from entlink.node.lead.lead import Lead
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
@@ -24,7 +25,7 @@ from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
-from entlink.node.watch import Watch
+from entlink.node.watch import SLOW_ROUND_TRIP_NS, Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Channel, Pace
@@ -39,10 +40,15 @@ Handler = Callable[[Any, int], object]
 
 class Link:
     def __init__(
-        self, end: End, clients: Clients, log: Log, random_bytes: Callable[[int], bytes]
+        self,
+        end: End,
+        clients: Clients,
+        log: Log,
+        delays: NodeDelays,
+        random_bytes: Callable[[int], bytes],
     ) -> None:
         self.end = end
-        self.lead = Lead(end, clients.config.policy, random_bytes) if end.leads else None
+        self.lead = Lead(end, clients.config.policy, delays, random_bytes) if end.leads else None
         self.readiness = Readiness(end, self.lead, log)
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
@@ -107,6 +113,8 @@ class Link:
             return NEVER  # it settles again after the sync
         if replica.awaits_peer and not watch.unsafe_since:
             watch.expect_sync(now)
+        if to_peer.rtt_ns > SLOW_ROUND_TRIP_NS and self.lead:
+            watch.expect_quicker_round_trip(now)
         self._alarm_at = min(end.alarms.values()) if end.alarms else NEVER
         queue = self.lead.queue if self.lead else None
         decide_at = queue.wake_at if queue else NEVER
@@ -138,7 +146,7 @@ class Link:
                     if isinstance(fact, records.Committed):
                         handover.permit(end, order, fact.commit)
                 if self.lead and self.lead.queue:
-                    self.lead.queue.delays.safe_through(replica.safe_stamp, now)
+                    self.lead.queue.delays.safe_through(replica.safe_stamp, end.peer.rtt_ns, now)
 
     def _routes(self) -> dict[type, Handler]:
         end, lead = self.end, self.lead
@@ -212,7 +220,7 @@ class Link:
         if order.timed_for != record.deadline:
             deadlines.note(order, end.clock)
         if self.placing.asked:
-            self.placing.review(order)
+            self.placing.review(order, now)
         if record.receiver_bases is None:
             self.receiving.review(order)
         if self.progress.claims:

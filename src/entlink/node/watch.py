@@ -13,6 +13,8 @@ from entlink.node.history.order import Order
 
 _SAFE_WITHIN_NS = 4 * MS
 _LONGEST_WAIT_NS = SECOND
+SLOW_ROUND_TRIP_NS = 8 * MS
+_RETIME_EVERY_NS = 250 * MS
 
 
 class Watch:
@@ -39,6 +41,14 @@ class Watch:
     def forget_sync(self) -> None:
         self.unsafe_since = 0
         self._alarms.pop(self._sync_is_late, None)
+
+    def expect_quicker_round_trip(self, now: int) -> None:
+        """Admission rests on the round trip, so even an idle link must see a slow spell end."""
+        self._alarms.setdefault(self._retime, now + _RETIME_EVERY_NS)
+
+    def _retime(self, now: int) -> None:
+        if now - self._end.peer.heard_at > _RETIME_EVERY_NS // 2:
+            self._end.peer.probe()
 
     def _order_is_late(self, order: Order, now: int) -> None:
         end = self._end

@@ -239,7 +239,7 @@ class Session:
         if held_ns < _MAX_SAMPLE_HOLD_NS:
             # Slow to rise and quick to fall, so that a pause does not slow later retries.
             error_ns = min(max(0, now - sent_at - held_ns), SECOND) - self.rtt_ns
-            self.rtt_ns += error_ns // (8 if error_ns > 0 else 2)
+            self.rtt_ns += error_ns // 8 if error_ns > 0 else error_ns * 7 // 8
 
         if number < self._prompt_number:
             self._prompt_since = max(self._prompt_since, sent_at)

@@ -7,6 +7,7 @@ from entlink.model.orders import Quote, Reason
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
+from entlink.node.lead.delays import Delays, NodeDelays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.queue import Queue
 from entlink.node.limits import (
@@ -32,11 +33,14 @@ from entlink.wire.station_messages import FromStation, Light
 
 
 class Lead:
-    def __init__(self, end: End, policy: str, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(
+        self, end: End, policy: str, delays: NodeDelays, random_bytes: Callable[[int], bytes]
+    ) -> None:
         self.epochs = Epochs(end, random_bytes)
         self.queue: Queue | None = None
         """None unless both ends have their hardware in the present epoch."""
         self._policy = policy
+        self._delays = delays
         self._random = Random(random_bytes(8))
         self._end = end
         self._lit = True
@@ -73,7 +77,7 @@ class Lead:
             if order and not order.record.ended and order.record.deadline != deadline:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy)
+        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._delays))
 
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name

@@ -25,10 +25,12 @@ _UNHEARD_NS = 100 * MS
 
 
 class Queue:
-    def __init__(self, end: End, epochs: Epochs, epoch: Epoch, policy: Policy) -> None:
+    def __init__(
+        self, end: End, epochs: Epochs, epoch: Epoch, policy: Policy, delays: Delays
+    ) -> None:
         self.attempts = Attempts(end, epoch)
         self.occupancy = Occupancy()
-        self.delays = Delays()
+        self.delays = delays
         self.stale = False
         """Something has changed since the policy last decided."""
         self.wake_at = NEVER
@@ -54,7 +56,7 @@ class Queue:
             stamp = self._epochs.stamp()
             record = Record(ticket, quote.chance, stamp, stamp, request.deadline, request.holder)
             self._jobs[ticket.name] = job
-            self.delays.decided(stamp, now)
+            self.delays.decided(stamp, now, both_at_once=False)
             self._end.replica.publish(Known(record))
         return quote
 
@@ -178,7 +180,7 @@ class Queue:
         commit = Commit(stamp, position, epoch.number, epoch.nonce, seqs, bells, attempts, limit)
         self._end.replica.publish(Committed(order.name, commit))
         self._end.take(order, commit, now)
-        self.delays.decided(stamp, now)
+        self.delays.decided(stamp, now, both_at_once=order.stored)
         return stamp
 
     def _view(self, now: int) -> View:

@@ -35,7 +35,7 @@ class Placing:
 
     def ask(self, request: Request, connection: Connection, ref: int | None, now: int) -> None:
         ticket = request.ticket
-        give_up_at = now + min(ANSWER_PATIENCE_NS, ticket.terms.deadline_ns // 2)
+        give_up_at = now + min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
         asked = _Asked(request, connection, ref, partial(self._give_up, ticket.name))
         if earlier := self.asked.get(ticket.name):
             if (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
@@ -70,7 +70,7 @@ class Placing:
             else:
                 self._end.to_lead.append(asked.request)
 
-    def review(self, order: Order) -> None:
+    def review(self, order: Order, now: int) -> None:
         """The lead has admitted an order. Connect it to the client that asked."""
         asked = self.asked.get(order.name)
         if asked is None:
@@ -82,7 +82,7 @@ class Placing:
         if connection is None:
             end.cancel(order, Reason.LINK_DOWN)
         elif connection.closed:
-            self._readers.report_attendance(order)
+            self._readers.detach(order, now)
         elif order not in self._readers:
             self._readers.attach(order, connection)
 

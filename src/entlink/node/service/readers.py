@@ -55,7 +55,8 @@ class Readers:
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
         self._end.replica.touched[order] = None
-        if order.record.opened <= self._end.replica.safe_stamp:  # a new one counts as attended
+        is_new = order.record.opened > self._end.replica.safe_stamp and not order.left_at
+        if not is_new:  # a new one counts as attended
             self.report_attendance(order)
 
     def detach(self, order: Order, now: int) -> None:

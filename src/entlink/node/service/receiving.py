@@ -8,7 +8,7 @@ from entlink.node.service.clients import Clients
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
-from entlink.wire.records import RECEIVER, Accepted
+from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted
 
 
 class Receiving:
@@ -33,7 +33,9 @@ class Receiving:
             return
         receiver = self._clients.receiver(order.app, order.flow, record.ticket.terms)
         if isinstance(receiver, Reason):
-            end.cancel(order, receiver)
+            # An order from an earlier epoch may have been accepted on a disk that is now lost.
+            if record.opened >> STAMP_BITS == end.book.epoch:
+                end.cancel(order, receiver)
         elif receiver.acceptance:
             rides_on_sync = record.opened > end.replica.safe_stamp
             accepted = Accepted(order.name, receiver.acceptance.bases)
@@ -44,6 +46,8 @@ class Receiving:
         """Give the orders that nobody is reading to a client of their receiver."""
         for order in self._end.book.open.values():
             record = order.record
+            if order.side == RECEIVER and record.receiver_bases is None:
+                self._end.replica.touched[order] = None
             unfinished = not record.ended or order.cursor.through < record.committed
             orphan = order.side == RECEIVER and record.receiver_bases and order not in self._readers
             if orphan and unfinished and order.left_at < left_before:
