@@ -1,6 +1,6 @@
 """Stated chances against achieved ones, over random hardware, order shapes and loads.
 
-python benchmarks/planner/calibration.py [--links 600] [--orders 2000] [--worst 10]
+python -m benchmarks.planner.calibration [--links 600] [--orders 2000] [--worst 10]
 """
 
 import argparse
@@ -9,9 +9,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from random import Random
 
-from link_model import Request
-from replay import Trial, play_all
-
+from benchmarks.planner.link_model import Request
+from benchmarks.planner.replay import Trial, play_all
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND

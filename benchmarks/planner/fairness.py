@@ -1,15 +1,14 @@
 """How a modest application fares beside each kind of rival, on a 20-qubit link.
 
-python benchmarks/planner/fairness.py [--seconds 300]
+python -m benchmarks.planner.fairness [--seconds 300]
 """
 
 import argparse
 from random import Random
 
-from calibration import hardware, poisson
-from link_model import Request
-from replay import Trial, play_all
-
+from benchmarks.planner.calibration import hardware, poisson
+from benchmarks.planner.link_model import Request
+from benchmarks.planner.replay import Trial, play_all
 from entlink.model.orders import Terms
 
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)

@@ -1,17 +1,17 @@
 """Replay a built-in scenario's orders on the link model, without its faults.
 
-python benchmarks/planner/replay.py overload --seconds 300 [--load 2] [--policy fcfs] [--ideal]
+python -m benchmarks.planner.replay overload --seconds 300 [--load 2] [--policy fcfs] [--ideal]
 """
 
 import argparse
+import gc
 import math
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from random import Random
 
-from link_model import NO_DELAYS, Costs, Delays, LinkModel, Request
-
+from benchmarks.planner.link_model import NO_DELAYS, Costs, Delays, LinkModel, Request
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
 from entlink.planner import policies
@@ -45,6 +45,7 @@ class Trial:
 def play(trial: Trial) -> Trial:
     policy = policies.create(trial.policy, trial.link, Random(trial.seed))
     model = LinkModel(trial.link, policy, trial.seed, trial.delays)
+    gc.freeze()  # or a collection of the model's own objects is timed as the policy's
     model.run(trial.requests, int(trial.seconds * SECOND) + DRAIN_NS)
     trial.costs = model.costs
     return trial
@@ -100,10 +101,9 @@ def summarise(trials: list[Trial]) -> None:
     )
     admits = sorted(ns / 1000 for trial in trials for ns in trial.costs.admit_ns)
     decide_us = sum(trial.costs.decide_ns for trial in trials) / counts["decisions"] / 1000
-    print(
-        f"admit: median {admits[len(admits) // 2]:.0f} us, p99 {admits[len(admits) * 99 // 100]:.0f}"
-        f" us, worst {admits[-1]:.0f} us; decide: mean {decide_us:.1f} us"
-    )
+    median, p99, worst = (admits[(len(admits) - 1) * percent // 100] for percent in (50, 99, 100))
+    print(f"admit: median {median:.0f} us, p99 {p99:.0f} us, worst {worst:.0f} us")
+    print(f"decide: mean {decide_us:.1f} us")
 
 
 def main() -> None:

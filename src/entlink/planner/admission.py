@@ -9,7 +9,7 @@ from entlink.planner.backlog import Entry
 from entlink.planner.fairness import Flow, Standing
 from entlink.planner.forecast import Forecast, Outlook
 from entlink.planner.interface import Job, View
-from entlink.planner.pacing import TURN_AFTER_NS
+from entlink.planner.pacing import SHORT_NS, TURN_AFTER_NS
 from entlink.planner.placement import Placement, Placer
 from entlink.planner.state import LinkState
 from entlink.planner.warmth import BUSY
@@ -17,6 +17,7 @@ from entlink.planner.warmth import BUSY
 MAX_CHANCE = 0.999
 MIN_ALLOWANCE = 0.0005
 MAX_ALLOWANCE = 0.02
+"""The risk that an order sets aside for others to add by going ahead of it."""
 MAX_QUEUE = 160
 MAX_GREEDY_QUEUE = 128
 """Longer queues would make every answer slow. The last places are kept from floods."""
@@ -25,6 +26,7 @@ MAX_BOOKED = 0.75
 """Orders longer than `BOOKING_NS` may take this much of a link. The rest is for newcomers."""
 MAX_LINGER_NS = 30 * MS
 MAX_LINGER_RISK = 0.01
+"""An order that would be riskier than this while sharing commits does not share them."""
 MAX_PROBES = 2
 RESERVE_SLACK = 1.25
 
@@ -61,6 +63,11 @@ class Admission:
     def queued(self) -> int:
         return len(self._state.queue)
 
+    @property
+    def drained_ns(self) -> int:
+        """In how long all the orders that are admitted now will have ended."""
+        return max((entry.job.deadline for entry in self._state.queue), default=0) - self._now
+
     def judge(self, job: Job) -> Verdict:
         entry = self.entry(job)
         if reason := self._impossible(entry):
@@ -87,7 +94,7 @@ class Admission:
         """The chance of an order that finds the link empty, and its messages at their fastest."""
         if self._at_best is None:
             view = View(self._now, [], self._now, [], *self._state.best_delays)
-            self._at_best = Forecast(self._state.source, view, self._state.shapes, None)
+            self._at_best = Forecast(self._state.source, view, self._state.shapes)
         entry = self.entry(self.job(terms))
         if self._impossible(entry):
             return 0.0
@@ -107,7 +114,7 @@ class Admission:
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
         standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
-        # A brief order that finds only long measured ones need leave no room: the link would be idle.
+        # A brief order with no rival in the queue need leave no room: that would idle the link.
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
@@ -210,20 +217,14 @@ class Admission:
         placer = Placer(self._forecast, queue)
         for probe in self._probes([flow for flow, _ in standing.underserved]):
             confidence = probe.job.terms.confidence
-            if (
-                _chance(self._forecast, probe, placer.place(probe, 1 - confidence).outlook)
-                < confidence
-            ):
+            outlook = placer.place(probe, 1 - confidence).outlook
+            if _chance(self._forecast, probe, outlook) < confidence:
                 return True
         return False
 
     def _probes(self, flows: list[Flow]) -> list[Entry]:
         """Stand-ins for the next orders of those flows that are hardest to fit in."""
-        shapes = sorted(
-            dict.fromkeys(
-                (flow.terms, flow.terms.deadline_ns - 2 * flow.work_ns) for flow in flows
-            ),
-            key=lambda pair: pair[1],
-        )
-        distinct = list(dict.fromkeys(terms for terms, _ in shapes))
-        return [self.entry(self.job(terms)) for terms in distinct[:MAX_PROBES]]
+        brief = [flow for flow in flows if flow.work_ns < SHORT_NS]
+        brief.sort(key=lambda flow: flow.terms.deadline_ns - 2 * flow.work_ns)
+        shapes = list(dict.fromkeys(flow.terms for flow in brief))
+        return [self.entry(self.job(terms)) for terms in shapes[:MAX_PROBES]]

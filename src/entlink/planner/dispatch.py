@@ -157,7 +157,7 @@ def usable_life_ns(life_ns: int, slow_handover_ns: int) -> int:
 
 def earliest_completion(view: View) -> int:
     """Before this time no requester can hear that an order committed now is complete."""
-    return view.now + view.handover_ns * 5 // 4
+    return view.now + view.handover_ns * 3 // 2
 
 
 def _at_least(count: int, mean: float) -> float:

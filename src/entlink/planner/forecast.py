@@ -2,31 +2,30 @@
 
 from bisect import bisect_right
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
-from entlink.planner.dispatch import usable_life_ns
+from entlink.planner.dispatch import earliest_completion, usable_life_ns
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
+from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
 from entlink.planner.physics import Source
 
 BASE_MISS = 0.0005
 """The chance allowed to every order for a message or a process that is unusually late."""
-SLOW_HANDOVER_SHARE = 0.01
-"""How many hand-overs are slower than `View.slow_handover_ns`."""
+SLOW_HANDOVER_SHARE = 0.004
+"""How many hand-overs are slower than the slowest that the link has lately expected."""
 MAX_WINDOW_NS = SECOND // 5
 """The protocol gives no hand-over longer than this."""
 MAX_CACHED_SHAPES = 512
-MAX_HOLD_GROUPS = 4
 _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.3
-"""Three cumulants fit the tail better than the body, so large risks are stated as larger."""
+"""Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
 
-Holds = tuple[tuple[float, int], ...]
-"""(in how long, how many) for qubits that will come back, soonest first."""
 Shape = tuple[bool, int, int, int]
 """Together or not, pairs, qubits, and the life of a half or the time that it keeps its qubit."""
 
@@ -48,6 +47,8 @@ class Outlook(NamedTuple):
 
     finish: Duration
     due_ns: float
+    queued: bool = False
+    """Whether it waits behind others, any of which may fail."""
 
     def risk(self, reserve_ns: float = 0.0) -> float:
         limit, finish = self.due_ns - reserve_ns, self.finish
@@ -55,7 +56,7 @@ class Outlook(NamedTuple):
         if slack > 0 and slack * slack > _SAFE_SIGMAS**2 * finish.variance > finish.third / slack:
             return 0.0
         risk = finish.exceeds(limit)
-        return risk + _BODY_ERROR * max(risk - 0.05, 0.0) * (1 - risk)
+        return risk + self.queued * _BODY_ERROR * max(risk - 0.05, 0.0) * (1 - risk)
 
 
 class _Step(NamedTuple):
@@ -75,11 +76,16 @@ class _Step(NamedTuple):
 class Forecast:
     """Predictions from one view of a link.
 
-    `shapes` is a cache that outlives the view.
+    `shapes` is a cache that outlives the view, and `slowest_ns` the worst recent hand-over time.
     """
 
     def __init__(
-        self, source: Source, view: View, shapes: dict[Shape, Duration], storing: Storing | None
+        self,
+        source: Source,
+        view: View,
+        shapes: dict[Shape, Duration],
+        storing: Storing | None = None,
+        slowest_ns: float = 0,
     ) -> None:
         self.source = source
         self.view = view
@@ -87,12 +93,14 @@ class Forecast:
         self._storing = storing
         self._handover = _round_up(view.handover_ns)
         self._slow = _round_up(view.slow_handover_ns)
+        # A bad spell counts for a while, but must not stop a link that has recovered.
+        self._slowest = min(max(slowest_ns, self._slow), 2 * self._slow)
         self._hop = self._handover // 4  # one message: a plan, a herald or a release
         # From an order's last success until its requester hears that it is complete.
         self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
         start = Duration(0 if storing else self._hop, (self._handover / 2) ** 2)
-        holds = _merged(sorted([(max(at - view.now, self._hop), n) for at, n in view.held]))
+        holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
         self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, {})
         self._works: dict[tuple[Shape, Holds], Duration] = {}
 
@@ -122,7 +130,8 @@ class Forecast:
         finish = clock.then(work)
         if last.entry and last.may_fail:
             finish = self._relieved(finish, work, entry, last.entry, clock)
-        outlook = Outlook(finish if job.ready else _not_before(finish, self._hop * 3), due)
+        committed = finish if job.ready else _not_before(finish, self._hop * 3)
+        outlook = Outlook(committed, due, last.entry is not None)
         may_fail = due >= last.latest_due and finish.usual_limit * 2 - finish.mean > due
         holds = self._holds_after(entry, work.mean, last.holds)
         return _Step(entry, outlook, finish, holds, halves, max(last.latest_due, due), may_fail, {})
@@ -147,12 +156,12 @@ class Forecast:
         terms = entry.job.terms
         window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
         # Hand-over times have a long tail. Take it to fall with the third power.
-        miss = SLOW_HANDOVER_SHARE * (self._slow / window) ** 3
+        miss = SLOW_HANDOVER_SHARE * (self._slowest / window) ** 3
         miss = min(max(miss, (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
             oldest = max(entry.life_ns - usable_life_ns(entry.life_ns, self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
-            miss += marginal * SLOW_HANDOVER_SHARE * (self._slow / oldest) ** 3
+            miss += marginal * SLOW_HANDOVER_SHARE * (self._slowest / oldest) ** 3
             return min(BASE_MISS + miss, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
         return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
@@ -215,7 +224,7 @@ class Forecast:
             work = self._hindered(shape, holds, expiries)
         else:
             if usable:
-                holds = _merged(sorted((*holds, (time_ns, len(usable)))))
+                holds = grouped((*holds, (time_ns, len(usable))))
             work = self._hindered((False, pairs - len(usable), qubits, time_ns), holds)
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]
@@ -231,30 +240,12 @@ class Forecast:
         if together:
             brief_ns = min(brief_ns, time_ns / 2)
         split = bisect_right(holds, (brief_ns, qubits))
-        away = min(sum(count for _, count in holds[split:]), qubits)
-        # Brief holds only slow the first few successes.
-        delay, since = 0.0, 0.0
-        rate, free = self.source.rate, qubits - away - len(expiries)
-        taken = sum(count for _, count in holds[:split])
-        for until, count in holds[:split]:
-            made = rate(max(free - taken, 0)) * (until + since) / 2 if together else 0
-            if free - made > 0:
-                delay += (until - since) * (
-                    1 - rate(max(free - made - taken, 0)) / rate(free - made)
-                )
-            since, taken = until, taken - count
-        # For long ones, take the best of doing without, and of a slow start until some are back.
-        without = self._cold(shape, away)
-        best, best_away, best_delay = without.usual_limit + delay, away, delay
-        still_away = away
-        for until, count in holds[split:]:
-            still_away = max(still_away - count, 0)
-            with_them = self._cold(shape, still_away)
-            wait = until * (1 - with_them.mean / without.mean) + delay
-            if with_them.usual_limit + wait < best:
-                best, best_away, best_delay = with_them.usual_limit + wait, still_away, wait
-        later = [expiry - best_delay for expiry in expiries if expiry > best_delay]
-        return self._cold(shape, best_away, later).plus(best_delay)
+        brief, long = holds[:split], holds[split:]
+        free = qubits - sum(count for _, count in long) - len(expiries)
+        away, delay = long_delay(long, partial(self._cold, shape)) if long else (0, 0.0)
+        delay += brief_delay(self.source, brief, free, together=together)
+        later = [expiry - delay for expiry in expiries if expiry > delay]
+        return self._cold(shape, away, later).plus(delay)
 
     def _holds_after(self, entry: Entry, elapsed_ns: float, holds: Holds) -> Holds:
         later = [(until - elapsed_ns, count) for until, count in holds if until > elapsed_ns]
@@ -264,15 +255,14 @@ class Forecast:
                 # Only its last pairs are still held, on average for half of their time.
                 pairs = min(pairs, round(1 + entry.job.remaining * occupied / elapsed_ns / 2))
             later.append((occupied, pairs))
-            later.sort()
-        return _merged(later)
+        return grouped(later)
 
     def _relieved(
         self, finish: Duration, work: Duration, entry: Entry, before: Entry, clock: Duration
     ) -> Duration:
         """Correct `finish` for the case that the entry before fails, and stops at its deadline."""
         # A failing order keeps the link until it is plainly too late, which is after it is due.
-        stops_ns = before.job.deadline - self.view.now - self._handover
+        stops_ns = before.job.deadline - earliest_completion(self.view) - self._hop
         chance, late = clock.past(stops_ns)
         if chance < _NOTICEABLE_RISK:
             return finish
@@ -283,16 +273,10 @@ class Forecast:
             and mine.pairs == its.pairs
             and entry.life_ns >= before.life_ns
         )
-        instead = late if inherits else work.plus(max(stops_ns, 0) + self._handover)
+        instead = late if inherits else work.plus(max(stops_ns, 0) + 2 * self._handover)
+        if chance > 1 - _NOTICEABLE_RISK:
+            return instead
         return mixture(((1.0, finish), (-chance, late.then(work)), (chance, instead)))
-
-
-def _merged(holds: list[tuple[float, int]]) -> Holds:
-    """Bound the number of holds by extending each to the next where that adds the least."""
-    while len(holds) > MAX_HOLD_GROUPS:
-        i = min(range(len(holds) - 1), key=lambda i: (holds[i + 1][0] - holds[i][0]) * holds[i][1])
-        holds[i : i + 2] = [(holds[i + 1][0], holds[i][1] + holds[i + 1][1])]
-    return tuple(holds)
 
 
 def _not_before(finish: Duration, earliest_ns: float) -> Duration:

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from entlink.model.orders import MAX_DEADLINE_MS, CounterOffer, Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.planner.admission import MAX_BOOKED, MAX_CHANCE, Admission, Verdict
-from entlink.planner.interface import Job
 from entlink.planner.fading import Fading
+from entlink.planner.interface import Job
 
 MAX_CACHED_TERMS = 64
 FULL_ANSWERS_PER_S = 5
@@ -42,9 +42,8 @@ class Refusals:
         later = offerer.later(job.terms, verdict, _STRETCHES if thorough else 1)
         others = offerer.smaller() if thorough else []
         offers = tuple(offer for offer in (later, *others) if offer)
-        wait_ns = max(_lateness_ns(verdict), verdict.cost_ns / 4 if not later else 0, MS)
-        if verdict.reason is not Reason.OVERLOADED:
-            wait_ns = max(wait_ns, min(verdict.cost_ns, 60 * SECOND))
+        wait_ns = _lateness_ns(verdict) if verdict.reason is Reason.OVERLOADED else verdict.cost_ns
+        wait_ns = min(max(wait_ns, MS), max(admission.drained_ns, SECOND))
         return Quote(verdict.chance, verdict.reason, round(wait_ns / MS, 1), offers)
 
     def _variants(self, admission: Admission, terms: Terms) -> list[Terms]:

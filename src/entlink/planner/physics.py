@@ -73,7 +73,7 @@ class Source:
             cases += (-waiting, late), (waiting, finish)
         chance, late = finish.past(life_ns)
         if waiting := waiting * chance:
-            wait_ns = self._steady_wait(pairs, qubits, life_ns, drop_ns)
+            wait_ns = self.steady_wait(pairs, qubits, life_ns, drop_ns)
             steady = stages(1, 1 / wait_ns).plus(life_ns)
             cases += (-waiting, late), (waiting, steady)
         return mixture(cases)
@@ -105,17 +105,17 @@ class Source:
         flow, fullest = 0.0, 1.0
         for free in range(1, qubits + 1):
             rate = self.rate(free)
-            weight = fullest * (qubits - free + 1) / (rate * occupied_ns)
+            weight = fullest * (qubits - free + 1) / (rate * max(occupied_ns, 1))
             fullest = weight / (1 + weight)
             flow += (rate - flow) * fullest
         return flow
 
-    def _steady_wait(self, pairs: int, qubits: int, life_ns: float, drop_ns: float) -> float:
+    def steady_wait(self, pairs: int, qubits: int, life_ns: float, drop_ns: float) -> float:
         """The mean wait for a set in a memory whose halves are of all ages.
 
         The count of live halves is taken as a birth-death chain, whose passage time from its
         stationary state has a closed form. Real lifetimes are fixed and not exponential; the last
-        factor corrects for that, to about 3% (benchmarks/planner/fit_wait.py).
+        factor corrects for that, to about 3% (benchmarks/planner/steady_wait.py).
         """
         per_half = 1 + drop_ns / life_ns
         wait, fullest = 0.0, 1.0  # `fullest`: the chance of `stored` halves, given at most that

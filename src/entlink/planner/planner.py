@@ -78,7 +78,8 @@ class Planner:
     def _forecast(self, view: View) -> Forecast:
         state = self._state
         state.best_delays = min(state.best_delays, (view.handover_ns, view.slow_handover_ns))
-        return Forecast(state.source, view, state.shapes, self._storing)
+        slowest_ns = state.slowest_handover.value(view.now)
+        return Forecast(state.source, view, state.shapes, self._storing, slowest_ns)
 
     def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         if verdict.reason is None:

@@ -1,0 +1,58 @@
+"""Qubits that applications hold, and what their absence costs the next order."""
+
+from collections.abc import Callable, Iterable
+
+from entlink.planner.duration import Duration
+from entlink.planner.physics import Source
+
+MAX_GROUPS = 4
+
+Holds = tuple[tuple[float, int], ...]
+"""(in how long, how many) for qubits that will come back, soonest first."""
+
+
+def grouped(holds: Iterable[tuple[float, int]]) -> Holds:
+    """Sort the holds and bound their number, extending one to the next where that adds least."""
+    groups = sorted(holds)
+    if len(groups) > 2 * MAX_GROUPS:
+        size = len(groups) // (2 * MAX_GROUPS) + 1
+        runs = [groups[i : i + size] for i in range(0, len(groups), size)]
+        groups = [(run[-1][0], sum(count for _, count in run)) for run in runs]
+    while len(groups) > MAX_GROUPS:
+        added = [(groups[i + 1][0] - groups[i][0]) * groups[i][1] for i in range(len(groups) - 1)]
+        i = added.index(min(added))
+        groups[i : i + 2] = [(groups[i + 1][0], groups[i][1] + groups[i + 1][1])]
+    return tuple(groups)
+
+
+def brief_delay(source: Source, holds: Holds, free: int, *, together: bool) -> float:
+    """The time lost to holds that only slow an order's first few successes.
+
+    `free` counts the held qubits. A `together` order keeps what it makes meanwhile.
+    """
+    delay = since = 0.0
+    taken = sum(count for _, count in holds)
+    for until, count in holds:
+        made = source.rate(max(free - taken, 0)) * (until + since) / 2 if together else 0
+        if free > made:
+            speed = source.rate(max(free - made - taken, 0)) / source.rate(free - made)
+            delay += (until - since) * (1 - speed)
+        since, taken = until, taken - count
+    return delay
+
+
+def long_delay(holds: Holds, work_without: Callable[[int], Duration]) -> tuple[int, float]:
+    """How many qubits an order does without, and the time that it loses before the rest are back.
+
+    It either does without them all, or goes slowly until some return, whichever is quicker.
+    """
+    away = sum(count for _, count in holds)
+    slow = work_without(away)
+    best_ns, best = slow.usual_limit, (away, 0.0)
+    for until, count in holds:
+        away -= count
+        fast = work_without(away)
+        delay = until * (1 - fast.mean / slow.mean)
+        if fast.usual_limit + delay < best_ns:
+            best_ns, best = fast.usual_limit + delay, (away, delay)
+    return best

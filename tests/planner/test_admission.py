@@ -1,0 +1,151 @@
+import pytest
+from msgspec.structs import replace
+
+from entlink.model.orders import Reason, Terms
+from entlink.model.time import MS
+from entlink.planner import policies
+from entlink.planner.admission import MAX_QUEUE
+from tests.support.planning import (
+    GOOD,
+    KEY,
+    NOW,
+    ONE_PAIR,
+    SENSING,
+    SERIAL,
+    admitted,
+    hardware,
+    job,
+    planner,
+    view,
+)
+
+NO_DELAY = view(handover_ms=0, slow_ms=0)
+ONE_BY_ONE = replace(SENSING, together=False, hold_ms=0)
+
+
+@pytest.mark.parametrize(
+    ("link", "terms", "low", "high"),
+    [
+        (hardware(20, 1, 80), ONE_BY_ONE, 0.0008, 0.0012),
+        (hardware(20, 1, 80), SENSING, 0, 0.00005),
+        (hardware(8, 8, 80), ONE_BY_ONE, 0.98, 0.995),
+        (hardware(8, 8, 80), SENSING, 0, 0.05),
+        (hardware(20, 20, 40), SENSING, 0.92, 0.945),
+        (hardware(20, 20, 60), SENSING, 0.99, 0.996),
+        (hardware(20, 20, 80), SENSING, 0.997, 0.999),
+    ],
+)
+def test_an_idle_link_quotes_the_chance_that_its_physics_gives(link, terms, low, high):
+    assert low <= planner(link).quote(job(terms), NO_DELAY).chance <= high
+
+
+@pytest.mark.parametrize(
+    ("link", "terms", "reason"),
+    [
+        (SERIAL, SENSING, Reason.HOPELESS),
+        (hardware(8, 8, 30), SENSING, Reason.HOPELESS),
+        (hardware(4, 1, 30), SENSING, Reason.TOO_FEW_QUBITS),
+        (GOOD, replace(SENSING, min_fidelity=0.99), Reason.FIDELITY_UNREACHABLE),
+        (GOOD, replace(KEY, min_fidelity=1), Reason.FIDELITY_UNREACHABLE),
+        (GOOD, replace(SENSING, min_fidelity=0.98), Reason.HOPELESS),
+        (GOOD, replace(SENSING, confidence=1), Reason.HOPELESS),
+        (GOOD, replace(SENSING, deadline_ms=0.5), Reason.HOPELESS),
+        (SERIAL, replace(KEY, pairs=1_000_000_000), Reason.HOPELESS),
+    ],
+)
+def test_an_order_that_can_never_work_gets_offers_that_do(link, terms, reason):
+    quote = planner(link).admit(job(terms), view())
+    assert (quote.reason, quote.retry_after_ms) == (reason, None)
+    assert quote.counter_offers
+    for offer in quote.counter_offers:
+        admitted(planner(link), offer.terms)
+
+
+def test_a_hopeless_set_is_offered_in_every_way_that_would_work():
+    offers = planner(hardware(14, 14, 50)).quote(job(SENSING), view()).counter_offers
+    changed = {
+        field
+        for offer in offers
+        for field in Terms.__struct_fields__
+        if getattr(offer.terms, field) != getattr(SENSING, field)
+    }
+    assert changed == {"deadline_ms", "pairs", "min_fidelity", "together"}
+
+
+def test_a_flood_of_hopeless_orders_still_gets_an_offer_each():
+    policy = planner(SERIAL)
+    assert all(policy.admit(job(SENSING), view()).counter_offers for _ in range(50))
+
+
+def busy_planner():
+    policy = planner()
+    admitted(policy, SENSING)
+    admitted(policy, SENSING)
+    return policy
+
+
+def test_a_busy_link_refuses_with_a_time_to_retry_and_offers_that_it_would_admit():
+    quote = busy_planner().admit(job(SENSING), view())
+    assert quote.reason is Reason.OVERLOADED
+    assert 0.6 < quote.chance < 0.9
+    assert 10 < quote.retry_after_ms < 100
+    assert any(offer.terms.deadline_ms > 200 for offer in quote.counter_offers)
+    assert any(offer.terms.pairs < 8 for offer in quote.counter_offers)
+    for offer in quote.counter_offers:
+        admitted(busy_planner(), offer.terms)
+
+
+def test_stored_halves_make_room_and_old_ones_less():
+    fresh, old = (view(ages_ms=range(start, start + 7)) for start in (1, 70))
+    assert busy_planner().quote(job(SENSING), fresh).reason is None
+    assert busy_planner().quote(job(SENSING), old).reason is Reason.OVERLOADED
+
+
+def test_held_qubits_count_for_as_long_as_they_are_held():
+    assert planner().quote(job(SENSING), view(held=[(20, 14)])).reason is None
+    assert planner().quote(job(SENSING), view(held=[(150, 14)])).reason is Reason.OVERLOADED
+
+
+def test_slow_messages_make_an_order_wait_but_not_hopeless():
+    quote = planner().admit(job(SENSING), view(handover_ms=50, slow_ms=90))
+    assert quote.reason is Reason.OVERLOADED
+    assert quote.retry_after_ms <= 1000
+
+
+def test_a_quote_changes_no_answer():
+    policy = planner()
+    quotes = [policy.quote(job(SENSING), view()) for _ in range(5)]
+    assert quotes == [policy.admit(job(SENSING), view())] * 5
+
+
+def test_an_urgent_order_passes_one_that_can_afford_it():
+    policy = planner()
+    admitted(policy, replace(SENSING, deadline_ms=5000))
+    urgent = admitted(policy, replace(ONE_PAIR, deadline_ms=30))
+    assert policy.decide(view(ages_ms=[1])).assign == [(urgent, [NOW - MS])]
+
+
+def test_an_urgent_order_is_refused_rather_than_falsify_a_stated_chance():
+    urgent = replace(SENSING, pairs=4, deadline_ms=80)
+    assert planner().quote(job(urgent), view()).reason is None
+    assert busy_planner().quote(job(urgent), view()).reason is Reason.OVERLOADED
+
+
+def test_bookings_leave_a_quarter_of_the_link_to_newcomers():
+    policy = planner(SERIAL)
+    admitted(policy, KEY)
+    quote = policy.admit(job(KEY), view())
+    assert quote.reason is Reason.OVER_SHARE
+    assert any(offer.terms.pairs < KEY.pairs for offer in quote.counter_offers)
+
+
+def test_the_queue_is_bounded():
+    policy, patient = planner(), replace(ONE_PAIR, deadline_ms=60_000)
+    reasons = [policy.admit(job(patient), view()).reason for _ in range(MAX_QUEUE + 1)]
+    assert set(reasons) == {None, Reason.TOO_MANY_ORDERS}
+
+
+def test_an_unknown_policy_is_named_with_the_choices():
+    with pytest.raises(ValueError, match=r"'fifo'.*fcfs"):
+        planner(name="fifo")
+    assert policies.NAMES[0] == "entlink"
