@@ -21,6 +21,7 @@ from entlink.wire.records import (
     Entry,
     Epoch,
     Fact,
+    Filed,
     Held,
     Known,
     Retimed,
@@ -72,7 +73,7 @@ class Replica:
         self.catch_up = None
         if self._channel.session:
             self.catch_up = CatchUp(
-                self.book, self._channel, self.save, restarted=not self.caught_up
+                self.book, self._channel, self._merge, restarted=not self.caught_up
             )
 
     def save(self, entry: Entry, *, urgent: bool = False) -> Order | None:
@@ -123,6 +124,12 @@ class Replica:
                 elif not isinstance(fact, Decided):
                     self.safe_stamp = fact.stamp
                 yield fact
+
+    def _merge(self, entry: Entry) -> None:
+        """The lead files only what is safe. The order's reader must hear that before it closes."""
+        if isinstance(entry, Filed):
+            self.safe_stamp = max(self.safe_stamp, entry.record.revision)
+        self.save(entry)
 
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1

@@ -53,6 +53,7 @@ class Clients:
             stale.reject(Error("busy", "this client has connected again"))
         clients[hello.client] = connection
         connection.send(Welcome(self.config.name, VERSION))
+        connection.ping()  # `hello` may have waited for long, and so says little about its clock
         return stale
 
     def reconfigure(self, config: NodeConfig) -> None:

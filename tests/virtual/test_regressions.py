@@ -1,0 +1,166 @@
+"""What the seed search has found, each cut down to a script. See journal/seed-search.md."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.model.orders import Reason, Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.process import Step
+from entlink.wire import client_messages as wire
+from tests.support.virtual import (
+    ONE_PAIR,
+    audited,
+    delivered,
+    key,
+    link,
+    occupied,
+    recorded,
+    run_to_end,
+)
+
+ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+
+
+def state(cluster, node, order):
+    return cluster.app(node).ask(wire.LookUp, order=order.name).state
+
+
+@ENDS
+@pytest.mark.parametrize("killed", [False, True])
+def test_an_order_sent_into_a_half_open_connection_finds_its_receiver(requester, receiver, killed):
+    cluster = Cluster([link()])
+    cluster.inject("disconnect", receiver, for_s=1)
+    order = cluster.app(requester).order(receiver, key(100))
+    cluster.run(0.005)
+    if killed:
+        cluster.inject("kill_app", receiver, for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_an_order_refused_after_both_ends_restart_does_not_stay_running():
+    cluster = Cluster([link()])
+    cluster.inject("power_cut", "b", for_s=0.5, step=Step.RECEIVED)
+    order = cluster.app("a").order("b", key(100, deadline_ms=5000))
+    cluster.run(0.1)
+    cluster.inject("power_cut", "a", for_s=0.1)
+    cluster.inject("pause_app", "b", for_s=10)
+    run_to_end(cluster, order)
+    cluster.run(15)
+    assert [state(cluster, node, order) for node in "ab"] == ["failed", "failed"]
+    audited(cluster)
+
+
+@pytest.mark.parametrize("wall_clock_error_ms", [-3_600_000, 3_600_000])
+def test_a_station_that_reboots_with_a_wrong_wall_clock_fails_no_order(wall_clock_error_ms):
+    cluster = Cluster([link()])
+    order = cluster.app("b").order("a", key(1000))
+    cluster.run(0.5)
+    cluster.inject("power_cut_station", "a:b", for_s=0.5, value=wall_clock_error_ms)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+def test_a_late_report_of_lost_pairs_still_voids_them_at_the_other_end(requester, receiver):
+    cluster = Cluster([link()], retention_s=0.2)
+    cluster.inject("pause_app", receiver, for_s=5)
+    run_to_end(cluster, cluster.app(requester).order(receiver, ONE_PAIR))
+    cluster.run(5)
+    assert (
+        len(delivered(cluster, requester)) == len(recorded(cluster, records.Void, requester)) == 1
+    )
+    audited(cluster)
+
+
+def test_a_new_client_is_told_where_its_pairs_start():
+    cluster = Cluster([link()])
+    order = cluster.app("b").order("a", ONE_PAIR)
+    cluster.run_until(lambda: recorded(cluster, records.Incoming))
+    cluster.inject("kill_app", "a", for_s=0, step=Step.DECIDED)
+    assert run_to_end(cluster, order) == ["failed: handover_missed"]
+    assert [resumed.through for resumed in recorded(cluster, records.Resumed)] == [0]
+    audited(cluster)
+
+
+@pytest.mark.parametrize("victim", "ab")
+def test_a_restart_frees_both_memories_though_no_order_follows(victim):
+    cluster = Cluster([link(decay_ms=60_000, success_prob=2e-5)], seed=2)
+    order = cluster.app("a").order("b", Terms("keep", 12, 0.9, 10_000, together=True))
+    cluster.run(0.15)
+    assert min(occupied(cluster)) > 0
+    cluster.inject("kill", victim, for_s=11)
+    run_to_end(cluster, order)
+    cluster.run(3)
+    assert occupied(cluster) == (0, 0)
+
+
+def test_a_take_over_that_comes_too_late_does_not_put_off_unconfirmed():
+    cluster = Cluster([link()])
+    cluster.inject("pause_app", "b", for_s=1)
+    order = cluster.app("a").order("b", key(2, deadline_ms=5000))
+    cluster.run(0.5)
+    cluster.inject("kill_app", "a", for_s=1)
+    cluster.run(10)
+    assert state(cluster, "a", order) == "unconfirmed"
+    audited(cluster)
+
+
+def test_a_hopeless_set_is_refused_and_does_not_hang_the_node():
+    cluster = Cluster([link(emitters=1, success_prob=2e-4, decay_ms=30)])
+    for pairs in range(2, 9):
+        order = cluster.app("a").order("b", Terms("keep", pairs, 0.95, 500, together=True))
+        run_to_end(cluster, order)
+        assert order.declined.reason == Reason.HOPELESS
+
+
+@ENDS
+def test_an_application_that_reconnects_before_the_acknowledgement_is_served(requester, receiver):
+    cluster = Cluster([link()])
+    cluster.inject("disk_full", "a", for_s=0.3, step=Step.WRITTEN)
+    order = cluster.app(requester).order(receiver, key(100))
+    cluster.run(0.01)
+    cluster.inject("disconnect", "b", for_s=0)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_an_acknowledged_order_outlives_the_only_record_that_it_was_accepted():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(100))
+    cluster.run_until(lambda: order.chance)
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.inject("wipe", "b", for_s=0.5)
+    cluster.inject("pause_app", "b", for_s=1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_an_idle_link_forgets_a_long_delay_within_a_second():
+    cluster = Cluster([link()])
+    cluster.inject("delay", "*", for_s=3, value=300)
+    cluster.app("a").order("b", Terms("keep", 6, 0.5, 2500))
+    cluster.run(4)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+
+
+def test_a_receiver_hears_an_outcome_that_comes_by_catching_up():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(10))
+    cluster.run_until(lambda: delivered(cluster, "a") and delivered(cluster, "b"))
+    cluster.inject("disk_full", "a", for_s=0.01)
+    cluster.run(0.1)
+    cluster.inject("cut", "a>b", for_s=0.5)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(0.01)
+    cluster.inject("rekey", "b", for_s=0)
+    cluster.run(2)
+    assert [told.state for told in recorded(cluster, records.Outcome, "b")] == ["fulfilled"]
+
+
+def test_a_hello_that_a_paused_node_read_late_costs_no_pairs():
+    cluster = Cluster([link()])
+    cluster.inject("pause", "b", for_s=1)
+    cluster.inject("disconnect", "b", for_s=0)
+    cluster.run(1.5)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
