@@ -4,7 +4,8 @@ import heapq
 import itertools
 from collections.abc import Iterable
 from random import Random
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from entlink.model.time import MS, NEVER
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault, Timeline
@@ -16,13 +17,14 @@ MAX_HELD = 50_000
 """Past this many, delayed datagrams are lost, as in a full router queue."""
 
 
-class Conditions(NamedTuple):
+class Conditions(Struct, frozen=True):
     """Overlapping faults on one route, combined. Chances are independent and delays add up."""
 
     loss: float
     duplicate: float
     reorder: float
     delay_ns: int
+    only_loses: bool
 
 
 class Impairment:
@@ -52,22 +54,32 @@ class Impairment:
         out = []
         while held and held[0][0] <= now:
             out.append(heapq.heappop(held)[2])
-        random = self._rng.random
+        random, route = self._rng.random, None
         for datagram in datagrams:
-            route = datagram[0]
-            loss, duplicate, reorder, delay_ns = self._conditions.get(route) or self._combine(route)
-            if loss and random() < loss:
+            if datagram[0] is not route:
+                route = datagram[0]
+                conditions = self._conditions.get(route) or self._combine(route)
+            if conditions.loss and random() < conditions.loss:
                 continue
-            for _ in range(2 if duplicate and random() < duplicate else 1):
-                hold_ns = delay_ns
-                if reorder and random() < reorder:
-                    hold_ns += self._rng.randint(*REORDER_HOLD_NS)
-                if not hold_ns:
-                    out.append(datagram)
-                elif len(held) < MAX_HELD:
-                    heapq.heappush(held, (now + hold_ns, next(self._tie_breaker), datagram))
+            if conditions.only_loses:
+                out.append(datagram)
+            else:
+                self._disturb(datagram, conditions, now, out)
         self.wake_at = held[0][0] if held else NEVER
         return out
+
+    def _disturb(
+        self, datagram: Datagram, conditions: Conditions, now: int, out: list[Datagram]
+    ) -> None:
+        random = self._rng.random
+        for _ in range(2 if conditions.duplicate and random() < conditions.duplicate else 1):
+            hold_ns = conditions.delay_ns
+            if conditions.reorder and random() < conditions.reorder:
+                hold_ns += self._rng.randint(*REORDER_HOLD_NS)
+            if not hold_ns:
+                out.append(datagram)
+            elif len(self._held) < MAX_HELD:
+                heapq.heappush(self._held, (now + hold_ns, next(self._tie_breaker), datagram))
 
     def _combine(self, route: Route) -> Conditions:
         spared = {"loss": 1.0, "duplicate": 1.0, "reorder": 1.0}
@@ -81,8 +93,9 @@ class Impairment:
                 delay_ms += fault.value
             else:
                 spared[fault.action] *= 1 - fault.value
+        loss, duplicate, reorder = (1 - chance for chance in spared.values())
         conditions = self._conditions[route] = Conditions(
-            1 - spared["loss"], 1 - spared["duplicate"], 1 - spared["reorder"], round(delay_ms * MS)
+            loss, duplicate, reorder, round(delay_ms * MS), not (duplicate or reorder or delay_ms)
         )
         return conditions
 

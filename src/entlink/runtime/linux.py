@@ -5,6 +5,7 @@ import functools
 import os
 import resource
 import signal
+import struct
 import time
 from pathlib import Path
 
@@ -18,6 +19,7 @@ CPUCLOCK_SCHED = 2
 now_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
 """Monotonic, and counts suspension."""
 
+_ITIMERSPEC = struct.Struct("4l")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -32,13 +34,12 @@ class TimerFd:
 
     def __init__(self) -> None:
         self.fd = _checked(_libc.timerfd_create(time.CLOCK_BOOTTIME, os.O_CLOEXEC | os.O_NONBLOCK))
-        self._itimerspec = (ctypes.c_long * 4)()
         self._settime = _libc.timerfd_settime
 
     def set(self, at: int) -> None:
-        spec = self._itimerspec
         # Zero disarms the timer, so the distant past is written as 1.
-        spec[2], spec[3] = divmod(max(at, 1) if at < NEVER else 0, SECOND)
+        at = 0 if at >= NEVER else at if at > 0 else 1
+        spec = _ITIMERSPEC.pack(0, 0, at // SECOND, at % SECOND)
         _checked(self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None))
 
 

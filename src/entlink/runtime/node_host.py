@@ -48,7 +48,8 @@ class NodeHost:
             if listener.wake_at <= now:
                 listener.tidy(now)
             out = node.advance(now)
-            udp.send(out.datagrams, now)
+            if out.datagrams or udp.wake_at <= now:
+                udp.send(out.datagrams, now)
             for connection, data in out.writes:
                 listener.write(connection, data)
             for connection in out.closes:

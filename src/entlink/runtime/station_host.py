@@ -21,7 +21,7 @@ from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore, StoreError
 from entlink.simulator.truth import TruthFile
-from entlink.wire.channel import channel_id
+from entlink.wire.channel import CHANNEL_ID
 
 MAX_ALARMS_PER_LINK = 8
 """An alarm that was moved stays in the heap until it is due, or until there are this many."""
@@ -100,7 +100,7 @@ class StationHost:
             self._truth.close()
 
     def _receive(self, data: bytes, now: int) -> None:
-        if link := self._by_channel.get(channel_id(data)):
+        if link := self._by_channel.get(data[CHANNEL_ID]):
             link.midpoint.datagram_received(data, now)
             self._stirred[link] = None
 

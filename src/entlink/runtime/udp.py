@@ -43,13 +43,15 @@ class UdpPort:
                 pass  # A full buffer or a missing route is loss, which channels repair.
 
     def _drain(self, _events: int) -> None:
-        recv, receive = self._socket.recv, self._receive
+        recv, receive, previous = self._socket.recv, self._receive, None
         for _ in range(MAX_DATAGRAMS_PER_TURN):
             try:
                 data = recv(MAX_DATAGRAM_BYTES)
             except BlockingIOError:
                 return
-            receive(data, now_ns())
+            if data != previous:  # Most datagrams come twice in a row.
+                previous = data
+                receive(data, now_ns())
 
 
 def bind(listener: socket.socket, address: Address) -> None:

@@ -22,7 +22,8 @@ _FIRST_DRAW = 16
 
 def _stretch(rate: float) -> float:
     """Nanoseconds for each step of a draw, such that the mean gap is 1/rate."""
-    return max(SECOND / rate - MIN_GAP_NS, 0) / _UNIT
+    spare_ns = SECOND / rate - MIN_GAP_NS
+    return spare_ns / _UNIT if spare_ns > 0 else 0.0
 
 
 class Arrivals:
@@ -36,6 +37,8 @@ class Arrivals:
         self._origin = 0
         self._spent = 0  # the sum of the gaps that are used up
         self._last = 0  # the last success or change of rate
+        self.next_at = NEVER
+        """When the next success comes, if the rate does not change."""
 
     def set_rate(self, rate: float, now: int) -> None:
         """Successes a second from `now` on. Those up to `now` that were not taken are dropped."""
@@ -43,13 +46,12 @@ class Arrivals:
             return
         if self._rate and now > self._last:
             # The process has no memory, so a gap that was under way can give way to a fresh one.
-            self._draw(1)
             self._spent = self._sums.pop(0)
         self._restart(rate, now)
 
     def take(self, until: int, limit: int) -> list[int]:
         """The times of the next successes, up to `until` and at most `limit`."""
-        if self.time_of(1, until) == NEVER:
+        if self.next_at > until or not self._rate:
             return []
         self._draw_past(until, limit)
         sums, origin, base, stretch = self._sums, self._origin, self._base, self._stretch
@@ -62,14 +64,17 @@ class Arrivals:
         self._origin = floors[-1]
         self._spent, self._last = sums[count - 1], times[-1]
         del sums[:count]
+        self._draw(1)
+        self.next_at = self._time(0)
         return times
 
     def take_one(self, until: int, then_rate: float) -> int:
         """The time of the next success, from which the rate changes; NEVER if after `until`."""
-        at = self.time_of(1, until)
-        if at != NEVER:
-            self._spent = self._sums.pop(0)
-            self._restart(then_rate, at)
+        at = self.next_at
+        if at > until or not self._rate:
+            return NEVER
+        self._spent = self._sums.pop(0)
+        self._restart(then_rate, at)
         return at
 
     def time_of(self, count: int, until: int) -> int:
@@ -83,19 +88,26 @@ class Arrivals:
     def time_after(self, rates: Iterable[float], until: int) -> int:
         """What `take_one` would return last, if called for the next success and then once more
         for each of the rates that follow it."""
-        at = self.time_of(1, until)
+        at, sums = self.next_at, self._sums
         for index, rate in enumerate(rates, 1):
             if not rate or at > until:
                 return NEVER
-            self._draw(index + 1)
-            at += MIN_GAP_NS + int((self._sums[index] - self._sums[index - 1]) * _stretch(rate))
+            if index >= len(sums):
+                self._draw(index + 1)
+            at += MIN_GAP_NS + int((sums[index] - sums[index - 1]) * _stretch(rate))
         return at if at <= until else NEVER
 
     def _restart(self, rate: float, now: int) -> None:
         self._rate = rate
-        self._stretch = _stretch(rate) if rate else 0.0
         self._origin = self._last = now
         self._base = self._spent
+        if not rate:
+            self.next_at = NEVER
+            return
+        if not self._sums:
+            self._draw(1)
+        self._stretch = _stretch(rate)
+        self.next_at = self._time(0)
 
     def _time(self, index: int) -> int:
         offset = int((self._sums[index] - self._base) * self._stretch)

@@ -40,6 +40,8 @@ class LinkClock(Struct, frozen=True, array_like=True):
         return cls(unset.boot_id, unset.drift_ppb, max(host.wall_ns, not_before) - unset.read(now))
 
     def read(self, host_time: int) -> int:
+        if not self.drift_ppb:
+            return self.offset_ns + host_time
         return self.offset_ns + host_time + host_time * self.drift_ppb // _BILLION
 
     def host_time(self, reading: int) -> int:

@@ -51,19 +51,23 @@ class Device:
 
     def receive(self, datagram: bytes, now: int) -> None:
         for message in self.channel.receive(datagram, now):
-            match message:
-                case Release():
-                    self._nature.release(self._end, message.halves, message.by_application, now)
-                case Operate():
-                    self.channel.send(Done(message.operation, self._operate(message, now)))
-                case SetBases():
-                    self._station.close_batches(now, message.stream)
-                    self._nature.set_bases(self._end, message.stream, self._usable(message))
-                    self._station.optics_changed(now)
-                case Begin():
-                    self._station.close_batches(now)
-                    self._nature.begin(self._end, message.nonce, message.keep, now)
-                    self._station.optics_changed(now)
+            if type(message) is Release:
+                self._nature.release(self._end, message.halves, message.by_application, now)
+            else:
+                self._obey(message, now)
+
+    def _obey(self, command: Operate | SetBases | Begin, now: int) -> None:
+        match command:
+            case Operate():
+                self.channel.send(Done(command.operation, self._operate(command, now)))
+            case SetBases():
+                self._station.close_batches(now, command.stream)
+                self._nature.set_bases(self._end, command.stream, self._usable(command))
+                self._station.optics_changed(now)
+            case Begin():
+                self._station.close_batches(now)
+                self._nature.begin(self._end, command.nonce, command.keep, now)
+                self._station.optics_changed(now)
 
     def _operate(self, command: Operate, now: int) -> list[int | None]:
         if not command.actions:

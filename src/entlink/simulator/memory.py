@@ -38,13 +38,10 @@ class Memory:
         self._random = random
         self._truth = truth
         self.occupied = [len(self.halves(end)) for end in range(2)]
+        self.free = self._count_free()
+        """Free qubits at the fuller end."""
         self.changed = False
         """Set on each change of `pairs`, for whoever saves them."""
-
-    @property
-    def free(self) -> int:
-        """Free qubits at the fuller end."""
-        return self._calibration.qubits - max(self.occupied)
 
     def halves(self, end: int) -> list[int]:
         return [at for at, pair in self._pairs.items() if pair.halves[end].ended_at is None]
@@ -55,26 +52,28 @@ class Memory:
         self._pairs[at] = Pair(self._truth.born(at, prefix, seq, bell), bell, (Half(), Half()))
         self.occupied[0] += 1
         self.occupied[1] += 1
+        self.free -= 1
         self.changed = True
         return bell
 
     def release(self, end: int, halves: Iterable[int], by_application: bool, now: int) -> None:
-        ended = []
+        pairs, ended = self._pairs, []
         for at in halves:
-            if pair := self._held(end, at):
+            if (pair := pairs.get(at)) is not None and pair.halves[end].ended_at is None:
                 pair.halves[end].ended_at = now
                 if pair.halves[1 - end].ended_at is not None:
-                    del self._pairs[at]
+                    del pairs[at]
                 ended.append(pair.born)
         if ended:
             self.occupied[end] -= len(ended)
+            self.free = self._count_free()
             self.changed = True
             self._truth.halves_ended(end, ended, by_application, now)
 
     def act(self, end: int, action: Rotate | Measure, now: int) -> int | None:
         """The bit, or 0 for a rotation. None if the half is gone or an angle is not a number."""
-        pair = self._held(end, action.half)
-        if pair is None:
+        pair = self._pairs.get(action.half)
+        if pair is None or pair.halves[end].ended_at is not None:
             return None
         half = pair.halves[end]
         frame = half.frame or werner.UNROTATED
@@ -92,9 +91,10 @@ class Memory:
         self.release(end, [action.half], True, now)
         return bit
 
-    def _held(self, end: int, at: int) -> Pair | None:
-        pair = self._pairs.get(at)
-        return pair if pair is not None and pair.halves[end].ended_at is None else None
+    def _count_free(self) -> int:
+        lead, follower = self.occupied
+        free = self._calibration.qubits - (lead if lead > follower else follower)
+        return free if free > 0 else 0  # A restart may have taken qubits away.
 
     def _chance_of_zero(self, at: int, end: int, axis: Vector, now: int) -> float:
         """Decay commutes with rotations, so all of it can be applied at the second measurement."""

@@ -11,7 +11,7 @@ from entlink.simulator.nature import Nature
 from entlink.simulator.store import NatureStore, Snapshot
 from entlink.simulator.truth import Truth, WriteTruth
 from entlink.station.station import Station
-from entlink.wire.channel import channel_id
+from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
 MAX_CATCH_UP_NS = SECOND
@@ -64,11 +64,11 @@ class Midpoint:
         for end, device in enumerate(self._devices):
             self._receivers[device.channel.id] = device.receive
             self._receivers[self._station.channels[end].id] = partial(self._station.receive, end)
-        self._herald_due = NEVER
+        self._device_channels = tuple(device.channel for device in self._devices)
         self.channel_ids = tuple(self._receivers)
 
     def datagram_received(self, data: bytes, now: int) -> None:
-        if receive := self._receivers.get(channel_id(data)):
+        if receive := self._receivers.get(data[CHANNEL_ID]):
             receive(data, self._catch_up(now))
 
     def set_dark(self, dark: bool, now: int) -> None:
@@ -77,20 +77,24 @@ class Midpoint:
     def advance(self, now: int) -> tuple[list[Datagram], int]:
         """What to send, and when to call again. Call it after each batch of inputs too."""
         now = self._catch_up(now)
-        lead, follower = self._devices[0].channel, self._devices[1].channel
-        while outcomes := self._nature.next_outcomes(now):
-            lead.send(outcomes[0])
-            follower.send(outcomes[1])
+        nature, station = self._nature, self._station
+        while nature.read_out and (outcomes := nature.next_outcomes(now)):
+            for channel, message in zip(self._device_channels, outcomes, strict=True):
+                channel.send(message)
         out: list[Datagram] = []
-        lead.transmit(now, out)
-        follower.transmit(now, out)
-        self._station.transmit(now, out)
-        self._herald_due = self._station.herald_due
+        wake_at = NEVER
+        for channel in self._device_channels:
+            if now >= channel.wake_at:
+                channel.transmit(now, out)
+            if channel.wake_at < wake_at:
+                wake_at = channel.wake_at
+        station.transmit(now, out)
+        if station.wake_at < wake_at:
+            wake_at = station.wake_at
         # The truth goes first: whatever nature remembers after a kill is then on record.
         self._truth.flush()
-        if self._nature.memory.changed or now - self._state.saved_at >= MAX_UNSAVED_NS:
+        if nature.memory.changed or now - self._state.saved_at >= MAX_UNSAVED_NS:
             self._save()
-        wake_at = min(self._station.wake_at, lead.wake_at, follower.wake_at)
         return out, NEVER if wake_at >= NEVER else self._clock.host_time(wake_at)
 
     def occupied(self) -> tuple[int, int]:
@@ -122,9 +126,10 @@ class Midpoint:
         now = self._clock.read(host_time)
         if now <= self._now:
             return self._now
-        self._truth.late_ns = max(now - self._herald_due, 0)
-        if self._truth.late_ns > MAX_CATCH_UP_NS and self._nature.lit:
-            gave_up_at = max(self._herald_due + MAX_CATCH_UP_NS, self._now)
+        due = self._station.herald_due
+        late_ns = self._truth.late_ns = now - due if now > due else 0
+        if late_ns > MAX_CATCH_UP_NS and self._nature.lit:
+            gave_up_at = max(due + MAX_CATCH_UP_NS, self._now)
             self._station.run(gave_up_at)
             self._set_lit(False, gave_up_at)
             self._station.run(now)

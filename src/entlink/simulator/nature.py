@@ -29,16 +29,24 @@ class Nature:
         self._truth = truth
         self._arrivals = Arrivals(Random(seed_for("arrivals")))
         self._batch_seed = seed_for("batches") - now
+        self._rates = [  # by the number of free qubits
+            min(calibration.emitters, free) * calibration.emitter_rate
+            for free in range(calibration.qubits + 1)
+        ]
         self._attempting = False
         self._nonces: list[int | None] = [None, None]
         self._statistics: dict[int, StreamStatistics] = {}
-        self._read_out: list[tuple[int, int, Readings]] = []  # a heap, by the time to leave
+        self.read_out: list[tuple[int, int, Readings]] = []
+        """Batches for `next_outcomes`: a heap, by the time to leave."""
         self.bases: tuple[dict[int, tuple[Basis, ...]], ...] = ({}, {})
         self.memory = Memory(calibration, pairs, Random(seed_for("memory")), truth)
         self.delay_ns = round(calibration.km * FIBRE_NS_PER_KM)
         self.lit = True
 
     # The station's side: see station/optics.py.
+
+    def has_success(self, until: int) -> bool:
+        return self._arrivals.next_at <= until
 
     def begun(self, nonce: int) -> bool:
         return self._nonces[0] == self._nonces[1] == nonce
@@ -48,10 +56,10 @@ class Nature:
 
     def set_attempting(self, attempting: bool, now: int) -> None:
         self._attempting = attempting
-        self._retune(now)
+        self._arrivals.set_rate(self._rates[self.memory.free] if attempting else 0.0, now)
 
     def store(self, until: int, prefix: str, seq: int) -> tuple[int, int] | None:
-        at = self._arrivals.take_one(until, self._rate(self.memory.free - 1))
+        at = self._arrivals.take_one(until, self._rates[self.memory.free - 1])
         return None if at == NEVER else (at, self.memory.store(at, prefix, seq))
 
     def measure(self, until: int, limit: int) -> list[int]:
@@ -67,14 +75,14 @@ class Nature:
         # A generator for each batch, since a late wake-up closes them in a different order.
         readings = self._statistics[stream].draw(len(times), Random(self._batch_seed + times[0]))
         self._truth.measured(times[0], times[-1], prefix, seqs, readings)
-        heapq.heappush(self._read_out, (now + self.delay_ns, times[0], readings))
+        heapq.heappush(self.read_out, (now + self.delay_ns, times[0], readings))
         return readings.bells
 
     def forecast_stored(self, count: int, until: int) -> int:
         free = self.memory.free
         if count > free:
             return NEVER
-        return self._arrivals.time_after(map(self._rate, range(free - 1, free - count, -1)), until)
+        return self._arrivals.time_after(self._rates[free - 1 : free - count : -1], until)
 
     def forecast_measured(self, count: int, until: int) -> int:
         return self._arrivals.time_of(count, until)
@@ -99,26 +107,20 @@ class Nature:
 
     def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
         self.memory.release(end, halves, by_application, now)
-        self._retune(now)
+        if self._attempting:
+            self.set_attempting(True, now)
 
     def operate(self, end: int, actions: list[Rotate | Measure], now: int) -> list[int | None]:
         results = [self.memory.act(end, action, now) for action in actions]
-        self._retune(now)
+        self.set_attempting(self._attempting, now)
         return results
 
     def next_outcomes(self, now: int) -> tuple[Outcomes, Outcomes] | None:
         """What each device pushes for the next batch that is due, at the time of its herald."""
-        if not self._read_out or self._read_out[0][0] > now:
+        if not self.read_out or self.read_out[0][0] > now:
             return None
-        _, first_at, readings = heapq.heappop(self._read_out)
+        _, first_at, readings = heapq.heappop(self.read_out)
         return (
             Outcomes(first_at, readings.bases_a, readings.bits_a),
             Outcomes(first_at, readings.bases_b, readings.bits_b),
         )
-
-    def _rate(self, free: int) -> float:
-        link = self._calibration
-        return min(link.emitters, free) * link.emitter_rate if free > 0 else 0.0
-
-    def _retune(self, now: int) -> None:
-        self._arrivals.set_rate(self._rate(self.memory.free) if self._attempting else 0.0, now)

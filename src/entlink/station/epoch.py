@@ -1,23 +1,17 @@
 """Runs one epoch's plans on the optics, and numbers the successes."""
 
 from collections.abc import Callable
-from enum import Enum, auto
 
 from entlink.model.names import pair_prefix
+from entlink.model.time import NEVER
 from entlink.station.optics import Optics
-from entlink.station.stored import StoredHeralds, Wishes
+from entlink.station.stored import StoredHeralds
 from entlink.station.streams import Streams
-from entlink.wire.station_messages import MAX_BATCH, Herald, Measured, Plan, Stored
+from entlink.wire.station_messages import MAX_BATCH, Arm, Herald, Measured, Plan, Stored
 
 SPARE_BATCHES = 16
 """One run collects a full batch for each stream, and this many more. A station that is further
 behind than that loses the rest of the time, as if the fibre had been dark."""
-
-
-class _Work(Enum):
-    NONE = auto()
-    STORE = auto()
-    MEASURE = auto()
 
 
 class Epoch:
@@ -35,12 +29,13 @@ class Epoch:
         self._prefix = pair_prefix(link, plan.epoch, plan.nonce)
         self._next_seq = 1
         self._armed = False
-        self._work = _Work.NONE
+        self._storing = self._measuring = False  # what the next success is for
 
     def arm(self, plan: Plan, now: int) -> None:
         self.plan = plan
         self._armed = True
-        self.streams.revise(plan.streams, now)
+        if plan.streams or self.streams.planned:
+            self.streams.revise(plan.streams, now)
         self.choose_work(now)
 
     def disarm(self, now: int) -> None:
@@ -49,51 +44,60 @@ class Epoch:
 
     def choose_work(self, now: int) -> None:
         """Decide what the next success is for."""
-        plan, optics = self.plan, self._optics
-        if not (self._armed and now < plan.expires and optics.lit and optics.begun(plan.nonce)):
-            self._work = _Work.NONE
-        elif self.streams.serve(first=True):
-            self._work = _Work.MEASURE
-        elif self._stored.count < plan.keep_until:
-            self._work = _Work.STORE
-        elif self.streams.serve(first=False):
-            self._work = _Work.MEASURE
-        else:
-            self._work = _Work.NONE
-        optics.set_attempting(self._work is not _Work.NONE, now)
+        plan, optics, streams = self.plan, self._optics, self.streams
+        storing = measuring = False
+        if self._armed and now < plan.expires and optics.lit and optics.begun(plan.nonce):
+            if streams.planned and streams.serve(first=True):
+                measuring = True
+            elif self._stored.count < plan.keep_until:
+                storing = True
+            elif streams.planned:
+                measuring = streams.serve(first=False)
+        self._storing, self._measuring = storing, measuring
+        optics.set_attempting(storing or measuring, now)
 
     def run(self, now: int) -> None:
         """Collect the successes up to `now`. How often this is called makes no difference."""
+        if self._storing or self._measuring:
+            if self._optics.has_success(now):
+                self._collect(now)
+            if now >= self.plan.expires:
+                self.choose_work(now)
+        if self.streams.planned:
+            self.streams.close_ripe(now)
+
+    def report(self, wishes: Arm, now: int) -> Stored | None:
+        stored = self._stored
+        if not stored.unreported or stored.due_at(wishes, self.plan.keep_until) > now:
+            return None
+        as_of = now - self._optics.delay_ns
+        return Stored(self.plan.nonce, as_of, stored.take(as_of))
+
+    def wake_at(self, wishes: Arm) -> int:
+        """When a herald will next be due. Each change of work sends one, so none is foreseen."""
+        plan, due = self.plan, NEVER
+        if self._storing:
+            due = self._stored.due_at(wishes, plan.keep_until, plan.expires - 1)
+        elif self._stored.unreported:
+            due = self._stored.due_at(wishes, plan.keep_until)
+        if self.streams.planned:
+            closes_at = self.streams.next_close(plan.expires - 1 if self._measuring else None)
+            due = min(due, closes_at + self._optics.delay_ns)
+        return due
+
+    def _collect(self, now: int) -> None:
         until = min(now, self.plan.expires - 1)
         seq_limit = self._next_seq + (len(self.plan.streams) + SPARE_BATCHES) * MAX_BATCH
         more = True
-        while more and self._work is not _Work.NONE:
+        while more and (self._storing or self._measuring):
             if self._next_seq >= seq_limit:
                 self._optics.set_attempting(False, now)
                 self.choose_work(now)
                 break
-            if self._work is _Work.STORE:
+            if self._storing:
                 more = self._store(until)
             else:
                 more = self._measure(until, seq_limit - self._next_seq)
-        if self._work is not _Work.NONE and now >= self.plan.expires:
-            self.choose_work(now)
-        self.streams.close_ripe(now)
-
-    def report(self, wishes: Wishes, now: int) -> Stored | None:
-        if self._stored.due_at(wishes, self.plan.keep_until) > now:
-            return None
-        as_of = now - self._optics.delay_ns
-        return Stored(self.plan.nonce, as_of, self._stored.take(as_of))
-
-    def wake_at(self, wishes: Wishes) -> int:
-        """When a herald will next be due. Each change of work sends one, so none is foreseen."""
-        until = self.plan.expires - 1
-        storing, measuring = self._work is _Work.STORE, self._work is _Work.MEASURE
-        return min(
-            self._stored.due_at(wishes, self.plan.keep_until, until if storing else None),
-            self.streams.next_close(until if measuring else None) + self._optics.delay_ns,
-        )
 
     def _store(self, until: int) -> bool:
         success = self._optics.store(until, self._prefix, self._next_seq)

@@ -18,6 +18,9 @@ class Optics(Protocol):
     def lit(self) -> bool:
         """Whether photons arrive."""
 
+    def has_success(self, until: int) -> bool:
+        """Whether there is anything to collect by `until`."""
+
     def begun(self, nonce: int) -> bool:
         """Whether both ends' devices attempt for this epoch."""
 

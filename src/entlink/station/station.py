@@ -10,13 +10,13 @@ from entlink.model.time import NEVER
 from entlink.station.agreement import Agreement, same_epoch
 from entlink.station.epoch import Epoch
 from entlink.station.optics import Optics
-from entlink.station.stored import Wishes
 from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
-from entlink.wire.station_messages import Arm, Light, Measured
+from entlink.wire.station_messages import Arm, Light, Measured, Plan
 
 LEAD = 0
 
+_NO_WISHES = Arm(Plan(0, 0, 0, 0, 0, ()))
 _DECODER = msgspec.msgpack.Decoder(Arm)
 
 
@@ -44,7 +44,7 @@ class Station:
         self._sessions = [0, 0]
         self._agreement = Agreement()
         self._epoch: Epoch | None = None
-        self._wishes = Wishes()
+        self._wishes = _NO_WISHES  # the lead's last arm
         self._told_lit: bool | None = None
         self._batches: list[tuple[int, int, Measured]] = []  # a heap, by the time to leave
         self.herald_due = NEVER
@@ -56,11 +56,13 @@ class Station:
             self._epoch.run(now)
 
     def receive(self, end: int, datagram: bytes, now: int) -> None:
-        arms: list[Arm] = self.channels[end].receive(datagram, now)
-        self._notice_session(end, now)
+        channel = self.channels[end]
+        arms: list[Arm] = channel.receive(datagram, now)
+        if channel.session != self._sessions[end]:
+            self._session_changed(end, now)
         for arm in arms:
             if end == LEAD:
-                self._wishes = Wishes(arm.report_at, arm.report_within_ns)
+                self._wishes = arm
             self._agreement.arm(end, arm.plan)
             self._follow_agreement(now)
 
@@ -80,24 +82,24 @@ class Station:
         if lead.session and self._told_lit != self._optics.lit:
             self._told_lit = self._optics.lit
             lead.send(Light(self._told_lit))
-        if self._epoch is not None and (report := self._epoch.report(self._wishes, now)):
+        epoch, batches = self._epoch, self._batches
+        if epoch is not None and (report := epoch.report(self._wishes, now)) is not None:
             lead.send(report, Pace.TWICE)
-        while self._batches and self._batches[0][0] <= now:
-            lead.send(heapq.heappop(self._batches)[2])
-        for end, channel in enumerate(self.channels):
-            channel.transmit(now, out)
-            self._notice_session(end, now)
-        self.herald_due = min(
-            self._batches[0][0] if self._batches else NEVER,
-            self._epoch.wake_at(self._wishes) if self._epoch is not None else NEVER,
-        )
+        while batches and batches[0][0] <= now:
+            lead.send(heapq.heappop(batches)[2])
+        if lead.session != self._sessions[LEAD]:  # Sending resets a channel that is far behind.
+            self._session_changed(LEAD, now)
+        if now >= lead.wake_at:
+            lead.transmit(now, out)
+        if now >= follower.wake_at:
+            follower.transmit(now, out)
+
+        due = NEVER if epoch is None else epoch.wake_at(self._wishes)
+        self.herald_due = min(due, batches[0][0]) if batches else due
         self.wake_at = min(self.herald_due, lead.wake_at, follower.wake_at)
 
-    def _notice_session(self, end: int, now: int) -> None:
-        session = self.channels[end].session
-        if session == self._sessions[end]:
-            return
-        self._sessions[end] = session
+    def _session_changed(self, end: int, now: int) -> None:
+        self._sessions[end] = self.channels[end].session
         self._agreement.void(end)
         if self._epoch is not None:
             self._epoch.disarm(now)

@@ -80,7 +80,7 @@ class Streams:
         self._optics = optics
         self._batch_closed = batch_closed
         self._known: dict[int, Progress] = {}
-        self._planned: dict[int, Progress] = {}
+        self.planned: dict[int, Progress] = {}
         self._served: list[Progress] = []
         self._shares: list[Share] = []
 
@@ -91,8 +91,8 @@ class Streams:
                 self._known[terms.stream] = Progress(terms, self._batch_closed)
             planned[terms.stream] = self._known[terms.stream]
             planned[terms.stream].revise(terms, now)
-        dropped = [progress for stream, progress in self._planned.items() if stream not in planned]
-        self._planned = planned
+        dropped = [progress for stream, progress in self.planned.items() if stream not in planned]
+        self.planned = planned
         for progress in dropped:
             progress.close(now)
         if dropped:
@@ -103,14 +103,14 @@ class Streams:
         self._known = {
             stream: progress
             for stream, progress in self._known.items()
-            if stream in self._planned or self._optics.has_bases(stream)
+            if stream in self.planned or self._optics.has_bases(stream)
         }
 
     def serve(self, *, first: bool) -> bool:
         """Give the coming successes to the streams of one rank. False if it has none."""
         self._served = [
             progress
-            for stream, progress in self._planned.items()
+            for stream, progress in self.planned.items()
             if progress.goes_first == first
             and progress.left_in_rank > 0
             and self._optics.has_bases(stream)
@@ -131,19 +131,19 @@ class Streams:
 
     def close(self, now: int, stream: int | None = None) -> None:
         """Close one stream's batch, or all."""
-        for planned, progress in self._planned.items():
+        for planned, progress in self.planned.items():
             if stream in (None, planned):
                 progress.close(now)
 
     def close_ripe(self, now: int) -> None:
-        for progress in self._planned.values():
+        for progress in self.planned.values():
             if progress.ripe_at <= now:
                 progress.close(progress.ripe_at)
 
     def next_close(self, attempts_until: int | None) -> int:
         """When a batch next closes, if the served streams get the successes until that time."""
         soonest = NEVER
-        for progress in self._planned.values():
+        for progress in self.planned.values():
             soonest = min(soonest, progress.ripe_at)
         if attempts_until is None:
             return soonest

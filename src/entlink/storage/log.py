@@ -20,6 +20,7 @@ _FORMAT = struct.Struct(f"!{len(_MAGIC)}sI")
 _MARK = struct.Struct("!4sQ")
 _FRAME = struct.Struct(f"!{_MARK.size}sII")
 """Mark, the payload's length, and its checksum, which also covers the mark and the position."""
+_PLACE = struct.Struct(f"!{_MARK.size}sQI")
 _LENGTH = struct.Struct("!I")
 
 
@@ -94,19 +95,22 @@ class Log:
     def _write(self, data: bytes) -> None:
         """Write at the end and flush. Zero what a failed attempt left, and grow if need be."""
         end = self.end + len(data)
-        self._dirty_end = padded_end = max(end, self._dirty_end)
+        if end > self._dirty_end:
+            self._dirty_end = end
+        padded_end = self._dirty_end
         if end > self._size:
             padded_end += -padded_end % GROWTH_BYTES
         self._file.write(self.end, data.ljust(padded_end - self.end, b"\0"))
         self._file.flush()
-        self._size = max(self._size, padded_end)
+        if padded_end > self._size:
+            self._size = padded_end
         self.end = self._dirty_end = end
 
     def _frame(self, offset: int, payload: bytes) -> bytes:
         return _FRAME.pack(self._mark, len(payload), self._checksum(offset, payload)) + payload
 
     def _checksum(self, offset: int, payload: bytes) -> int:
-        return crc32(payload, crc32(self._mark + struct.pack("!QI", offset, len(payload))))
+        return crc32(payload, crc32(_PLACE.pack(self._mark, offset, len(payload))))
 
     def _payload_at(self, offset: int) -> bytes | None:
         start = offset + _FRAME.size

@@ -1,6 +1,7 @@
 """A reliable, ordered, encrypted stream of messages over datagrams. It does no I/O."""
 
 import logging
+import struct
 from collections.abc import Callable
 from typing import Any
 from zlib import crc32
@@ -11,10 +12,18 @@ from entlink.model.time import MS, NEVER
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Dialer, Listener
-from entlink.wire.header import GREETING_NUMBER, HEADER, Rejected, channel_id, channel_prefix
+from entlink.wire.header import (
+    CHANNEL_ID,
+    GREETING_NUMBER,
+    HEADER,
+    Rejected,
+    channel_id,
+    channel_prefix,
+)
 from entlink.wire.session import KEEPALIVE_NS, Pace, Session
 
 __all__ = [
+    "CHANNEL_ID",
     "KEEPALIVE_NS",
     "MAX_BACKLOG_BYTES",
     "Channel",
@@ -27,6 +36,7 @@ __all__ = [
 
 MAX_BACKLOG_BYTES = 32 << 20
 
+_encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger("entlink.wire")
 
 
@@ -70,18 +80,21 @@ class Channel:
         self.id = channel_id(self._prefix)
         self._dials = dials
         self._decode = decoder.decode
-        self._encode = msgspec.msgpack.Encoder().encode
         self._keepalive_ns = keepalive_ns
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
         self._current: Session | None = None
         self._sessions_begun = 0
+        self._greeting = True  # The handshake may have something to send.
 
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
         self.wake_at = 0
         """When to call `transmit` again, or 0 if something has happened since the last call."""
         self.silent_since = NEVER
-        """Since when, as of the last `transmit`, an answer has been owed."""
+        """Since when an answer has been owed, or when one will be."""
+        self.heard_at = 0
+        """When the other end's newest datagram arrived."""
+        self.rtt_ns = 0
         self.rejected = 0
         """Datagrams that were garbled, forged or from another session."""
         self.last_rejection = ""
@@ -101,39 +114,31 @@ class Channel:
         """Bytes not yet acknowledged."""
         return len(self._current.outbound.buffer) if self._current else 0
 
-    @property
-    def rtt_ns(self) -> int:
-        return self._current.rtt_ns if self._current else 0
-
-    @property
-    def heard_at(self) -> int:
-        """When the other end's newest datagram arrived."""
-        return self._current.heard_at if self._current else 0
-
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
-        return max(0, now - self._current.silent_since) if self._current else 0
+        return now - self.silent_since if now > self.silent_since else 0
 
     def receive(self, datagram: bytes, now: int) -> list[Any]:
         """The messages that a datagram completes. It may instead begin a new `session`."""
         try:
-            if len(datagram) < HEADER.size:
-                raise Rejected("it is too short")
             prefix, number = HEADER.unpack_from(datagram)
             if prefix != self._prefix:
                 raise Rejected(f"it is for another channel or wire version (version {prefix[0]})")
             if number == GREETING_NUMBER:
                 self._greeted(datagram, now)
                 return []
-            if self._current is None:
+            if (session := self._current) is None:
                 raise Rejected("there is no session")
-            if self._current.is_repeat(number):
+            if (messages := session.receive(number, datagram, now)) is None:
                 return []
             self.wake_at = 0
-            return [self._decode(data) for data in self._current.receive(number, datagram, now)]
-        except Rejected as cause:
+            self.silent_since = session.silent_since
+            self.heard_at = session.heard_at
+            self.rtt_ns = session.rtt_ns
+            return messages
+        except (Rejected, struct.error) as cause:
             self.rejected += 1
-            self.last_rejection = str(cause)
+            self.last_rejection = str(cause) if isinstance(cause, Rejected) else "it is too short"
         except msgspec.DecodeError as cause:
             _log.error("%s: ending the session over an unreadable message: %s", self.name, cause)
             self.reset()
@@ -141,13 +146,13 @@ class Channel:
 
     def send(self, message: msgspec.Struct, pace: Pace = Pace.URGENT) -> None:
         """Queue a message of any size for `transmit`. Without a session it is dropped."""
-        if self._current is None:
+        if (session := self._current) is None:
             return
-        if len(self._current.outbound.buffer) > MAX_BACKLOG_BYTES:
+        if len(session.outbound.buffer) > MAX_BACKLOG_BYTES:
             _log.warning("%s: ending the session, as the other end is too far behind", self.name)
             self.reset()
             return
-        self._current.send(self._encode(message), pace)
+        session.send(_encode(message), pace)
         self.wake_at = 0
 
     def probe(self) -> None:
@@ -158,48 +163,57 @@ class Channel:
 
     def repeat(self, sent_before: int) -> None:
         """Send unacknowledged messages once more, unless they last went at or after this time."""
-        if self._current:
-            self._current.repeat(sent_before)
+        if self._current and self._current.repeat(sent_before):
             self.wake_at = 0
 
     def reset(self) -> None:
         """End the session. A new one follows."""
-        self._current = None
-        self.session = 0
+        self._enter(None)
         self._handshake.reset()
-        self.wake_at = 0
+        self._greeting, self.wake_at = True, 0
 
     def transmit(self, now: int, out: list[Datagram]) -> None:
         """Append the datagrams that are due, and update `wake_at`."""
         if now < self.wake_at:
             return
-        datagrams = self._handshake.transmit(now)
-        self.wake_at = self._handshake.wake_at
-        if self._current:
-            datagrams += self._current.transmit(now)
-            self.wake_at = min(self.wake_at, self._current.wake_at)
-            self.silent_since = self._current.silent_since
-        for datagram in datagrams:
-            out.append((self.route, datagram))
+        if self._greeting:
+            out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
+            self.wake_at = self._handshake.wake_at
+            self._greeting = self.wake_at != NEVER
+        if (session := self._current) is not None:
+            for datagram in session.transmit(now):
+                out.append((self.route, datagram))
+            if not self._greeting or session.wake_at < self.wake_at:
+                self.wake_at = session.wake_at
+            self.silent_since = session.silent_since
 
     def _greeted(self, datagram: bytes, now: int) -> None:
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
-        self.wake_at = 0
+        self._greeting, self.wake_at = True, 0
         if agreement:
             self._sessions_begun += 1
-            self.session = self._sessions_begun
-            self._current = Session(
-                self._prefix,
-                agreement,
-                self.clock,
-                now,
-                dials=self._dials,
-                keepalive_ns=self._keepalive_ns,
-                tick_phase_ns=self._tick_phase_ns(),
+            self._enter(
+                Session(
+                    self._prefix,
+                    agreement,
+                    self.clock,
+                    self._decode,
+                    now,
+                    dials=self._dials,
+                    keepalive_ns=self._keepalive_ns,
+                    tick_phase_ns=self._tick_phase_ns(),
+                )
             )
         elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
             self.probe()  # What was sent before the listener had the keys is lost.
+
+    def _enter(self, session: Session | None) -> None:
+        self._current = session
+        self.session = self._sessions_begun if session else 0
+        self.silent_since = session.silent_since if session else NEVER
+        self.heard_at = session.heard_at if session else 0
+        self.rtt_ns = session.rtt_ns if session else 0
 
     def _tick_phase_ns(self) -> int:
         """The same for all of a node's channels, but not for all the nodes on a machine."""

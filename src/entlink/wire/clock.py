@@ -6,11 +6,6 @@ _SPREAD = MAX_DRIFT / (1 - MAX_DRIFT)
 """The drift, as seen from whichever of the two clocks is slower."""
 
 
-def _drift_ns(span_ns: int) -> int:
-    """The most that two clocks can part over a span, forwards or backwards."""
-    return int(abs(span_ns) * _SPREAD) + 1
-
-
 class RemoteClock:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.
 
@@ -18,61 +13,69 @@ class RemoteClock:
     a sample, a method gives the answer that promises nothing (`NEVER` or `-NEVER`).
     """
 
-    __slots__ = ("_ceiling", "_floor")
+    __slots__ = (
+        "_ceiling_at",
+        "_ceiling_ns",
+        "_floor_at",
+        "_floor_ns",
+        "_has_ceiling",
+        "_has_floor",
+        "known",
+    )
 
     def __init__(self) -> None:
-        # Each anchor is (local, remote).
-        self._floor: tuple[int, int] | None = None
-        self._ceiling: tuple[int, int] | None = None
-
-    @property
-    def known(self) -> bool:
-        return self._floor is not None and self._ceiling is not None
+        # At local time `_floor_at`, the remote clock was at least `_floor_ns` ahead; and so on.
+        self._floor_at = self._floor_ns = self._ceiling_at = self._ceiling_ns = 0
+        self._has_floor = self._has_ceiling = False
+        self.known = False
+        """Whether there are samples of both kinds."""
 
     def clear(self) -> None:
         """Forget all samples: the remote machine may have rebooted."""
-        self._floor = self._ceiling = None
+        self._has_floor = self._has_ceiling = self.known = False
 
     def sent_at(self, remote: int, local_receipt: int) -> None:
         """A datagram stamped `remote` had arrived here by `local_receipt`."""
-        if self._floor is not None:
-            span = local_receipt - self._floor[0]
-            if remote - self._floor[1] - span < -span * _SPREAD:
-                return
-        self._floor = local_receipt, remote
+        ahead_ns = remote - local_receipt
+        if not self._has_floor:
+            self._has_floor, self.known = True, self._has_ceiling
+        elif self._floor_ns - ahead_ns > (local_receipt - self._floor_at) * _SPREAD:
+            return
+        self._floor_at, self._floor_ns = local_receipt, ahead_ns
 
     def received_at(self, local_stamp: int, remote_receipt: int) -> None:
         """A datagram that we stamped `local_stamp` had arrived there by `remote_receipt`."""
-        if self._ceiling is not None:
-            span = local_stamp - self._ceiling[0]
-            if remote_receipt - self._ceiling[1] - span > span * _SPREAD:
-                return
-        self._ceiling = local_stamp, remote_receipt
+        ahead_ns = remote_receipt - local_stamp
+        if not self._has_ceiling:
+            self._has_ceiling, self.known = True, self._has_floor
+        elif ahead_ns - self._ceiling_ns > (local_stamp - self._ceiling_at) * _SPREAD:
+            return
+        self._ceiling_at, self._ceiling_ns = local_stamp, ahead_ns
+
+    # Each bound allows for the drift since its anchor, rounded up.
 
     def at_least(self, local: int) -> int:
         """The remote clock surely reads at least this when ours reads `local`."""
-        if self._floor is None:
+        if not self._has_floor:
             return -NEVER
-        span = local - self._floor[0]
-        return self._floor[1] + span - _drift_ns(span)
+        return local + self._floor_ns - int(abs(local - self._floor_at) * _SPREAD) - 1
 
     def at_most(self, local: int) -> int:
         """The remote clock surely reads at most this when ours reads `local`."""
-        if self._ceiling is None:
+        if not self._has_ceiling:
             return NEVER
-        span = local - self._ceiling[0]
-        return self._ceiling[1] + span + _drift_ns(span)
+        return local + self._ceiling_ns + int(abs(local - self._ceiling_at) * _SPREAD) + 1
 
     def local_before(self, remote: int) -> int:
         """While our clock is below this, the remote one is surely below `remote`."""
-        if self._ceiling is None:
+        if not self._has_ceiling:
             return -NEVER
-        span = remote - self._ceiling[1]
-        return self._ceiling[0] + span - _drift_ns(span)
+        local = remote - self._ceiling_ns
+        return local - int(abs(local - self._ceiling_at) * _SPREAD) - 1
 
     def local_after(self, remote: int) -> int:
         """Once our clock reaches this, the remote one has surely reached `remote`."""
-        if self._floor is None:
+        if not self._has_floor:
             return NEVER
-        span = remote - self._floor[1]
-        return self._floor[0] + span + _drift_ns(span)
+        local = remote - self._floor_ns
+        return local + int(abs(local - self._floor_at) * _SPREAD) + 1

@@ -9,6 +9,9 @@ ID_BYTES = 8
 HEADER = struct.Struct(f"!{1 + ID_BYTES}sQ")
 """The channel's prefix (version and ID), then the number."""
 
+CHANNEL_ID = slice(1, 1 + ID_BYTES)
+"""Where the header has it."""
+
 GREETING_NUMBER = 0
 """Marks a handshake datagram. A session numbers its own from 1."""
 
@@ -26,4 +29,4 @@ def channel_prefix(name: str) -> bytes:
 
 def channel_id(datagram: bytes) -> bytes:
     """The ID of the channel that a datagram claims to belong to."""
-    return datagram[1 : 1 + ID_BYTES]
+    return datagram[CHANNEL_ID]

@@ -5,7 +5,9 @@ acknowledgements, ride on the next datagram, which at the latest is a keep-alive
 """
 
 import struct
+from collections.abc import Callable
 from enum import IntEnum
+from typing import Any
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -27,13 +29,15 @@ _MAX_SAMPLE_HOLD_NS = 100 * MS
 _SEEN_BITS = 64
 _SEEN_MASK = (1 << _SEEN_BITS) - 1
 _TAG_BYTES = 16
-_NONCE_BYTES = 12
+_HEADER_BYTES = HEADER.size
+_NONCE = slice(_HEADER_BYTES - 12, _HEADER_BYTES)
 
 _FRAME = struct.Struct("!qqqQQQQ?")
 """Stamp, echoed stamp and its receipt time; newest number, seen bits and offset acknowledged;
 the segment's offset; whether to answer promptly. The segment follows."""
 
-_SEGMENT_BYTES = MAX_DATAGRAM_BYTES - HEADER.size - _FRAME.size - _TAG_BYTES
+_FRAME_BYTES = _FRAME.size
+_SEGMENT_BYTES = MAX_DATAGRAM_BYTES - _HEADER_BYTES - _FRAME_BYTES - _TAG_BYTES
 
 
 class Pace(IntEnum):
@@ -47,12 +51,18 @@ class Pace(IntEnum):
     """Sent now, twice. Acknowledged promptly, and retransmitted within milliseconds."""
 
 
+_URGENT = Pace.URGENT  # Looking up an enum's member costs as much as a call.
+
+
 class Session:
+    """Nearly every datagram is small and in order, so that case takes few calls."""
+
     def __init__(
         self,
         prefix: bytes,
         agreement: Agreement,
         clock: RemoteClock,
+        decode: Callable[[bytes], Any],
         now: int,
         *,
         dials: bool,
@@ -64,10 +74,11 @@ class Session:
         self._open = AESGCM(agreement.receive_key).decrypt
         self._clock = clock
         self._dials = dials
-        self._keepalive_ns = keepalive_ns
+        self._keeps_alive = keepalive_ns != NEVER
+        self._keepalive_ns = keepalive_ns if self._keeps_alive else KEEPALIVE_NS
         self._tick_phase_ns = tick_phase_ns
         self.outbound = Outbound(_SEGMENT_BYTES)
-        self._inbound = Inbound()
+        self._inbound = Inbound(decode)
 
         # What has arrived. Bit i of `_seen` stands for datagram `_newest - i`.
         self._newest = 0
@@ -78,17 +89,18 @@ class Session:
         # What has been sent, and how much of it the peer has answered.
         self._number = 0
         self._answered_number = 0
-        self._prompt_number = 0
+        self._prompt_number = 0  # The last that asked for an answer, until that comes.
         self._prompt_since = NEVER
         self._last_unacknowledged_at = NEVER
 
         # What is due.
-        self._pace = Pace.LATER
+        self._hurried = self._urgent = False  # By the pace of what is unsent.
         self._must_ask = self._must_send = False
         self._retry_at = NEVER
         self._retry_ns = 0
         self._busy_since = 0  # With no keep-alives: since when there has been something to repeat.
         self.wake_at = NEVER
+        self.silent_since = NEVER if dials else min(now + keepalive_ns + KEEPALIVE_GRACE_NS, NEVER)
 
         *_, stamp, echo_stamp, echo_receipt = agreement.greeting
         self.rtt_ns = max(0, now - echo_stamp - (stamp - echo_receipt))
@@ -98,31 +110,26 @@ class Session:
 
     def send(self, message: bytes, pace: Pace) -> None:
         self.outbound.add(message)
-        if pace > self._pace:
-            self._pace = pace
+        if pace:
+            self._hurried = True
+            if pace is _URGENT:
+                self._urgent = True
 
     def probe(self) -> None:
         self._must_ask = True
 
-    def repeat(self, sent_before: int) -> None:
+    def repeat(self, sent_before: int) -> bool:
+        """Whether a datagram is now due."""
         self._must_send |= self._last_unacknowledged_at < sent_before
+        return self._must_send
 
-    @property
-    def silent_since(self) -> int:
-        if self._dials:
-            return self._prompt_since
-        return min(self._prompt_since, self.heard_at + self._keepalive_ns + KEEPALIVE_GRACE_NS)
-
-    def is_repeat(self, number: int) -> bool:
-        """Whether a datagram has arrived before, or is too old to tell."""
-        age = self._newest - number
-        return age >= 0 and (age >= _SEEN_BITS or self._seen >> age & 1 == 1)
-
-    def receive(self, number: int, datagram: bytes, now: int) -> list[bytearray]:
-        """The messages that a datagram completes. It must not be a repeat."""
-        header = datagram[: HEADER.size]
+    def receive(self, number: int, datagram: bytes, now: int) -> list[Any] | None:
+        """The messages that a datagram completes. None if it came before, or is too old to tell."""
+        advance = number - self._newest
+        if advance <= 0 and (-advance >= _SEEN_BITS or self._seen >> -advance & 1):
+            return None
         try:
-            frame = self._open(header[-_NONCE_BYTES:], datagram[HEADER.size :], header)
+            frame = self._open(datagram[_NONCE], datagram[_HEADER_BYTES:], datagram[:_HEADER_BYTES])
             stamp, echo_stamp, echo_receipt, newest, seen, acked, offset, prompt = (
                 _FRAME.unpack_from(frame)
             )
@@ -131,80 +138,94 @@ class Session:
 
         self._clock.sent_at(stamp, now)
         self._clock.received_at(echo_stamp, echo_receipt)
-        advance = number - self._newest
         if advance > 0:
             self._seen = (self._seen << advance | 1) & _SEEN_MASK if advance < _SEEN_BITS else 1
             self._newest = number
             self._heard_stamp, self.heard_at = stamp, now
-            if self.outbound.buffer:
-                self.outbound.acknowledge(acked, newest, seen)
-                if not self.outbound.in_flight:
+            outbound = self.outbound
+            if outbound.buffer:
+                outbound.acknowledge(acked, newest, seen)
+                if not outbound.in_flight:
                     self._last_unacknowledged_at = NEVER
             if newest > self._answered_number:
                 self._answered(newest, echo_stamp, stamp - echo_receipt, now)
+            if self._dials or self._prompt_number or not self._keeps_alive:
+                self.silent_since = self._prompt_since
+            else:
+                self.silent_since = now + self._keepalive_ns + KEEPALIVE_GRACE_NS
         else:
             self._seen |= 1 << -advance
 
-        inbound = self._inbound
-        messages = []
-        if offset + len(frame) - _FRAME.size > inbound.offset and len(frame) > _FRAME.size:
-            messages = inbound.add(offset, frame[_FRAME.size :])
-            prompt |= bool(inbound.early)  # Tell the peer of the hole.
-        self._must_send |= prompt
+        if prompt:
+            self._must_send = True
+        inbound, segment = self._inbound, frame[_FRAME_BYTES:]
+        if not segment or offset + len(segment) <= inbound.offset:
+            return []
+        messages = inbound.add(offset, segment)
+        if inbound.early:
+            self._must_send = True  # Tell the peer of the hole.
         return messages
 
     def transmit(self, now: int) -> list[bytes]:
         outbound = self.outbound
-        if self._keepalive_ns == NEVER:
+        if not self._keeps_alive:
             self._busy_since = (self._busy_since or now) if outbound.buffer else 0
-        if now >= self._retry_at:
-            outbound.presume_oldest_lost()
-            self._must_ask = True
-        elif self._dials and self._retry_at == NEVER and now >= self._keepalive_at():
-            self._must_ask = True
+        if self._prompt_number:
+            if now >= self._retry_at:
+                outbound.presume_oldest_lost()
+                self._must_ask = True
+        elif self._dials and (self._keeps_alive or self._busy_since):
+            # Between a half and a whole period after the last sign of life, at a shared moment.
+            alive_at = self.heard_at if self.heard_at > self._busy_since else self._busy_since
+            latest = alive_at + self._keepalive_ns
+            self.wake_at = latest - (latest - self._tick_phase_ns) % (self._keepalive_ns // 2)
+            if now >= self.wake_at:
+                self._must_ask = True
+        else:
+            self.wake_at = NEVER
 
         datagrams = []
-        if (
-            self._must_ask
-            or self._must_send
-            or outbound.has_lost
-            or (self._pace and outbound.can_advance)
-        ):
-            datagrams = self._burst(now)
-
-        self.wake_at = self._retry_at
-        if self._dials and self._retry_at == NEVER:
-            self.wake_at = self._keepalive_at()
+        if self._hurried or self._must_send or self._must_ask or outbound.lost:
+            small = len(outbound.buffer) <= REPEAT_BYTES
+            datagrams = self._send_all(now) if small else self._burst(now)
+        if self._prompt_number:
+            self.wake_at = self._retry_at
         return datagrams
 
-    def _burst(self, now: int) -> list[bytes]:
-        """At least one datagram, and as many as the window allows."""
-        outbound = self.outbound
-        doubled = self._pace and outbound.can_advance
-        prompt = (doubled and self._pace is Pace.URGENT) or self._must_ask or outbound.has_lost
+    def _send_all(self, now: int) -> list[bytes]:
+        """One datagram, with all that is unacknowledged."""
+        outbound, doubled = self.outbound, self._hurried
+        prompt = self._urgent or self._must_ask or bool(outbound.lost)
+        self._number += 1
+        datagram = self._datagram(outbound.take_all(self._number), outbound.buffer, prompt, now)
+        if prompt:
+            self._await_answer(now)
+        self._must_ask = self._must_send = self._hurried = self._urgent = False
+        self._last_unacknowledged_at = now if outbound.buffer else NEVER
+        return [datagram, datagram] if doubled else [datagram]
 
-        datagrams = []
-        while True:
+    def _burst(self, now: int) -> list[bytes]:
+        """As many datagrams as the window allows, for data too large to repeat in each."""
+        outbound = self.outbound
+        doubled = self._hurried and outbound.can_advance
+        prompt = self._must_ask
+        if not (doubled or prompt or self._must_send or outbound.lost):
+            return []
+
+        datagrams: list[bytes] = []
+        while not datagrams or outbound.lost or outbound.can_advance:
             self._number += 1
             offset, segment = outbound.take(self._number)
-            more = outbound.has_lost or outbound.can_advance
-            if segment and len(outbound.buffer) > REPEAT_BYTES:
-                prompt = True  # Too much to repeat in every datagram.
+            prompt |= bool(segment)
             datagrams.append(self._datagram(offset, segment, prompt, now))
-            if not more:
-                break
 
         if prompt:
             self._await_answer(now)
         self._must_ask = self._must_send = False
+        self._hurried = outbound.has_unsent
+        self._urgent &= self._hurried
         self._last_unacknowledged_at = now if outbound.in_flight else NEVER
-        if outbound.has_unsent:
-            self._pace = max(self._pace, Pace.TWICE)
-        else:
-            self._pace = Pace.LATER
-        if doubled and len(datagrams) <= _MAX_DOUBLED_DATAGRAMS:
-            datagrams *= 2
-        return datagrams
+        return datagrams * 2 if doubled and len(datagrams) <= _MAX_DOUBLED_DATAGRAMS else datagrams
 
     def _datagram(self, offset: int, segment: bytearray, prompt: bool, now: int) -> bytes:
         header = HEADER.pack(self._prefix, self._number)
@@ -218,16 +239,18 @@ class Session:
             offset,
             prompt,
         )
-        return header + self._seal(header[-_NONCE_BYTES:], frame + segment, header)
+        return header + self._seal(header[_NONCE], frame + segment, header)
 
     def _await_answer(self, now: int) -> None:
-        self._prompt_number = self._number
-        if self._prompt_since == NEVER:
+        if not self._prompt_number:
             self._prompt_since = now
+            if now < self.silent_since:
+                self.silent_since = now
             self._restart_retries(now)
         elif now >= self._retry_at:
             self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
             self._retry_at = now + self._retry_ns
+        self._prompt_number = self._number
 
     def _restart_retries(self, now: int) -> None:
         self._retry_ns = min(max(MIN_RETRY_NS, 2 * self.rtt_ns), MAX_RETRY_NS)
@@ -237,22 +260,16 @@ class Session:
         """The peer has heard datagram `number`. Whatever it still lacks was sent after that one."""
         self._answered_number = number
         if held_ns < _MAX_SAMPLE_HOLD_NS:
+            sample_ns = now - sent_at - held_ns
+            if not 0 <= sample_ns <= SECOND:
+                sample_ns = SECOND if sample_ns > 0 else 0
             # Slow to rise and quick to fall, so that a pause does not slow later retries.
-            error_ns = min(max(0, now - sent_at - held_ns), SECOND) - self.rtt_ns
+            error_ns = sample_ns - self.rtt_ns
             self.rtt_ns += error_ns // 8 if error_ns > 0 else error_ns * 7 // 8
 
         if number < self._prompt_number:
             self._prompt_since = max(self._prompt_since, sent_at)
             self._restart_retries(now)
-            return
-        self._prompt_since = self._retry_at = NEVER
-
-    def _keepalive_at(self) -> int:
-        """Between a half and a whole period after the last sign of life, at a shared moment."""
-        period_ns = self._keepalive_ns
-        if period_ns == NEVER:
-            if not self.outbound.buffer:
-                return NEVER
-            period_ns = KEEPALIVE_NS
-        latest = max(self.heard_at, self._busy_since) + period_ns
-        return latest - (latest - self._tick_phase_ns) % (period_ns // 2)
+        else:
+            self._prompt_number = 0
+            self._prompt_since = self._retry_at = NEVER
