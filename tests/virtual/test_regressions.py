@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.audit import records
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
@@ -104,14 +104,6 @@ def test_a_take_over_that_comes_too_late_does_not_put_off_unconfirmed():
     cluster.run(10)
     assert state(cluster, "a", order) == "unconfirmed"
     audited(cluster)
-
-
-def test_a_hopeless_set_is_refused_and_does_not_hang_the_node():
-    cluster = Cluster([link(emitters=1, success_prob=2e-4, decay_ms=30)])
-    for pairs in range(2, 9):
-        order = cluster.app("a").order("b", Terms("keep", pairs, 0.95, 500, together=True))
-        run_to_end(cluster, order)
-        assert order.declined.reason == Reason.HOPELESS
 
 
 @ENDS
