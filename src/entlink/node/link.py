@@ -13,8 +13,8 @@ from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
-from entlink.node.lead.delays import NodeDelays
 from entlink.node.lead.lead import Lead
+from entlink.node.lead.strain import Strain
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
 from entlink.node.refusals import refusal
@@ -44,11 +44,11 @@ class Link:
         end: End,
         clients: Clients,
         log: Log,
-        delays: NodeDelays,
+        strain: Strain,
         random_bytes: Callable[[int], bytes],
     ) -> None:
         self.end = end
-        self.lead = Lead(end, clients.config.policy, delays, random_bytes) if end.leads else None
+        self.lead = Lead(end, clients.config.policy, strain, random_bytes) if end.leads else None
         self.readiness = Readiness(end, self.lead, log)
         self.tally = Tally()
         self.readers = Readers(end, self.tally)

@@ -1,12 +1,13 @@
 """A node's links, and which of them need attention."""
 
 from collections.abc import Callable, Iterator
+from random import Random
 
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
 from entlink.node.end import End
 from entlink.node.history.log import Log
-from entlink.node.lead.delays import NodeDelays
+from entlink.node.lead.strain import Strain
 from entlink.node.link import Link
 from entlink.node.service.clients import Clients
 from entlink.wire.channel import Channel
@@ -24,7 +25,7 @@ class Links:
         self._link_of_order: dict[str, str] = {}
         self._clients = clients
         self._log = log
-        self._delays = NodeDelays()
+        self.strain = Strain(Random(random_bytes(8)))
         self._random_bytes = random_bytes
 
     def __iter__(self) -> Iterator[Link]:
@@ -78,7 +79,7 @@ class Links:
     def _add(self, node: str, config: LinkEnd, now: int) -> Link:
         end = End(node, config, self._log, self._link_of_order, self._random_bytes, now)
         link = self._by_name[end.link] = Link(
-            end, self._clients, self._log, self._delays, self._random_bytes
+            end, self._clients, self._log, self.strain, self._random_bytes
         )
         self.by_channel.update({channel.id: (link, channel) for channel in link.channels})
         return link

@@ -115,7 +115,7 @@ class Node:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
         if log.trouble:
             wake_at = min(wake_at, log.retry_at)
-        output.wake_at = self._timers_at = wake_at
+        output.wake_at = self._timers_at = max(wake_at, now)
         return output
 
     def sync(self) -> None:
@@ -148,6 +148,7 @@ class Node:
 
     def _run_timers(self, now: int) -> None:
         links = self._links
+        links.strain.lateness.add(now, now - self._timers_at)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None

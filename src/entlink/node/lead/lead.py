@@ -7,9 +7,10 @@ from entlink.model.orders import Quote, Reason
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
-from entlink.node.lead.delays import Delays, NodeDelays
+from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.queue import Queue
+from entlink.node.lead.strain import Strain
 from entlink.node.limits import (
     LINGER_NS,
     MAX_LOST_RUNS,
@@ -34,13 +35,13 @@ from entlink.wire.station_messages import FromStation, Light
 
 class Lead:
     def __init__(
-        self, end: End, policy: str, delays: NodeDelays, random_bytes: Callable[[int], bytes]
+        self, end: End, policy: str, strain: Strain, random_bytes: Callable[[int], bytes]
     ) -> None:
         self.epochs = Epochs(end, random_bytes)
         self.queue: Queue | None = None
         """None unless both ends have their hardware in the present epoch."""
         self._policy = policy
-        self._delays = delays
+        self._strain = strain
         self._random = Random(random_bytes(8))
         self._end = end
         self._lit = True
@@ -77,11 +78,13 @@ class Lead:
             if order and not order.record.ended and order.record.deadline != deadline:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._delays))
+        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._strain.delays))
 
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name
         if request.holder is not None:
+            if self._strain.sheds(now):
+                return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)
             open_for_flow = book.open_by_flow[name.rpartition("/")[0]]
