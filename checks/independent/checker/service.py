@@ -1,5 +1,6 @@
 """Promise 5: admitted work is not starved."""
 
+import math
 from bisect import bisect
 from collections import defaultdict
 from itertools import pairwise
@@ -53,10 +54,25 @@ def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
     def key(order: Order) -> tuple:
         return order.link, *sorted(order.terms.items())
 
-    easy = {key(o) for o in history.orders if o.answer == "acknowledged" and _chance(o) >= 0.99}
+    easy = {
+        key(order)
+        for order in history.orders
+        if order.answer == "acknowledged"
+        and _chance(order) >= 0.99
+        and _needs_no_spares(order.terms, history.calibrations[order.link])
+    }
     for order in history.orders:
         if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
             findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+
+
+def _needs_no_spares(terms: dict, link: dict) -> bool:
+    """Pairs that happen to be stored already can fill an order that is otherwise hopeless."""
+    per_ms = link["emitters"] * link["attempt_hz"] * link["success_prob"] / 1000
+    fall = (link["fidelity"] - 0.25) / max(terms["min_fidelity"] - 0.25, 1e-9)
+    in_one_life = per_ms * link["decay_ms"] * math.log(fall)
+    in_time = per_ms * terms["deadline_ms"] >= 2 * terms["pairs"] + 10
+    return in_time and (not terms["together"] or in_one_life >= terms["pairs"])
 
 
 def _links_come_back(history: History, findings: Findings) -> None:
