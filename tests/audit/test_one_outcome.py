@@ -253,3 +253,14 @@ def test_a_requester_that_is_frozen_for_long_seems_lost(run, frozen_s, found):
     run.history.append(r.Frozen(SECOND + 52 * MS, "a", "x", (1 + frozen_s) * SECOND))
     run.history.append(r.LookedUp(5 * SECOND, "b", "x", name, 5 * SECOND, "unconfirmed"))
     assert run.found() == found
+
+
+def test_an_order_may_be_forgotten_once_anyone_has_heard_that_it_ended(run):
+    name = run.submit(SECOND, KEY)
+    run.history += [
+        r.Killed(2 * SECOND, "a", "x"),
+        r.LookedUp(9 * SECOND, "b", "x", name, 9 * SECOND, "unknown"),
+    ]
+    assert "order_forgotten" in run.found()
+    run.history.append(r.Outcome(3 * SECOND, "b", "x", name, "failed", "cancelled"))
+    assert "order_forgotten" not in run.found()

@@ -23,7 +23,7 @@ def check_outcome(story: Story, disruptions: Disruptions, findings: Findings) ->
     _check_single(story, reports, disruptions, findings)
     _check_handovers(story, disruptions, findings)
     _check_fulfilment(story, reports, disruptions, findings)
-    _check_remembered(story, disruptions, findings)
+    _check_remembered(story, reports, disruptions, findings)
     _check_receiver_told(story, disruptions, findings)
 
 
@@ -190,18 +190,21 @@ def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) 
     return False
 
 
-def _check_remembered(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+def _check_remembered(
+    story: Story, reports: list[Told], disruptions: Disruptions, findings: Findings
+) -> None:
     """An acknowledged order is on both disks, so only the loss of both can erase it."""
     if story.acknowledged_at is None:
         return
     elapsed, verdict = disruptions.clocks.elapsed, story.verdict
     forgotten = verdict is not None and verdict.reason == "history_lost"
+    endings = [told.at for told in reports if told.state in ("fulfilled", "failed")]
     for lookup in story.lookups:
         forgotten |= (
             lookup.answer.state == "unknown"
             and (lookup.node, lookup.app) in applications(story)
             and elapsed(story.acknowledged_at, lookup.asked)[0] > 0
-            and elapsed(lookup.answer.at, story.open_until)[0] >= 0
+            and all(elapsed(lookup.answer.at, at)[0] >= 0 for at in (story.open_until, *endings))
         )
     if forgotten and not disruptions.history_lost(story):
         detail = "acknowledged, then unknown, though one end kept its disk"
