@@ -32,6 +32,28 @@ RIVALS: dict[str, list[tuple[Terms, float]]] = {
 }
 
 
+def motley(rng: Random, seconds: float) -> list[Request]:
+    """A flood, and six applications whose every order has a shape of its own."""
+    requests = poisson(rng, "rival", SENSING, 50, seconds)
+    for i, rate in enumerate((8, 4, 2, 2, 0.5, 0.5)):
+        for request in poisson(rng, f"rival{i}", SENSING, rate, seconds):
+            if rate < 1 or (rate < 4 and rng.random() < 0.15):
+                pairs, deadline_ms = rng.choice((2, 20, 100, 300)), rng.choice((2e3, 15e3, 40e3))
+                request.terms = Terms("measure", pairs, 0.9, deadline_ms)
+            else:
+                request.terms = Terms(
+                    "keep",
+                    rng.choice((1, 1, 2, 3, 4, 8, 8, 24)),
+                    rng.choice((0.96, 0.91, 0.91, 0.68)),
+                    rng.choice((30, 200, 200, 500, 1500, 3000)),
+                    rng.random() < 0.5,
+                    rng.choice((0, 10, 30, 100)),
+                    rng.choice((0.5, 0.9, 0.95, 0.95)),
+                )
+            requests.append(request)
+    return requests
+
+
 def served(requests: list[Request], flow: str) -> float:
     own = [request for request in requests if request.flow.startswith(flow)]
     return sum(request.fulfilled for request in own) / max(len(own), 1)
@@ -48,13 +70,15 @@ def main() -> None:
             requests += poisson(rng, f"rival{i}", terms, rate, seconds)
         trials.append(Trial(link, requests, seconds))
     rng = Random(2)
+    modest = poisson(rng, "modest", SENSING, MODEST_PER_S, seconds)
+    trials.append(Trial(link, modest + motley(rng, seconds), seconds))
     weighted = [poisson(rng, flow, SENSING, 30, seconds) for flow in ("heavy", "light")]
     for request in weighted[0]:
         request.weight = 3
     *trials, floods = play_all([*trials, Trial(link, [*weighted[0], *weighted[1]], seconds)])
     print("| Rival | Modest orders fulfilled | Rival's pairs a second | Kept, in all |")
     print("|---|---|---|---|")
-    for name, trial in zip(RIVALS, trials, strict=True):
+    for name, trial in zip([*RIVALS, "a flood, and six of every shape"], trials, strict=True):
         pairs = sum(r.pairs for r in trial.requests if r.flow != "modest") / seconds
         ended = [r for r in trial.requests if r.admitted and r.ended]
         kept = sum(r.fulfilled for r in ended) / len(ended)

@@ -81,7 +81,7 @@ class LinkModel:
         self._requests: dict[Job, Request] = {}
         self._halves: list[int] = []
         self._held: list[tuple[int, int]] = []
-        self._heard = self._heard_until = 0
+        self._heard = self._heard_until = self._missed = 0
         self._wake_at = NEVER
         self._plan: tuple[int, dict[Job, tuple[int, int, int, int]]] = (0, {})
         self._reporting = (0, 0)
@@ -181,6 +181,7 @@ class LinkModel:
             self._held.copy(),
             delays.handover_ns,
             delays.slow_handover_ns,
+            self._missed,
         )
 
     def _arrive(self, request: Request) -> None:
@@ -266,6 +267,7 @@ class LinkModel:
         self._held.append((self._now + delays.handover_ns + away_ns, len(halves)))
         self._at(self._now + took_ns + away_ns, self._free, len(halves))
         if self._now + took_ns > halves[0] + self._link.life_ns(job.terms.min_fidelity):
+            self._missed += 1
             self._end(job)
         else:
             self._commit(job, len(halves), took_ns)

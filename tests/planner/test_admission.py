@@ -149,3 +149,12 @@ def test_an_unknown_policy_is_named_with_the_choices():
     with pytest.raises(ValueError, match=r"'fifo'.*fcfs"):
         planner(name="fifo")
     assert policies.NAMES[0] == "entlink"
+
+
+def test_missed_hand_overs_lower_the_chances_for_a_while():
+    policy, terms = planner(hardware(12, 12, 7, 50)), replace(ONE_BY_ONE, pairs=12)
+    calm = policy.quote(job(terms), view()).chance
+    troubled, later = view(), view(NOW + 100_000 * MS)
+    troubled.missed = later.missed = 5
+    assert 1 - policy.quote(job(terms), troubled).chance > 4 * (1 - calm)
+    assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)

@@ -27,7 +27,7 @@ MAX_BOOKED = 0.75
 MAX_LINGER_NS = 30 * MS
 MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
-MAX_PROBES = 2
+MAX_PROBES = 3
 RESERVE_SLACK = 1.25
 
 
@@ -93,7 +93,7 @@ class Admission:
     def idle_chance(self, terms: Terms) -> float:
         """The chance of an order that finds the link empty, and its messages at their fastest."""
         if self._at_best is None:
-            view = View(self._now, [], self._now, [], *self._state.best_delays)
+            view = View(self._now, [], self._now, [], *self._state.handovers.at_best)
             self._at_best = Forecast(self._state.source, view, self._state.shapes)
         entry = self.entry(self.job(terms))
         if self._impossible(entry):
@@ -118,7 +118,7 @@ class Admission:
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
-        placement = self._placer.place(entry, 1 - terms.confidence)
+        placement = self._placer.place(entry, 1 - terms.confidence, greedy=standing.must_yield)
         chance = _chance(self._forecast, entry, placement.outlook)
         reason = None
         if chance < terms.confidence:
@@ -156,7 +156,7 @@ class Admission:
     def _linger_ns(self, entry: Entry) -> int:
         """How long its pairs may wait to share a commit, at little cost in qubits or in life."""
         source, view = self._state.source, self._forecast.view
-        slow_ns = max(view.slow_handover_ns, int(self._state.slowest_handover.value(self._now)))
+        slow_ns = max(view.slow_handover_ns, int(self._state.handovers.slowest.value(self._now)))
         spare_life_ns = entry.life_ns * 3 // 4 - 2 * slow_ns
         linger_ns = min(MAX_LINGER_NS, spare_life_ns, entry.job.terms.deadline_ns // 6)
         occupied_ns = self._forecast.occupied_ns(entry)
@@ -210,7 +210,7 @@ class Admission:
 
     def _crowds_out(self, entry: Entry, placement: Placement, standing: Standing) -> bool:
         """Whether an underserved flow's next order would be refused, were it to come now."""
-        if not (standing.greedy and standing.contended and standing.underserved):
+        if not standing.must_yield:
             return False
         queue = self._state.queue.copy()
         queue.insert(placement.position, entry)
@@ -223,8 +223,7 @@ class Admission:
         return False
 
     def _probes(self, flows: list[Flow]) -> list[Entry]:
-        """Stand-ins for the next orders of those flows that are hardest to fit in."""
+        """Stand-ins for the next orders of the first few flows."""
         brief = [flow for flow in flows if flow.work_ns < SHORT_NS]
-        brief.sort(key=lambda flow: flow.terms.deadline_ns - 2 * flow.work_ns)
         shapes = list(dict.fromkeys(flow.terms for flow in brief))
         return [self.entry(self.job(terms)) for terms in shapes[:MAX_PROBES]]

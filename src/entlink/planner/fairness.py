@@ -48,7 +48,11 @@ class Standing:
     contended: bool
     """All flows together ask for clearly more than the link has."""
     underserved: list[tuple[Flow, float]]
-    """Flows that have had clearly less than it, least first, each with the fraction owed to it."""
+    """Flows that have had clearly less, and the fraction owed to each; the most urgent first."""
+
+    @property
+    def must_yield(self) -> bool:
+        return self.greedy and self.contended and bool(self.underserved)
 
 
 class Flows:
@@ -82,7 +86,7 @@ class Flows:
                 tolerance += 3 * math.sqrt(min(cost_ns, flow.work_ns) * its / flow.weight)
             if mine - its > tolerance:
                 underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
-        underserved.sort(key=lambda pair: pair[0].usage_ns / pair[0].weight)
+        underserved.sort(key=lambda pair: pair[0].terms.deadline_ms / pair[0].work_ns)
         share = weight / weights
         return Standing(share, demand > share, total > CONTENDED, underserved)
 

@@ -9,6 +9,7 @@ from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import earliest_completion, usable_life_ns
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
+from entlink.planner.handovers import Tail
 from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
@@ -16,8 +17,6 @@ from entlink.planner.physics import Source
 
 BASE_MISS = 0.0005
 """The chance allowed to every order for a message or a process that is unusually late."""
-SLOW_HANDOVER_SHARE = 0.004
-"""How many hand-overs are slower than the slowest that the link has lately expected."""
 MAX_WINDOW_NS = SECOND // 5
 """The protocol gives no hand-over longer than this."""
 MAX_CACHED_SHAPES = 512
@@ -76,7 +75,7 @@ class _Step(NamedTuple):
 class Forecast:
     """Predictions from one view of a link.
 
-    `shapes` is a cache that outlives the view, and `slowest_ns` the worst recent hand-over time.
+    `shapes` is a cache that outlives the view.
     """
 
     def __init__(
@@ -85,7 +84,7 @@ class Forecast:
         view: View,
         shapes: dict[Shape, Duration],
         storing: Storing | None = None,
-        slowest_ns: float = 0,
+        tail: Tail | None = None,
     ) -> None:
         self.source = source
         self.view = view
@@ -93,13 +92,13 @@ class Forecast:
         self._storing = storing
         self._handover = _round_up(view.handover_ns)
         self._slow = _round_up(view.slow_handover_ns)
-        # A bad spell counts for a while, but must not stop a link that has recovered.
-        self._slowest = min(max(slowest_ns, self._slow), 2 * self._slow)
+        self._tail = tail or Tail(self._slow)
         self._hop = self._handover // 4  # one message: a plan, a herald or a release
         # From an order's last success until its requester hears that it is complete.
         self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
-        start = Duration(0 if storing else self._hop, (self._handover / 2) ** 2)
+        spread = max(self._handover / 2, (self._tail.slowest_ns - self._handover) / 3)
+        start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
         self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, {})
         self._works: dict[tuple[Shape, Holds], Duration] = {}
@@ -155,13 +154,11 @@ class Forecast:
             return BASE_MISS
         terms = entry.job.terms
         window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
-        # Hand-over times have a long tail. Take it to fall with the third power.
-        miss = SLOW_HANDOVER_SHARE * (self._slowest / window) ** 3
-        miss = min(max(miss, (self._handover / window) ** 6 / 2), 1.0)
+        miss = min(max(self._tail.beyond(window), (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
             oldest = max(entry.life_ns - usable_life_ns(entry.life_ns, self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
-            miss += marginal * SLOW_HANDOVER_SHARE * (self._slowest / oldest) ** 3
+            miss += marginal * self._tail.beyond(oldest)
             return min(BASE_MISS + miss, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
         return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))

@@ -43,6 +43,8 @@ class View:
     """The usual time from a commit until both applications have its pairs."""
     slow_handover_ns: int
     """The same for nearly the slowest recent ones."""
+    missed: int = 0
+    """How many stored orders have failed by a late hand-over since the policy was made."""
 
 
 class Share(NamedTuple):

@@ -12,9 +12,9 @@ from entlink.planner.fading import Fading
 from entlink.planner.interface import Job
 
 MAX_CACHED_TERMS = 64
-FULL_ANSWERS_PER_S = 5
-SHORT_QUEUE = 12
-"""Beyond either, a refusal carries one counter-offer, so that it stays cheap."""
+FULL_ANSWERS_PER_S = 2.5
+SHORT_QUEUE = 8
+"""Beyond either, a refusal carries one counter-offer, or none for a flood, and stays cheap."""
 LOWEST_FIDELITY = 0.51
 """At one half a Werner pair is no longer entangled."""
 MAX_STRETCH = 100
@@ -39,7 +39,8 @@ class Refusals:
         if verdict.reason in _NEVER_ADMITTED:
             offers = offerer.verified(self._variants(admission, job.terms), thorough)
             return Quote(verdict.chance, verdict.reason, None, offers)
-        later = offerer.later(job.terms, verdict, _STRETCHES if thorough else 1)
+        flooding = verdict.standing is not None and verdict.standing.must_yield
+        later = offerer.later(job.terms, verdict, _STRETCHES if thorough else int(not flooding))
         others = offerer.smaller() if thorough else []
         offers = tuple(offer for offer in (later, *others) if offer)
         wait_ns = _lateness_ns(verdict) if verdict.reason is Reason.OVERLOADED else verdict.cost_ns

@@ -1,6 +1,7 @@
 """Keeps measured orders on pace: they fill every gap, and are owed enough gaps."""
 
 import math
+from collections.abc import Iterator
 
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.planner.backlog import Entry
@@ -9,6 +10,9 @@ from entlink.planner.interface import Job, Share
 AIM = 0.85
 """An order is paced to finish within this part of the time that it has left."""
 MIN_PACE = 0.02
+MAX_SHORT_PACE = 0.3
+CROWDED = 0.4
+"""Below this load measured orders share by pace; above it the nearest deadline comes first."""
 MAX_DEBT_NS = SECOND // 2
 """While measured orders are owed more than this, greedy flows are refused."""
 MAX_CREDIT_NS = 2 * SECOND
@@ -19,7 +23,7 @@ FIRST_BATCH_NS = SECOND // 2
 MIN_BATCH_NS = 1 << 21
 FULL_WEIGHT = 1 << 16
 SHORT_NS = 2 * SECOND
-"""An order of less work than this is finished off, and not paced."""
+"""An order of less work than this is finished off first when time is tight."""
 TRICKLE = 0.01
 """What the measured orders further back get in all, however urgent those in front are."""
 
@@ -38,11 +42,16 @@ class Pacer:
     def needed(self, queue: list[Entry], now: int) -> float:
         """The fraction of the link that the measured orders need, with slack.
 
-        Short ones need no pace: their place in the queue protects them.
+        Short ones count only up to a limit, or a flood of them would claim it all.
         """
-        jobs = [entry.job for entry in queue if not entry.stored and not entry.stalled]
-        pace = sum(self._pace_of(job, now) for job in jobs if not self.is_short(job))
-        return min(max(pace, MIN_PACE), 1.0) if jobs else 0.0
+        long = short = 0.0
+        for entry in queue:
+            if not entry.stored and not entry.stalled:
+                if self.is_short(entry.job):
+                    short += max(2 * self._pace_of(entry.job, now), MIN_PACE)
+                else:
+                    long += max(self._pace_of(entry.job, now), MIN_PACE)
+        return min(long + min(short, MAX_SHORT_PACE), 1.0)
 
     def competes(self, entry: Entry) -> bool:
         """Whether it takes time from the paced orders, and is not one of them."""
@@ -57,7 +66,7 @@ class Pacer:
         return self._pace
 
     def behind(self, now: int) -> bool:
-        return self._debt_at(now) > MAX_DEBT_NS
+        return self._debt_at(now) > min(MAX_DEBT_NS, 2 * TURN_AFTER_NS * self._pace)
 
     def account(self, queue: list[Entry], now: int, *, blocked: bool) -> None:
         """From now on stored orders have the link, or not."""
@@ -66,6 +75,8 @@ class Pacer:
         self.debt_ns, self._as_of = self._debt_at(now), now
         self._pace = self.needed(queue, now)
         if not blocked or not self._pace:
+            if self._blocked_since is not None:
+                self._weights_until = now  # they may have lost their slack meanwhile
             self._blocked_since = None
         elif self._blocked_since is None:
             self._blocked_since = now
@@ -102,16 +113,9 @@ class Pacer:
         return shares
 
     def _weigh(self, jobs: list[Job], now: int) -> None:
-        """Each gets its own pace in queue order, while the link lasts, and never nothing."""
-        paces, left, next_in_line = [], 1.0, 0.9 * TRICKLE
-        for job in jobs:
-            pace = self._pace_of(job, now)
-            if left <= 0:  # the first of these takes over at once when those in front finish
-                pace, next_in_line = next_in_line, 0.1 * TRICKLE / len(jobs)
-            elif self.is_short(job) or pace > left:
-                pace = max(left, TRICKLE)
-            paces.append(pace)
-            left -= pace
+        paces = [max(self._pace_of(job, now), MIN_PACE) for job in jobs]
+        if any(total > CROWDED for total in self._loads(jobs, now)):
+            paces = self._by_deadline(jobs, paces)
         top = max(paces, default=1.0)
         self._weights = {
             job: max(_coarse(FULL_WEIGHT * pace / top), 1)
@@ -119,22 +123,45 @@ class Pacer:
         }
         self._weights_until = now + min((batch_ns(job, now) for job in jobs), default=0)
 
+    def _loads(self, jobs: list[Job], now: int) -> Iterator[float]:
+        """For each, the part of its time that it and those in front of it need."""
+        pairs = 0
+        for job in jobs:
+            pairs += job.remaining
+            yield _with_slack(pairs) / self._rate / max(job.deadline - now, MS)
+
+    def _by_deadline(self, jobs: list[Job], paces: list[float]) -> list[float]:
+        """Each gets its pace in queue order, while the link lasts, and never nothing."""
+        granted, left, next_in_line = [], 1.0, 0.9 * TRICKLE
+        for job, pace in zip(jobs, paces, strict=True):
+            if left <= 0:  # the first of these takes over at once when those in front finish
+                pace, next_in_line = next_in_line, 0.1 * TRICKLE / len(jobs)
+            elif self.is_short(job) or pace > left:
+                pace = max(left, TRICKLE)
+            granted.append(pace)
+            left -= pace
+        return granted
+
     def _pace_of(self, job: Job, now: int) -> float:
-        pairs = job.remaining + 4 * math.sqrt(job.remaining) + 4
-        return pairs / self._rate / max(AIM * (job.deadline - now), MS)
+        return _with_slack(job.remaining) / self._rate / max(AIM * (job.deadline - now), MS)
 
     def _debt_at(self, now: int) -> float:
         if not self._pace:
             return 0.0
         getting = 1.0 if self._blocked_since is None else 0.0
         debt_ns = self.debt_ns + (self._pace - getting) * max(now - self._as_of, 0)
-        return min(max(debt_ns, -MAX_CREDIT_NS), 4 * MAX_DEBT_NS)
+        return min(max(debt_ns, -MAX_CREDIT_NS * min(10 * self._pace, 1)), 4 * MAX_DEBT_NS)
 
 
 def batch_ns(job: Job, now: int) -> int:
     """Large batches are cheap, but an order must be seen to fall behind in time to help it."""
     eighth = max((job.deadline - now) // 8, MIN_BATCH_NS)
     return min(1 << (eighth.bit_length() - 1), MAX_BATCH_NS)
+
+
+def _with_slack(pairs: int) -> float:
+    """How many successes to expect in a time that all but surely brings `pairs`."""
+    return pairs + 4 * math.sqrt(pairs) + 4
 
 
 def _coarse(weight: float) -> int:

@@ -2,8 +2,13 @@
 
 from typing import NamedTuple
 
+from entlink.model.time import MS
 from entlink.planner.backlog import Entry
 from entlink.planner.forecast import Forecast, Outlook
+
+SPARE = 0.2
+SPARE_NS = 200 * MS
+"""What a greedy flow must leave an order that it passes: part of its time, and this much more."""
 
 
 class Toll(NamedTuple):
@@ -30,10 +35,11 @@ class Placer:
         self._queue = queue
         self._before: list[Outlook] | None = None
 
-    def place(self, entry: Entry, max_risk: float) -> Placement:
+    def place(self, entry: Entry, max_risk: float, *, greedy: bool = False) -> Placement:
         """Earliest deadline first, but never ahead of an entry that cannot afford it.
 
         Stored orders go ahead of measured ones wherever both can meet their deadlines that way.
+        A `greedy` entry passes only those that keep time to spare for other flows.
         """
         queue, deadline = self._queue, entry.job.deadline
         after_kin = after_earlier = after_stored = 0
@@ -45,12 +51,12 @@ class Placer:
             if other.stored:
                 after_stored = index
         if not entry.stored and after_stored > after_earlier:
-            placement = self._from(after_stored, entry)
+            placement = self._from(after_stored, entry, greedy)
             if placement.outlook.risk(entry.reserve_ns) < min(max_risk, 1e-4):
                 return placement
-        return self._from(after_kin if entry.stored else after_earlier, entry)
+        return self._from(after_kin if entry.stored else after_earlier, entry, greedy)
 
-    def at(self, index: int, entry: Entry) -> tuple[Placement, int]:
+    def at(self, index: int, entry: Entry, greedy: bool = False) -> tuple[Placement, int]:
         """The entry at `index`, and the index after the last entry that cannot afford that."""
         queue = self._queue
         outlooks = self._forecast.walk([*queue[:index], entry, *queue[index:]])
@@ -61,6 +67,12 @@ class Placer:
             assert self._before is not None
             other, before, after = queue[position], self._before[position], outlooks[position + 1]
             delay_ns, harm = max(after.finish.usual_limit - before.finish.usual_limit, 0.0), 0.0
+            if greedy and delay_ns:
+                spare_ns = max(other.reserve_ns, SPARE * after.due_ns + SPARE_NS)
+                if after.risk(spare_ns) > other.allowance:
+                    blocked = position + 1
+                tolls.append(Toll(other, 0.0, after.risk(other.reserve_ns)))
+                continue
             if delay_ns > other.reserve_ns and (risk := after.risk()):
                 harm = max(risk - before.risk(), 0.0)
                 if harm > other.allowance:
@@ -73,12 +85,12 @@ class Placer:
             )
         return Placement(index, outlooks[index], tolls, wanted), blocked
 
-    def _from(self, index: int, entry: Entry) -> Placement:
-        placement, blocked = self.at(index, entry)
+    def _from(self, index: int, entry: Entry, greedy: bool) -> Placement:
+        placement, blocked = self.at(index, entry, greedy)
         if blocked == index:
             return placement
         wanted = placement.wanted_allowance
-        placement, still_blocked = self.at(blocked, entry)
+        placement, still_blocked = self.at(blocked, entry, greedy)
         if still_blocked != blocked:
             placement, _ = self.at(len(self._queue), entry)
         return placement._replace(wanted_allowance=wanted)

@@ -1,5 +1,7 @@
 """The default policy: admit on a computed chance, serve by deadline, and waste no half."""
 
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
 from entlink.model.orders import Quote, Reason
@@ -18,6 +20,13 @@ from entlink.planner.state import LinkState
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which the contract lets an order be failed early."""
+MAX_REBUFF_NS = 40 * MS
+
+
+class _Rebuff(NamedTuple):
+    verdict: Verdict
+    quote: Quote
+    until: int
 
 
 class Planner:
@@ -25,12 +34,16 @@ class Planner:
         self._state = LinkState(calibration)
         self._refusals = Refusals(calibration.fidelity, calibration.qubits)
         self._storing: Storing | None = None
+        self._rebuff: _Rebuff | None = None
 
     def quote(self, job: Job, view: View) -> Quote:
         admission = Admission(self._state, self._forecast(view))
         return self._answer(admission, job, admission.judge(job), view.now)
 
     def admit(self, job: Job, view: View) -> Quote:
+        if rebuff := self._standing_rebuff(job, view.now):
+            self._note(rebuff.verdict, view)
+            return rebuff.quote
         admission = Admission(self._state, self._forecast(view))
         verdict = admission.judge(job)
         self._note(verdict, view)
@@ -38,7 +51,11 @@ class Planner:
             assert verdict.placement is not None
             charge(verdict.placement)
             self._state.queue.insert(verdict.placement.position, verdict.entry)
-        return self._answer(admission, job, verdict, view.now)
+        quote = self._answer(admission, job, verdict, view.now)
+        if quote.retry_after_ms and verdict.standing and verdict.standing.must_yield:
+            until = view.now + int(min(quote.retry_after_ms * MS, MAX_REBUFF_NS))
+            self._rebuff = _Rebuff(verdict, replace(quote, counter_offers=()), until)
+        return quote
 
     def restore(self, job: Job, view: View) -> None:
         """Its earlier place is lost, so it goes by deadline, and keeps to its pace from here."""
@@ -62,7 +79,7 @@ class Planner:
         dispatcher.serve(active)
         head = dispatcher.head
         state.pacer.account(queue, now, blocked=head is not None)
-        state.slowest_handover.raise_to(view.slow_handover_ns, now)
+        state.handovers.observe(view)
         short = any(not entry.stored and state.pacer.competes(entry) for entry in active)
         warm = None if short else state.warmth.warm(state.pacer.pace, now)
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
@@ -75,11 +92,19 @@ class Planner:
             decision.wake_at = min(decision.wake_at, state.pacer.turn_at)
         return decision
 
+    def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
+        """A flood that repeats an order too soon gets the same answer, while the link has work."""
+        rebuff, state = self._rebuff, self._state
+        if rebuff is None or now >= rebuff.until:
+            return None
+        refused = rebuff.verdict.entry.job
+        repeats = (refused.flow, refused.terms) == (job.flow, job.terms)
+        return rebuff if repeats and any(map(state.pacer.competes, state.queue)) else None
+
     def _forecast(self, view: View) -> Forecast:
         state = self._state
-        state.best_delays = min(state.best_delays, (view.handover_ns, view.slow_handover_ns))
-        slowest_ns = state.slowest_handover.value(view.now)
-        return Forecast(state.source, view, state.shapes, self._storing, slowest_ns)
+        state.handovers.observe(view)
+        return Forecast(state.source, view, state.shapes, self._storing, state.handovers.tail(view))
 
     def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         if verdict.reason is None:
@@ -100,6 +125,8 @@ class Planner:
         state.flows.asked(job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted)
         if entry.stored:
             state.warmth.asked(verdict.cost_ns, now)
+            if admitted:
+                state.handovers.expect(verdict.miss_risk, now)
         if not admitted and not (verdict.standing.greedy and verdict.standing.contended):
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)
             if state.wanted_allowance.raise_to(wanted, now):
@@ -132,7 +159,7 @@ class Planner:
         shares = pacer.shares(measured, None, view.now)
         weights = sum(share.weight for share in shares)
         placer = Placer(self._forecast(view), stored)
-        for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4) if pacer.debt_ns > 0 else ():
+        for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4, 0) if pacer.debt_ns > 0 else ():
             counts = [max(round(owed_ns * rate * share.weight / weights), 1) for share in shares]
             model = measured[0].job
             terms = replace(model.terms, pairs=sum(counts))

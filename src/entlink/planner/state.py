@@ -1,18 +1,16 @@
 """Everything that the planner knows about one link, apart from the lead's view of it."""
 
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, SECOND
+from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.duration import Duration
 from entlink.planner.fading import Fading
 from entlink.planner.fairness import Flows
 from entlink.planner.forecast import Shape
+from entlink.planner.handovers import Handovers
 from entlink.planner.pacing import Pacer
 from entlink.planner.physics import Source
 from entlink.planner.warmth import Warmth
-
-NORMAL_HANDOVER_NS = 1_300_000
-FIBRE_NS_PER_KM = 5_000
 
 
 class LinkState:
@@ -21,13 +19,10 @@ class LinkState:
         self.source = Source(calibration)
         self.queue: list[Entry] = []
         self.shapes: dict[Shape, Duration] = {}
-        usual_ns = NORMAL_HANDOVER_NS + int(2 * calibration.km * FIBRE_NS_PER_KM)
-        self.best_delays = (usual_ns, 2 * usual_ns + MS // 2)
-        """The usual and the slow hand-over time when nothing is in trouble."""
+        self.handovers = Handovers(calibration.km)
         self.flows = Flows()
         self.pacer = Pacer(self.source.full_rate)
         self.warmth = Warmth(calibration.qubits, self.source.full_rate)
-        self.slowest_handover = Fading(10 * SECOND)
         self.wanted_allowance = Fading(10 * SECOND)
         """The risk that urgent orders have lately needed to add to those admitted before them."""
         self.wanting_deadline_ns = 0

@@ -150,6 +150,8 @@ class Lead:
             self.epochs.end(order, record.verdict.reason or Reason.HISTORY_LOST)
         elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
             self.epochs.end(order, Reason.HANDOVER_MISSED)
+            if self.queue and order.stored:
+                self.queue.missed += 1
         elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
             self.epochs.end(order, None)
 

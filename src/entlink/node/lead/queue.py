@@ -33,6 +33,8 @@ class Queue:
         self.delays = delays
         self.stale = False
         """Something has changed since the policy last decided."""
+        self.missed = 0
+        """Stored orders that have failed by a late hand-over."""
         self.wake_at = NEVER
         self._end = end
         self._epochs = epochs
@@ -192,6 +194,7 @@ class Queue:
             attempts.heard_until(link_now),
             self.occupancy.forecast(link_now),
             *self.delays.estimate(end.peer.rtt_ns, now),
+            self.missed,
         )
 
 
