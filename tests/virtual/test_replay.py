@@ -7,8 +7,10 @@ import sys
 import pytest
 
 from entlink.audit.check import audit_folder
+from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario import Fault, Order, Scenario, write_scenario
 from entlink.scenario.actions import ACTIONS
+from entlink.virtual.parts import replay_in_parts
 from entlink.virtual.replay import replay
 from tests.support.virtual import link
 
@@ -58,3 +60,15 @@ def test_the_same_seed_gives_the_same_bytes_in_any_process(tmp_path):
     first, again, other = ([(out / name).read_bytes() for name in FILES] for out, _ in runs)
     assert first == again
     assert all(one != two for one, two in zip(first, other, strict=True))
+
+
+def test_a_replay_in_parts_is_one_record_and_repeats(tmp_path):
+    played = scenario(fault("kill"), fault("dark", 1), Fault(0.2, "wipe", "c", 0.1))
+    for name in ("first", "again"):
+        reports = replay_in_parts(played, tmp_path / name, 1, 5, DEFAULT_POLICY, None, parts=8)
+    audit = audit_folder(tmp_path / "first", played)
+    assert (audit.violations, audit.unverified) == ([], {})
+    assert sorted(order.row for order in audit.orders) == list(range(21))
+    assert {report.node: len(report.links) for report in reports} == {"a": 1, "b": 2, "c": 1}
+    for name in FILES[:2]:
+        assert (tmp_path / "first" / name).read_bytes() == (tmp_path / "again" / name).read_bytes()

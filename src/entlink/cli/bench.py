@@ -33,14 +33,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--virtual", action="store_true", help="run in one process, on a virtual clock"
     )
+    parser.add_argument(
+        "--parts",
+        type=int,
+        default=1,
+        metavar="N",
+        help="with --virtual: deal the links out to this many processes (default: 1)",
+    )
 
 
 def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
+    if args.parts < 1 or (args.parts > 1 and not args.virtual):
+        raise CommandError("--parts must be 1 or more, and needs --virtual")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
         outputs.begin(scenario, args.folder)
-        usage = (_replay_virtually if args.virtual else replay)(scenario, outputs, settings, say)
+        if args.virtual:
+            usage = _replay_virtually(scenario, outputs, settings, args.parts)
+        else:
+            usage = replay(scenario, outputs, settings, say)
         say("auditing")
         title = args.folder.resolve().name
         figures, _ = outputs.conclude(title, scenario, settings, [usage], virtual=args.virtual)
@@ -91,8 +103,10 @@ def print_summary(figures: Figures, outputs: Outputs) -> int:
     return 1 if figures.violations else 0
 
 
-def _replay_virtually(scenario: Scenario, outputs: Outputs, settings: Settings, _: object) -> Usage:
-    from entlink.virtual.replay import replay
+def _replay_virtually(
+    scenario: Scenario, outputs: Outputs, settings: Settings, parts: int
+) -> Usage:
+    from entlink.virtual.parts import replay_in_parts
 
     told_s = 0.0
 
@@ -103,5 +117,5 @@ def _replay_virtually(scenario: Scenario, outputs: Outputs, settings: Settings, 
             say(f"{told_s:5.0f} s of {scenario.last_order_s:.0f}")
 
     seed, drain_s, policy = settings.seed, settings.drain_s, settings.policy
-    reports = replay(scenario, outputs.folder, seed, drain_s, policy, progress)
+    reports = replay_in_parts(scenario, outputs.folder, seed, drain_s, policy, progress, parts)
     return Usage(leftovers=count_leftovers(reports, len(scenario.nodes) - len(reports)))

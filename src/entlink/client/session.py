@@ -323,7 +323,8 @@ class Session:
         if error.code in ("denied", "version"):
             self._reject(error_for(error), now)
         else:
-            logger.warning("node %s hung up: %s", self.credential.node, error.message)
+            node, fields = self.credential.node, {"code": error.code}
+            logger.warning("node %s hung up: %s", node, error.message, extra=fields)
 
     # Shared steps
 

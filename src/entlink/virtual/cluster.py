@@ -40,7 +40,7 @@ class NotReady(Exception):
 
 
 class Cluster:
-    """It is serving once constructed. Times in seconds count from then.
+    """It is serving once constructed, and at least `warm_up_ns` old. Seconds count from then.
 
     `applications` names those of each node, or is one list for all nodes. Each accepts orders from
     applications of its own name.
@@ -56,6 +56,7 @@ class Cluster:
         policy: str = DEFAULT_POLICY,
         retention_s: float = DEFAULT_RETENTION_S,
         checkpoint_bytes: int = CHECKPOINT_BYTES,
+        warm_up_ns: int = 0,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
         self.links = {link.name: link for link in links}
@@ -76,6 +77,7 @@ class Cluster:
             loop, self.network, self.nodes, self.stations, self.applications, self.history.append
         )
         self._start()
+        loop.run_until(warm_up_ns)
         self.start_ns = self.faults.start_ns = loop.now
         self.history.append(records.RunStarted(loop.now))
 

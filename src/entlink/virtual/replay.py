@@ -1,7 +1,7 @@
 """Replays a scenario on a virtual cluster."""
 
 import gc
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -9,14 +9,21 @@ import msgspec
 
 from entlink.model.time import SECOND
 from entlink.runtime import files
+from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS
 from entlink.runtime.setup import DEFAULT_POLICY
-from entlink.scenario import Order, Scenario
+from entlink.scenario import Fault, Link, Order, Scenario
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Report
 
-POLL_NS = SECOND // 10
+HISTORY, TRUTH = "history.jsonl", "truth.jsonl"
+WARM_UP_NS = SECOND
+"""Ample for any cluster to start serving, so that every replay's record starts at one time."""
+POLL_S = 0.1
 ALLOCATIONS_PER_COLLECTION = 200_000
+
+Progress = Callable[[float], object]
+"""Is told the scenario's time, ten times a virtual second."""
 
 
 def replay(
@@ -25,23 +32,31 @@ def replay(
     seed: int,
     drain_s: float,
     policy: str = DEFAULT_POLICY,
-    progress: Callable[[float], object] | None = None,
+    progress: Progress | None = None,
+    only: Sequence[Link] | None = None,
 ) -> list[Report]:
-    """Write history.jsonl and truth.jsonl in `out`, and return each node's last report.
+    """Write the history and the truth in `out`, and return each node's last report.
 
-    `progress` is told the scenario's time, ten times a virtual second.
+    With `only`, the other links are left out, and the whole drain time is used.
     """
+    links = only or scenario.links
+    names = {link.name for link in links}
+    rows = [(row, order) for row, order in enumerate(scenario.orders) if order.link in names]
+    applications = Scenario(links, [order for _, order in rows]).applications
+    end_s = scenario.last_order_s + drain_s
     with _rare_collections():
-        cluster = Cluster(scenario.links, scenario.applications, seed=seed, policy=policy)
+        cluster = Cluster(links, applications, seed=seed, policy=policy, warm_up_ns=WARM_UP_NS)
         for fault in scenario.faults:
-            cluster.faults.schedule(fault)
-        _play(cluster, scenario, drain_s, progress or (lambda _: None))
+            if _concerns(fault, cluster):
+                cluster.faults.schedule(fault)
+        _play(cluster, rows, end_s, progress)
+        if only:
+            cluster.loop.run_until(cluster.start_ns + round(end_s * SECOND))
         cluster.finish()
     reports = [cluster.inspect(name) for name, node in cluster.nodes.items() if node.running]
     cluster.close()
-    out.mkdir(parents=True, exist_ok=True)
-    _write(out / "history.jsonl", cluster.history)
-    _write(out / "truth.jsonl", cluster.truth)
+    _write(out / HISTORY, cluster.history)
+    _write(out / TRUTH, cluster.truth)
     return reports
 
 
@@ -56,19 +71,28 @@ def _rare_collections() -> Iterator[None]:
         gc.set_threshold(*usual)
 
 
+def _concerns(fault: Fault, cluster: Cluster) -> bool:
+    return (
+        fault.action in NETWORK_ACTIONS
+        or fault.target in (EVERYTHING, *cluster.nodes)
+        or any(map(fault.covers_link, cluster.links))
+    )
+
+
 def _play(
-    cluster: Cluster, scenario: Scenario, drain_s: float, progress: Callable[[float], object]
+    cluster: Cluster, rows: list[tuple[int, Order]], end_s: float, progress: Progress | None
 ) -> None:
-    coming = sorted(enumerate(scenario.orders), key=lambda item: item[1].at_s)[::-1]
-    end_s = scenario.last_order_s + drain_s
-    while coming or (cluster.now_s < end_s and _any_open(cluster)):
-        until_s = min(cluster.now_s + POLL_NS / SECOND, end_s)
+    coming = sorted(rows, key=lambda item: item[1].at_s)[::-1]
+    until_s = 0.0
+    while coming or (until_s < end_s and _any_open(cluster)):
+        until_s = min(until_s + POLL_S, end_s)
         while coming and coming[-1][1].at_s <= until_s:
             row, order = coming.pop()
             application = cluster.app(order.node, order.app)
             cluster.at(order.at_s, application.post, _submit, application, row, order)
-        cluster.run(max(until_s - cluster.now_s, 1e-9))
-        progress(cluster.now_s)
+        cluster.loop.run_until(cluster.start_ns + round(until_s * SECOND))
+        if progress:
+            progress(until_s)
 
 
 def _submit(application: ApplicationProcess, row: int, order: Order) -> None:

@@ -63,7 +63,7 @@ def drains(cluster: Cluster, case: Case) -> list[Failure]:
     """In the end no qubit is in use, and both ends can say how each order ended."""
     _wait_for_outcomes(cluster)
     deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
-    limit = max(cluster.loop.now, *deadlines) + VERDICT_GRACE_NS + LINGER_NS + DRAIN_SLACK_NS
+    limit = max([cluster.loop.now, *deadlines]) + VERDICT_GRACE_NS + LINGER_NS + DRAIN_SLACK_NS
     wait_s = 2.0
     while True:
         cluster.run(wait_s)

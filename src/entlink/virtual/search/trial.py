@@ -125,21 +125,17 @@ def _crash(error: BaseException) -> Failure:
 class _Alarms(logging.Handler):
     """No fault in the model should make a process swallow an exception, or misread another.
 
-    A node may hang up on a client only over a disk error that it has itself reported.
+    A node may hang up on a client only as `busy`: over its disk, or a `hello` that is late.
     """
 
     def __init__(self, failures: list[Failure]) -> None:
         super().__init__(logging.WARNING)
         self._failures = failures
-        self._disk_errors: set[str] = set()
 
     def emit(self, record: logging.LogRecord) -> None:
-        facts = [str(arg) for arg in record.args or ()]
         if record.exc_info and record.exc_info[1]:
             self._failures.append(_crash(record.exc_info[1]))
-        elif record.name == "entlink.node":
-            self._disk_errors.update(facts)
-        elif record.name in _PEER_COMPLAINTS and self._disk_errors.isdisjoint(facts[-1:]):
+        elif record.name in _PEER_COMPLAINTS and getattr(record, "code", "") != "busy":
             self._failures.append(Failure("protocol_error", record.getMessage()))
 
 

@@ -1,0 +1,76 @@
+"""The seed search passes on the product, and fails on defects that are patched into it."""
+
+import itertools
+
+import pytest
+
+from entlink.cli import main
+from entlink.node.hardware.memory import Memory
+from entlink.node.service.receiving import Receiving
+from entlink.virtual.search import trial
+from entlink.virtual.search.draw import draw_case
+from entlink.virtual.search.sweep import run_seed, shrink, sweep
+from entlink.virtual.search.trial import run_case
+from entlink.wire import clock
+
+SEEDS = 300
+SHARES = 6
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_seed_breaks_a_promise(share):
+    failures = {
+        f"entlink search --replay {result.seed} --shrink": result.failures
+        for result in sweep(range(share, SEEDS, SHARES), jobs=1)
+        if result.failures
+    }
+    assert failures == {}
+
+
+def test_a_seed_gives_the_same_result_on_any_number_of_cores():
+    assert list(sweep(range(6), jobs=2)) == list(sweep(range(6), jobs=1))
+
+
+def first_failure(kind):
+    for seed in range(SEEDS):
+        if any(failure.kind == kind for failure in run_seed(seed).failures):
+            return seed
+    pytest.fail(f"{SEEDS} seeds did not find {kind}")
+
+
+def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypatch):
+    monkeypatch.setattr(Memory, "drop", lambda memory, halves: None)
+    case = draw_case(first_failure("qubit_leaked"))
+    smaller = shrink(case, "qubit_leaked")
+    assert len(smaller.requests) + len(smaller.strikes) <= 2
+    assert "qubit_leaked" in [failure.kind for failure in run_case(smaller).failures]
+
+
+def test_it_finds_a_clock_bound_that_forgets_drift(monkeypatch):
+    monkeypatch.setattr(clock, "_drift_ns", lambda span_ns: 0)
+    assert first_failure("below_claimed_bound") < SEEDS
+
+
+def test_it_finds_a_computation_that_does_not_end(monkeypatch):
+    monkeypatch.setattr(trial, "MAX_CPU_S", 0.2)
+    monkeypatch.setattr(Receiving, "review", lambda *_: all(True for _ in itertools.count()))
+    assert [failure.kind for failure in run_seed(0).failures] == ["stuck"]
+
+
+def test_the_command_reports_a_failure_and_replays_it(monkeypatch, capsys):
+    assert main(["search", "--seeds", "3", "--jobs", "1"]) == 0
+    assert "3 seeds" in capsys.readouterr().out
+
+    monkeypatch.setattr(Receiving, "review", lambda *_: 1 / 0)
+    assert main(["search", "--seeds", "3", "--jobs", "1"]) == 1
+    assert "crash: ZeroDivisionError" in capsys.readouterr().out
+    assert main(["search", "--replay", "0"]) == 1
+    trace = capsys.readouterr().out
+    assert "=> peer/a:b" in trace
+    assert "FAILED crash: ZeroDivisionError" in trace
+
+
+@pytest.mark.parametrize("options", [["--seeds", "0"], ["--jobs", "0"], ["--shrink"]])
+def test_the_command_refuses_wrong_options(options, capsys):
+    assert main(["search", *options]) == 2
+    assert options[0] in capsys.readouterr().err
