@@ -47,7 +47,7 @@ def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypat
 
 
 def test_it_finds_a_clock_bound_that_forgets_drift(monkeypatch):
-    monkeypatch.setattr(clock, "_drift_ns", lambda span_ns: 0)
+    monkeypatch.setattr(clock, "_SPREAD", 0)
     assert first_failure("below_claimed_bound") < SEEDS
 
 
