@@ -13,12 +13,14 @@ import pytest
 from entlink.audit import records
 from entlink.audit.check import audit_folder
 from entlink.bench.demo import tell
+from entlink.bench.multihost.kit import Kit
 from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import read_part
 from entlink.bench.stage import Settings, Usage
 from entlink.bench.summary import summary
 from entlink.cli import main
+from entlink.runtime.network import load_network
 from entlink.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario
 from entlink.scenario.actions import ACTIONS
 
@@ -81,6 +83,8 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
     assert {row["pairs"] for row in rows if row["outcome"] == "fulfilled"} == {"2"}
     assert all(figures[name] is not None for name in REQUIRED_FIGURES)
     assert figures["pairs_delivered"] == sum(int(row["pairs"]) for row in rows)
+    [minute] = figures["minutes"]
+    assert minute["orders"] == len(ORDERS) and all(minute["footprint"].values())
     assert (figures["crashes"], figures["leftovers"]["silent_nodes"]) == ([], 0)
     assert {f.action for f in history(out, records.Fault)} >= NODE_OUTAGES | STATION_OUTAGES
     assert "no broken promise" in capsys.readouterr().out
@@ -92,7 +96,8 @@ def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
     scenario, kits, shares = tmp_path / "in", tmp_path / "kits", tmp_path / "shares"
     write_scenario(Scenario(LINKS, ORDERS), scenario)
     prepare = "multihost", "prepare", scenario, "--hosts", ",".join(hosts), "--out", kits
-    assert entlink(*prepare, "--drain", 0.5) == 0
+    assert entlink(*prepare, "--drain", 0.5, "--retention", 90) == 0
+    assert load_network(Kit(kits / hosts[0]).layout).retention_s == 90
     assert not (kits / hosts[0] / "network/secrets/b.json").exists()
 
     def start(host):

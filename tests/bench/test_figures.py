@@ -1,9 +1,12 @@
 import pytest
 
+from entlink.bench.footprint import Footprint
 from entlink.bench.pool import deal
 from entlink.bench.recovery import recoveries
 from entlink.bench.results import Result
 from entlink.bench.shares import capacity, count_shares
+from entlink.bench.stage import Sample, Usage
+from entlink.bench.timeline import timeline
 from entlink.scenario import Fault, Order, Scenario
 from entlink.scenario.blocks import make_link
 from entlink.scenario.builtin import build
@@ -38,6 +41,21 @@ def test_capacity_counts_the_links_in_use_and_needs_one_shape():
     scenario = Scenario(LINKS, [result.order for result in results])
     assert capacity(scenario, results).fulfilled_share == pytest.approx(10 / 19.2, rel=0.01)
     assert capacity(scenario, [*results, Result(sensing(1, pairs=2), "refused", "x")]) is None
+
+
+def test_a_minute_has_a_footprint_only_if_every_machine_sampled_it():
+    results = [
+        Result(sensing(59), "fulfilled", None, handover_ms=2),
+        Result(sensing(60), "refused", "overloaded"),
+        Result(sensing(120), "fulfilled", None, handover_ms=4),
+    ]
+    small = Sample(1, Footprint(10, 1, 5, 2, 1, 0))
+    large = Sample(2, Footprint(20, 2, 7, 6, 3, 1))
+    usages = [Usage(samples={0: small, 1: small}), Usage(samples={1: large})]
+    first, second = timeline(results, usages, 120)
+    assert (first.orders, first.handover_ms.p50, first.footprint) == (1, 2, None)
+    assert (second.orders, second.fulfilled, second.handover_ms.p50) == (2, 1, 4)
+    assert (second.cores, second.footprint) == (3, Footprint(30, 3, 7, 8, 3, 1))
 
 
 def test_recovery_is_bracketed_by_the_orders_around_a_fault():

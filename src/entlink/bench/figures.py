@@ -12,7 +12,9 @@ from entlink.bench.leftovers import Leftovers, add_leftovers
 from entlink.bench.recovery import Recovery, recoveries
 from entlink.bench.results import Result
 from entlink.bench.shares import Capacity, Shares, capacity, count_shares
+from entlink.bench.spread import Spread, spread, spread_of
 from entlink.bench.stage import SHORTEST_WINDOW_S, Settings, Usage
+from entlink.bench.timeline import Minute, timeline
 from entlink.model.time import MS, SECOND
 from entlink.scenario import Scenario
 
@@ -20,15 +22,6 @@ VERSION = 1
 MAX_LISTED_VIOLATIONS = 100
 HOPELESS_KIND = "hopeless"
 KEY_KIND = "key"
-
-
-class Spread(Struct, frozen=True):
-    """Of some times, in milliseconds. All are None if there were none."""
-
-    p50: float | None = None
-    p90: float | None = None
-    p99: float | None = None
-    max: float | None = None
 
 
 class Cores(Struct, frozen=True):
@@ -86,6 +79,7 @@ class Figures(Struct, kw_only=True):
     late_while_frozen: int
     clock_error_ms: float
 
+    minutes: list[Minute]
     faults: list[Recovery]
     leftovers: Leftovers
     crashes: list[str]
@@ -110,9 +104,9 @@ def compute_figures(
     by_kind: defaultdict[str, list[Result]] = defaultdict(list)
     for result in results:
         by_kind[result.order.kind].append(result)
-    handover = _spread(result.handover_ms for result in fulfilled)
-    answer = _spread(result.answer_ms for result in results)
-    wait = _spread(result.outcome_ms for result in fulfilled)
+    handover = spread(result.handover_ms for result in fulfilled)
+    answer = spread(result.answer_ms for result in results)
+    wait = spread(result.outcome_ms for result in fulfilled)
     deliveries_s = {
         link: [(at - report.started) / SECOND for at in times]
         for link, times in report.deliveries.items()
@@ -145,10 +139,11 @@ def compute_figures(
         handover_ms=handover,
         answer_ms=answer,
         wait_ms=wait,
-        generator_late_ms=_spread(result.submit_ms for result in results),
-        simulator_late_ms=_spread_of(np.asarray(report.simulator_late_ns) / MS),
+        generator_late_ms=spread(result.submit_ms for result in results),
+        simulator_late_ms=spread_of(np.asarray(report.simulator_late_ns) / MS),
         late_while_frozen=report.late_while_frozen,
         clock_error_ms=round(report.clock_error_ns / MS, 3),
+        minutes=timeline(results, usages, seconds),
         faults=recoveries(scenario, results, deliveries_s),
         leftovers=add_leftovers([usage.leftovers for usage in usages]),
         crashes=[crash for usage in usages for crash in usage.crashes],
@@ -176,7 +171,7 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
     generators = [generator for usage in usages for generator in usage.generators]
     late = sum((Counter(generator.release_late) for generator in generators), Counter[int]())
     steps = np.repeat(np.array(list(late)), np.array(list(late.values()), int))
-    figures.release_late_ms = _spread_of((steps + 1) * LATENESS_STEP_NS / MS)
+    figures.release_late_ms = spread_of((steps + 1) * LATENESS_STEP_NS / MS)
     figures.generator_stalls = sum(generator.stalls for generator in generators)
     longest_ns = max((generator.longest_stall_ns for generator in generators), default=0)
     figures.longest_generator_stall_ms = round(longest_ns / MS, 1)
@@ -184,13 +179,3 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
 
 def _reasons(results: Iterable[Result]) -> dict[str, int]:
     return dict(Counter(result.reason or "none" for result in results).most_common())
-
-
-def _spread(times_ms: Iterable[float | None]) -> Spread:
-    return _spread_of(np.array([time for time in times_ms if time is not None]))
-
-
-def _spread_of(times_ms: "np.typing.NDArray[np.float64]") -> Spread:
-    if not len(times_ms):
-        return Spread()
-    return Spread(*(round(float(x), 3) for x in np.percentile(times_ms, (50, 90, 99, 100))))

@@ -25,7 +25,7 @@ def replay(scenario: Scenario, outputs: Outputs, settings: Settings, say: Say) -
     say(f"starting {nodes:,} nodes and {len(scenario.links):,} links")
     with TemporaryDirectory(prefix="running-", dir=outputs.folder) as work:
         began_s, parts = time.monotonic(), Path(work, "history")
-        layout = create_network_for(scenario, Path(work, "network"), settings.policy)
+        layout = create_network_for(scenario, Path(work, "network"), settings)
         try:
             with open_stage(scenario, layout, settings, parts, clock) as stage:
                 stage.supervisor.wait_ready(READY_TIMEOUT_S)

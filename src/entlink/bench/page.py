@@ -63,7 +63,12 @@ def page(title: str, figures: Figures, results: Sequence[Result]) -> str:
         for f in figures.faults
     ]
     fault_columns = ("fault", "at, s", "for, s", "links", "served again, ms", "last unserved, ms")
-    plots = (*_over_time(figures, results), _tails(results), _calibration(results))
+    plots = (
+        *_over_time(figures, results),
+        _tails(results),
+        _calibration(results),
+        _growth(figures),
+    )
     body = (
         _table("Violations", (), [(detail,) for detail in figures.violation_details]),
         _table("Figures", (), headlines(figures)),
@@ -130,6 +135,19 @@ def _over_time(figures: Figures, results: Sequence[Result]) -> tuple[str, str]:
         plot(f"Outcomes{note}", x, _from_zero("orders/s", outcome_series), outcome_series, shaded),
         plot("Wait for stored orders", x, _from_zero("ms", wait_series), wait_series, shaded),
     )
+
+
+def _growth(figures: Figures) -> str:
+    sampled = [(m.from_s / 60 + 1, m.footprint) for m in figures.minutes if m.footprint]
+    if len(sampled) < 2:
+        return ""
+    series = [
+        Series("nodes' memory", BLUE, [(at, f.nodes_memory_mb) for at, f in sampled]),
+        Series("stations' memory", GREEN, [(at, f.stations_memory_mb) for at, f in sampled]),
+        Series("nodes' disks", ORANGE, [(at, f.nodes_disk_mb) for at, f in sampled]),
+    ]
+    x = Axis("minute", 0, len(figures.minutes))
+    return plot("Memory and disk", x, _from_zero("MB", series), series)
 
 
 def _tails(results: Sequence[Result]) -> str:

@@ -1,5 +1,6 @@
 """One machine's part in a real replay: its nodes, stations, applications and faults."""
 
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -11,6 +12,7 @@ from msgspec import Struct
 
 from entlink.bench.ending import SETTLE_S
 from entlink.bench.errors import BenchError
+from entlink.bench.footprint import SAMPLE_EVERY_S, Footprint, measure_footprint
 from entlink.bench.generator import Progress
 from entlink.bench.injector import Injector
 from entlink.bench.leftovers import Leftovers, inspect_nodes
@@ -24,7 +26,7 @@ from entlink.runtime.faults import EVERYTHING
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.network import is_station, load_network
-from entlink.runtime.setup import create_network
+from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.scenario import Scenario
 
@@ -43,6 +45,13 @@ class Settings(Struct, frozen=True):
     policy: str
     generators: int | None = None
     """Processes on each machine; by default, enough for the load."""
+    retention_s: float = DEFAULT_RETENTION_S
+
+
+class Sample(Struct, frozen=True):
+    cores: float
+    """Since the sample before."""
+    footprint: Footprint
 
 
 class Usage(Struct):
@@ -54,6 +63,8 @@ class Usage(Struct):
     generator_cores: float = 0.0
     memory_mb: float = 0.0
     processes: int = 0
+    samples: dict[int, Sample] = {}
+    """By the minute at whose end each was taken."""
     generators: list[Progress] = []
     crashes: list[str] = []
     leftovers: Leftovers = Leftovers()
@@ -63,7 +74,7 @@ class Usage(Struct):
 def create_network_for(
     scenario: Scenario,
     directory: Path,
-    policy: str,
+    settings: Settings,
     hosts: Iterable[str] = (),
     base_port: int | None = None,
 ) -> Layout:
@@ -75,7 +86,8 @@ def create_network_for(
         hosts=list(hosts),
         base_port=base_port,
         own_station=[target for target in named if target != EVERYTHING],
-        policy=policy,
+        policy=settings.policy,
+        retention_s=settings.retention_s,
     )
 
 
@@ -150,7 +162,9 @@ class Stage:
             try:
                 watch_until(0)
                 with self._measuring(usage):
-                    watch_until(max(last_order_s, SHORTEST_WINDOW_S))
+                    for minute, until_s in _minutes_left(start_ns, last_order_s):
+                        with self._sampling(usage, minute):
+                            watch_until(until_s)
                 watch_until(last_order_s + drain_s, or_idle=alone)
             finally:
                 self._injector.call_off()
@@ -185,6 +199,13 @@ class Stage:
         usage.memory_mb = self.supervisor.memory_mb()
         usage.processes = len(self.supervisor.pids())
 
+    @contextmanager
+    def _sampling(self, usage: Usage, minute: int) -> Iterator[None]:
+        began_s, cpu_s = time.monotonic(), self.supervisor.cpu_s()
+        yield
+        cores = (self.supervisor.cpu_s() - cpu_s) / (time.monotonic() - began_s)
+        usage.samples[minute] = Sample(cores, measure_footprint(self.supervisor, self._nodes))
+
     def _finish(self, usage: Usage, start_ns: int) -> None:
         """With every fault over, the cancellations get through and the nodes can be inspected."""
         with suppress(NetworkError):  # A stuck node shows in the audit and among the silent ones.
@@ -197,3 +218,12 @@ class Stage:
         usage.ended_ns = now_ns()
         usage.generators = self._pool.stop()
         usage.crashes = [str(death) for death in self.supervisor.deaths()]
+
+
+def _minutes_left(start_ns: int, last_order_s: float) -> Iterator[tuple[int, float]]:
+    """Each with its end. A machine that joins late has missed some."""
+    end_s = max(last_order_s, SHORTEST_WINDOW_S)
+    for minute in range(math.ceil(end_s / SAMPLE_EVERY_S)):
+        until_s = min((minute + 1) * SAMPLE_EVERY_S, end_s)
+        if now_ns() < start_ns + until_s * SECOND:
+            yield minute, until_s

@@ -22,7 +22,7 @@ from entlink.bench.stage import PROGRESS_EVERY_S, Settings, Usage
 from entlink.bench.summary import summary
 from entlink.cli.errors import CommandError
 from entlink.planner.policies import NAMES as POLICIES
-from entlink.runtime.setup import DEFAULT_POLICY
+from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
 from entlink.scenario import Scenario, ScenarioError, read_scenario
 
 
@@ -46,6 +46,8 @@ def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
     if args.parts < 1 or (args.parts > 1 and not args.virtual):
         raise CommandError("--parts must be 1 or more, and needs --virtual")
+    if args.virtual and settings.retention_s != DEFAULT_RETENTION_S:
+        raise CommandError("--retention applies only to real processes")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
         outputs.begin(scenario, args.folder)
@@ -71,6 +73,13 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     )
     add("--policy", choices=POLICIES, default=DEFAULT_POLICY, help="of admission and scheduling")
     add("--generators", type=int, metavar="N", help="application processes (default: by the load)")
+    add(
+        "--retention",
+        type=float,
+        default=DEFAULT_RETENTION_S,
+        metavar="S",
+        help="how long real nodes keep finished orders (default: %(default)g)",
+    )
 
 
 def settings_of(args: argparse.Namespace) -> Settings:
@@ -78,7 +87,9 @@ def settings_of(args: argparse.Namespace) -> Settings:
         raise CommandError(f"--drain must be 0 or more seconds, not {args.drain}")
     if args.generators is not None and args.generators < 1:
         raise CommandError(f"--generators must be 1 or more, not {args.generators}")
-    return Settings(args.seed, args.drain, args.policy, args.generators)
+    if not 0 < args.retention < math.inf:
+        raise CommandError(f"--retention must be more than 0 seconds, not {args.retention}")
+    return Settings(args.seed, args.drain, args.policy, args.generators, args.retention)
 
 
 @contextmanager

@@ -69,7 +69,7 @@ def prepare(
     if taken := [kit.folder for kit in kits if kit.folder.exists()]:
         raise BenchError(f"{taken[0]} exists; each replay needs new kits")
     with TemporaryDirectory() as scratch:
-        layout = create_network_for(scenario, Path(scratch), settings.policy, hosts, base_port)
+        layout = create_network_for(scenario, Path(scratch), settings, hosts, base_port)
         network = load_network(layout)
         plan = Plan(
             run=os.urandom(8).hex(),
