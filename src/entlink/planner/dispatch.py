@@ -100,6 +100,8 @@ class Dispatcher:
             self._wake_when_stale(free[0], warm.life_ns)
         decision.stock = self._claimed + warm.stock
         decision.report_at = NEVER
+        # Unreported halves cannot be dropped, and would be in the way of a measured order.
+        patience_ns = min(patience_ns, int(self._source.qubits / 4 / self._source.full_rate))
         decision.report_within_ns = min(max(patience_ns, MIN_PATIENCE_NS), warm.life_ns // 2)
 
     def _harmless(self, entry: Entry) -> bool:

@@ -216,12 +216,13 @@ class Forecast:
         storing, unheard_ns = self._storing, 0
         if storing and storing.head in (entry, None):
             unheard_ns = storing.unheard_ns(self.view)
+            holds = tuple([(until + unheard_ns, count) for until, count in holds])
         if together:
             expiries = [at + time_ns - now + unheard_ns for at in usable]
             work = self._hindered(shape, holds, expiries)
         else:
             if usable:
-                holds = grouped((*holds, (time_ns, len(usable))))
+                holds = grouped((*holds, (time_ns + unheard_ns, len(usable))))
             work = self._hindered((False, pairs - len(usable), qubits, time_ns), holds)
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]

@@ -154,11 +154,10 @@ class Planner:
         """Let the measured orders go first for what they are owed, if the others can afford it."""
         state, pacer = self._state, self._state.pacer
         measured = [entry for entry in state.queue if not entry.stored and not entry.stalled]
-        stored = [entry for entry in state.queue if entry.stored]
         rate, granted_ns = state.source.full_rate, 0.0
         shares = pacer.shares(measured, None, view.now)
         weights = sum(share.weight for share in shares)
-        placer = Placer(self._forecast(view), stored)
+        placer = Placer(self._forecast(view), state.queue)
         for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4, 0) if pacer.debt_ns > 0 else ():
             counts = [max(round(owed_ns * rate * share.weight / weights), 1) for share in shares]
             model = measured[0].job

@@ -24,6 +24,8 @@ MAX_BOOKED = 0.15
 MIN_TICK_NS = 10 * MS
 MAX_LIFE_NS = 60 * SECOND
 PATIENCE = 4
+"""About this many successes may go unreported on a busy link."""
+MAX_PATIENCE_NS = 100 * MS
 
 
 class Warm(NamedTuple):
@@ -71,4 +73,4 @@ class Warmth:
         demand = self.demand.value(now)
         if demand > OVERLOADED:
             return int(1 / self._rate)
-        return int(PATIENCE / self._rate) if demand > BUSY or queued > 1 else SECOND
+        return int(PATIENCE / self._rate) if demand > BUSY or queued > 1 else MAX_PATIENCE_NS
