@@ -6,6 +6,7 @@ The probes do not pass through the service, so it cannot earn itself an excuse.
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from entlink.audit import records
 from entlink.audit.records import VERSION, ClockSample, Header, HistoryRecord, TruthRecord
@@ -18,6 +19,15 @@ SILENT_ROUNDS = 3.5
 """Three lost round trips in a row are not the 1% of loss that the promises allow for."""
 KILL_EVERY_NS = SECOND
 """A `Killed` record excuses only the moments before it, so a longer loss takes several."""
+
+
+class Silence(NamedTuple):
+    """From the last probe that was answered to the next, on the clock of the host that asked."""
+
+    clock: str
+    since: int
+    until: int
+    hosts: frozenset[str]
 
 
 class Probes:
@@ -37,17 +47,10 @@ class Probes:
                 self._readings[clock].append(record.until)
                 self._readings[record.clock].append(record.reading)
 
-    def cuts(self, ends_ns: dict[str, int]) -> Iterator[HistoryRecord]:
-        """A `cut` on the links between two hosts, for as long as one did not hear the other.
-
-        `ends_ns` says, for clocks that ran to the end, when that was.
-        """
-        hosts, longest_ns = self._plan.node_hosts, SILENT_ROUNDS * round_ns(len(self._plan.hosts))
-        between: defaultdict[frozenset[str], list[str]] = defaultdict(list)
-        for link in self._scenario.links:
-            between[frozenset((hosts[link.a], hosts[link.b]))].append(link.name)
+    def silences(self, ends_ns: dict[str, int]) -> Iterator[Silence]:
+        """`ends_ns` says, for clocks that ran to the end, when that was."""
+        longest_ns = SILENT_ROUNDS * round_ns(len(self._plan.hosts))
         for clock, samples in self.own.items():
-            yield Header(VERSION, clock)
             end_ns = ends_ns.get(clock, samples[-1].until)
             heard: defaultdict[str, list[int]] = defaultdict(list)
             for sample in samples:
@@ -55,8 +58,17 @@ class Probes:
             for other, times in heard.items():
                 for since, until in pairwise([*times, end_ns]):
                     if until - since > longest_ns:
-                        links = between[frozenset((_host_of(clock), other))]
-                        yield from (records.Fault(since, until, "cut", link) for link in links)
+                        yield Silence(clock, since, until, frozenset((_host_of(clock), other)))
+
+    def cuts(self, silences: Iterable[Silence]) -> Iterator[HistoryRecord]:
+        """A `cut` on the links between two hosts, for as long as one did not hear the other."""
+        hosts = self._plan.node_hosts
+        between: defaultdict[frozenset[str], list[str]] = defaultdict(list)
+        for link in self._scenario.links:
+            between[frozenset((hosts[link.a], hosts[link.b]))].append(link.name)
+        for clock, since, until, pair in silences:
+            yield Header(VERSION, clock)
+            yield from (records.Fault(since, until, "cut", link) for link in between[pair])
 
     def lost_history(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
         """A host that never finished lost its applications, their last records and its disks."""

@@ -14,6 +14,7 @@ from entlink.bench.multihost.share import Share, State
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import join, parts_in, read_part
 from entlink.bench.stage import Say, Usage
+from entlink.model.time import SECOND
 from entlink.runtime import files
 from entlink.scenario import Scenario
 
@@ -63,6 +64,14 @@ def merge(
     reference = max(spans, key=lambda clock: len(probes.own.get(clock, ())))
     start_ns = spans[reference][0]
     length_ns = min(end - start for start, end in spans.values())
+    ends_ns = {clock: start + length_ns for clock, (start, _) in spans.items()}
+    if silences := list(probes.silences(ends_ns)):
+        pairs = len({silence.hosts for silence in silences})
+        longest_s = max(silence.until - silence.since for silence in silences) / SECOND
+        say(
+            f"pairs of hosts that lost touch: {pairs}, for up to {longest_s:.1f} s; "
+            "the audit treats their links as cut meanwhile"
+        )
 
     with TemporaryDirectory() as scratch:
         run = _write(
@@ -70,7 +79,7 @@ def merge(
             Header(VERSION, reference),
             RunStarted(start_ns),
             RunEnded(start_ns + length_ns),
-            *probes.cuts({clock: start + length_ns for clock, (start, _) in spans.items()}),
+            *probes.cuts(silences),
             *probes.lost_history(finished),
         )
         lost_truth = _write(Path(scratch, "truth"), *probes.lost_truth(finished))
