@@ -13,6 +13,7 @@ import pytest
 from entlink.cli import COMMANDS, main
 from entlink.runtime import locks
 from entlink.runtime.layout import Layout
+from entlink.runtime.linux import pidfd_open
 from entlink.runtime.network import UNREADY_STATES
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.traffic import assert_serves, link_state
@@ -69,7 +70,7 @@ def test_up_leaves_nothing_behind_not_even_a_paused_node(layout, spawn, end, sta
     await_ready(up)
     running = locks.running(layout)
     assert running.keys() == {"a", "b", "station.0", "supervisor.all"}
-    processes = [os.pidfd_open(pid) for pid in running.values()]
+    processes = [pidfd_open(pid) for pid in running.values()]
     os.kill(running["b"], signal.SIGSTOP)
     end(up, layout)
     assert up.wait() == status

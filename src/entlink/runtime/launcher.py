@@ -7,7 +7,6 @@ ends when its owner does, and the kernel ends its children when it does.
 import gc
 import importlib
 import logging
-import os
 import sys
 from multiprocessing.connection import Connection
 
@@ -36,7 +35,7 @@ class Launcher:
         self._fleet = Fleet(self._loop, layout, host, options)
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.
-        self._loop.watch(os.pidfd_open(owner_pid), self._abandon)
+        self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)
         self._loop.watch_signals(control.STOP | {control.RELOAD}, self._obey)
 
     def serve(self) -> None:

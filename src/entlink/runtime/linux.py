@@ -1,4 +1,4 @@
-"""The Linux facilities that Python 3.11 does not wrap."""
+"""The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
 import ctypes
 import functools
@@ -15,6 +15,8 @@ TFD_TIMER_ABSTIME = 1
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 CPUCLOCK_SCHED = 2
+SYS_PIDFD_OPEN = 434
+MFD_CLOEXEC = 1
 
 now_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
 """Monotonic, and counts suspension."""
@@ -41,6 +43,16 @@ class TimerFd:
         at = 0 if at >= NEVER else at if at > 0 else 1
         spec = _ITIMERSPEC.pack(0, 0, at // SECOND, at % SECOND)
         _checked(self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None))
+
+
+def pidfd_open(pid: int) -> int:
+    """A descriptor that becomes readable when the process ends."""
+    return _checked(_libc.syscall(SYS_PIDFD_OPEN, pid, 0))
+
+
+def memfd_create(name: str) -> int:
+    """A file that exists only in memory."""
+    return _checked(_libc.memfd_create(name.encode(), MFD_CLOEXEC))
 
 
 def die_with_parent(parent: int) -> None:

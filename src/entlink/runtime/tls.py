@@ -1,11 +1,11 @@
 """The node's side of TLS, as a filter on bytes, so that a handshake never waits for anything."""
 
 import contextlib
-import os
 import ssl
 
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.keyring import Identity
+from entlink.runtime.linux import memfd_create
 
 MAX_RECORD_BYTES = 16 * 1024
 
@@ -15,7 +15,7 @@ def server_context(identity: Identity) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.num_tickets = 0
     # OpenSSL loads keys only from a path.
-    with open(os.memfd_create("identity"), "w") as file:
+    with open(memfd_create("identity"), "w") as file:
         file.write(identity.certificate + identity.key)
         file.flush()
         try:
