@@ -57,6 +57,13 @@ def test_a_lazy_message_is_acknowledged_only_with_the_next_keepalive(network, pa
     assert counts(network) == (copies + 1, 1) and network.listener.numbers == [0]
 
 
+def test_the_short_tail_of_a_long_urgent_message_is_still_urgent(network):
+    for size in range(0, 1400, 100):
+        network.dialer.channel.send(Note(size, bytes(WINDOW_DATAGRAMS * 1300 + size)))
+        network.run(2 * MS)
+        assert network.listener.numbers[-1] == size and network.dialer.channel.backlog == 0
+
+
 def test_a_lost_lazy_message_is_repeated_on_request_but_not_too_soon(network):
     network.dialer.cut = True
     network.dialer.channel.send(Note(0), Pace.TWICE)
