@@ -233,12 +233,23 @@ def test_a_receiver_cannot_know_the_outcome_once_both_disks_are_lost(run):
     assert run.found() == set()
 
 
-def test_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(run):
+def test_stored_pairs_that_a_new_client_is_told_are_lost_leave_a_doubt(run):
     name = run.sensing_order()
     got = run.find(r.Stored, "b")
     run.history += [
         r.Killed(5 * SECOND, "b", "x"),
         r.Resumed(6 * SECOND, "b", "x", name, 0),
+        r.Lost(6 * SECOND, "b", "x", name, got.prefix, got.seqs, got.bells),
+    ]
+    assert run.found() == {"orders_with_lost_records?", "voids_outstanding?"}
+
+
+def test_measured_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(run):
+    name = run.key_order()
+    got = run.find(r.Measured, "b")
+    run.history += [
+        r.Killed(5 * SECOND, "b", "x"),
+        r.Resumed(6 * SECOND, "b", "x", name, 20),
         r.Lost(6 * SECOND, "b", "x", name, got.prefix, got.seqs, got.bells),
     ]
     run.fault("rollback", "a", 2, 3)

@@ -1,5 +1,7 @@
 """The virtual cluster does to its processes what it says."""
 
+import re
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -108,3 +110,11 @@ def test_a_fault_strikes_at_each_step(victim, action, step):
 def test_a_wrong_fault_is_named(action, target, message):
     with pytest.raises(ValueError, match=message):
         Cluster([link()]).inject(action, target, for_s=1)
+
+
+def test_the_manual_s_example_runs():
+    page = (Path(__file__).parents[2] / "docs" / "testing.md").read_text()
+    (example,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
+    names = {}
+    exec(example, names)
+    assert names["order"].outcome.fulfilled

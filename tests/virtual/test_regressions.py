@@ -156,3 +156,38 @@ def test_a_hello_that_a_paused_node_read_late_costs_no_pairs():
     cluster.inject("disconnect", "b", for_s=0)
     cluster.run(1.5)
     assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+
+
+def test_a_take_over_that_waits_long_for_its_answer_keeps_the_deadline():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(400, deadline_ms=20_000))
+    cluster.run(0.1)
+    cluster.inject("kill", "b", for_s=12)
+    cluster.inject("kill_app", "a", for_s=0)
+    cluster.run(20)
+    assert state(cluster, "a", order) == "fulfilled"
+    audited(cluster)
+
+
+def test_a_pair_that_follows_the_verdict_is_reported_after_a_restart():
+    cluster = Cluster([link()])
+    order = cluster.app("b").order("a", key(1, deadline_ms=300))
+    cluster.run_until(lambda: order.chance)
+    cluster.run(0.0005)
+    cluster.inject("device_loss", "b", for_s=15, value=1)
+    assert run_to_end(cluster, order) == ["failed: deadline"]
+    cluster.run_until(lambda: cluster.app("b").session.settled, within_s=14)
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(16)
+    assert len(delivered(cluster, "a")) == len(recorded(cluster, records.Lost, "b")) == 1
+    audited(cluster)
+
+
+def test_the_first_arm_of_an_epoch_is_repeated_though_its_streams_are_the_same():
+    for seed in range(30):
+        cluster = Cluster([link(success_prob=1e-5)], seed=seed)
+        order = cluster.app("a").order("b", key(4))
+        cluster.run(0.01)
+        cluster.inject("kill_station", "a:b", for_s=0)
+        cluster.inject("loss", "a>*", for_s=1, value=0.5)
+        assert run_to_end(cluster, order, within_s=4) == ["fulfilled"]

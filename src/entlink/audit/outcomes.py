@@ -171,13 +171,15 @@ def _check_fulfilment(
 
 
 def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
-    """Whether both ends did get every pair, before the loss of both disks undid the record of it.
+    """Whether both ends did get every pair, before the nodes lost the record of that.
 
-    A new client is then told that the pairs which its predecessor had are lost.
+    A new client is then told that the pairs which its predecessor had are lost. Measured pairs
+    had to be saved, so there only the loss of both disks explains it.
     """
     assert story.terms is not None
     handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
-    return len(handed) >= story.terms.pairs and disruptions.history_lost(story)
+    explained = story.terms.mode == "keep" or disruptions.history_lost(story)
+    return len(handed) >= story.terms.pairs and explained
 
 
 def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) -> bool:

@@ -216,6 +216,8 @@ class Order:
                 self._fulfil_if_complete(now)
             case wire.Recorded():
                 self.unrecorded = False
+                if not self._keeps:  # measured pairs that wait for the device may still follow
+                    self.acked_at = now
             case wire.Ended():
                 self._receive_end(message.state, message.reason, now)
             case wire.Refused() if self._request and not self.outcome:
@@ -243,6 +245,8 @@ class Order:
             self.repeat(now)  # ask for the gap
 
     def _receive_void(self, runs: Runs, now: int) -> None:
+        if self._keeps and self.outcome and self.outcome.fulfilled:
+            return  # the other end had them all; only a client that replaced it can have missed any
         known, self.void = self.void, union(self.void, runs)
         for run in self.void:
             for positions in uncovered(run, known):

@@ -40,7 +40,7 @@ MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
 ACK_DOUBT_NS = 30 * SECOND
-"""An acknowledgement written this soon before a connection broke may not have been read."""
+"""An order that was last spoken of this soon before a connection broke may not be settled."""
 
 Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.Operate | wire.GetLinks

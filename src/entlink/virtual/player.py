@@ -18,6 +18,7 @@ from entlink.client.blocks import Block, MeasuredBlock
 from entlink.client.order import Order
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
+from entlink.model.names import link_name
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER, US
@@ -162,10 +163,13 @@ class QuirkyPlayer(Player):
             self._on_answer.pop(event.ref)(event.answer)
         elif isinstance(event, events.PairsReady):
             take, last_moment = partial(super().handle, event), event.order.stream.expires_at
+            chores = len(self._chores)
             if last_moment < NEVER and self._does(self.habits.brink):
                 self._put_off(take, last_moment - self._rng.randint(1, BRINK_NS))
             else:
                 self._sooner_or_later(take)
+            if last_moment < NEVER and len(self._chores) > chores:
+                self._own_up_to_hoarding(link_name(self._node, event.order.peer))
         else:
             super().handle(event)
 
@@ -214,9 +218,7 @@ class QuirkyPlayer(Player):
 
     def _release(self, name: str, pair_ids: list[str], now: int) -> None:
         if self._does(self.habits.hoard):
-            # It breaks its order's word, which no admitted chance allows for.
-            time, link = self._true_time(now), pair_ids[0].partition("/")[0]
-            self._record(records.Fault(time, time + HANDOVER_LIMIT_NS, "hoard", link))
+            self._own_up_to_hoarding(pair_ids[0].partition("/")[0])
             return
         if not self._does(self.habits.measure):
             super()._release(name, pair_ids, now)
@@ -238,6 +240,11 @@ class QuirkyPlayer(Player):
             for pair, bit in zip(pair_ids, answer.results, strict=True):
                 if bit is not None:
                     self._notebook.flipped_bits[pair] = bit
+
+    def _own_up_to_hoarding(self, link: str) -> None:
+        """Qubits stay in use for longer than the order said, which no stated chance allows for."""
+        now = self._true_time(self._clock())
+        self._record(records.Fault(now, now + HANDOVER_LIMIT_NS, "hoard", link))
 
     def _sooner_or_later(self, chore: Callable[[], object]) -> None:
         if self._does(self.habits.dawdle):

@@ -299,7 +299,7 @@ class Status(_Event):
     bases: tuple[Basis, ...] = ()
     chance: float | None = None
     remaining_ms: float | None = None
-    """A lower bound on the time to the deadline."""
+    """A lower bound on the time to the deadline; in answer to `resume`, from its `now`."""
     committed: int = 0
     acknowledged: tuple[int, int] = (0, 0)
     """The requester's cursor and the receiver's."""

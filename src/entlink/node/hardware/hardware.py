@@ -65,7 +65,7 @@ class Hardware:
         # The peer may still be handing over pairs whose halves a previous process left here.
         self.quiet_until = now + LONGEST_HANDOVER_NS
         self._quiet_spells = 0
-        self._streams: tuple[Stream, ...] = ()
+        self._armed: tuple[int, tuple[Stream, ...]] = (0, ())  # the epoch and its streams
 
     def count_generation(self, now: int) -> None:
         station, device = self.station.session, self.device.session
@@ -74,13 +74,13 @@ class Hardware:
 
     def pace(self, plan: Plan) -> Pace:
         """Nothing else would show that a measured order's arm, or an epoch's first, was lost."""
-        return Pace.TWICE if plan.streams == self._streams and plan.version else Pace.URGENT
+        return Pace.TWICE if (plan.epoch, plan.streams) == self._armed else Pace.URGENT
 
     def arm(self, arm: Arm, now: int, *, for_clock: bool = False) -> None:
         """With `for_clock`, ask for an answer if the bounds on the link's clock have grown wide."""
         stale = for_clock and now - self.station.heard_at > _STALE_CLOCK_NS
         self.station.send(arm, Pace.URGENT if stale else self.pace(arm.plan))
-        self._streams = arm.plan.streams
+        self._armed = arm.plan.epoch, arm.plan.streams
         self.device.repeat(now - _REPEAT_AFTER_NS)  # a lost release would now cost pairs
 
     def keep_quiet(self, now: int) -> None:

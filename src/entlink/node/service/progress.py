@@ -1,6 +1,7 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
 from entlink.model.orders import Lost, Reason
+from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.order import Order
@@ -72,7 +73,11 @@ class Progress:
                 return  # the new holder needs the time to its deadline
         del self.claims[order.name]
         if not connection.closed:
-            connection.send(status(self._end, order, now, holding=holding))
+            answer = status(self._end, order, now, holding=holding)
+            # The client counts from when it asked, which may be long ago.
+            waited_ns = max(connection.clock.at_least(now) - request.now, 0)
+            answer.remaining_ms = (deadlines.remaining_ns(order, now) + waited_ns) / MS
+            connection.send(answer)
             self._readers.attach(order, connection, resume_from=request.send_from)
 
     def decide(
