@@ -3,50 +3,20 @@
 from collections import deque
 
 from entlink.model.time import MS, SECOND, US
+from entlink.node.lead.samples import Samples
+from entlink.node.lead.strain import Strain
 
 _TO_APPLICATION_NS = 400 * US
 """From a commit being safe until the application has it."""
 _MARGIN_NS = MS
-
-
-class Samples:
-    """Recent durations. Old ones expire, so that a link that refuses for slowness recovers."""
-
-    def __init__(self, count: int, memory_ns: int) -> None:
-        self._samples: deque[tuple[int, int]] = deque(maxlen=count)  # (when, how long)
-        self._memory_ns = memory_ns
-        self._summary: tuple[int, int] | None = None
-
-    def add(self, when: int, took_ns: int) -> None:
-        self._samples.append((when, took_ns))
-        self._summary = None
-
-    def summary(self, now: int) -> tuple[int, int] | None:
-        """The median and the second slowest, so that one outlier moves neither."""
-        samples = self._samples
-        while samples and samples[0][0] < now - self._memory_ns:
-            samples.popleft()
-            self._summary = None
-        if self._summary is None and len(samples) >= 3:
-            times = sorted([took_ns for _, took_ns in samples])
-            self._summary = times[(len(times) - 1) // 2], times[-2]
-        return self._summary
-
-
-class NodeDelays(Samples):
-    """What syncs and wake-ups add to a round trip on this node. A quiet link has no other guide."""
-
-    FAULT_NS = 15 * MS
-    """A longer sample shows a fault on its link, and says nothing of the others."""
-    UNKNOWN = (700 * US, 1500 * US)
-
-    def __init__(self) -> None:
-        super().__init__(64, 20 * SECOND)
+_FAULT_NS = 15 * MS
+"""A longer sample shows a fault on its link, and says nothing of the others."""
+_UNKNOWN_OVERHEAD_NS = (700 * US, 1500 * US)
 
 
 class Delays:
-    def __init__(self, node: NodeDelays) -> None:
-        self._node = node
+    def __init__(self, strain: Strain) -> None:
+        self._strain = strain
         self._link = Samples(32, 3 * SECOND // 4)
         self._started: deque[tuple[int, int, float]] = deque()  # (stamp, when, scale)
 
@@ -59,12 +29,13 @@ class Delays:
             _, started, scale = self._started.popleft()
             extra_ns = int(max(now - started - rtt_ns, 0) * scale)
             self._link.add(started, extra_ns)
-            if extra_ns < NodeDelays.FAULT_NS:
-                self._node.add(started, extra_ns)
+            self._strain.decisions.add(started, int((now - started) * scale))
+            if extra_ns < _FAULT_NS:
+                self._strain.overhead.add(started, extra_ns)
 
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
         """The usual hand-over time, and nearly the slowest."""
-        node = self._node.summary(now) or NodeDelays.UNKNOWN
+        node = self._strain.overhead.summary(now) or _UNKNOWN_OVERHEAD_NS
         usual, slow = self._link.summary(now) or node
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
         return fixed_ns + usual, fixed_ns + max(slow, node[1], usual + rtt_ns // 2) + _MARGIN_NS

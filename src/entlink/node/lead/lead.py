@@ -78,7 +78,7 @@ class Lead:
             if order and not order.record.ended and order.record.deadline != deadline:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._strain.delays))
+        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._strain))
 
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name

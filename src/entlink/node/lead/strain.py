@@ -7,24 +7,31 @@ longer than the chances allowed for, so it turns orders away at random until it 
 from random import Random
 
 from entlink.model.time import MS, SECOND
-from entlink.node.lead.delays import NodeDelays, Samples
+from entlink.node.lead.samples import Samples
 
-_PUNCTUAL_NS = 1 * MS
-_HOPELESS_NS = 4 * MS
-"""As the usual lateness rises from one to the other, the share refused rises from none to all."""
+_PUNCTUAL_NS = MS // 2
+_SWAMPED_NS = 3 * MS // 2
+"""As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
+_WAITS_A_DECISION = 8
+"""About how often a decision waits, at either end, before it is safe."""
 
 
 class Strain:
-    """What all the links that a node leads know about its own speed."""
+    """What a node knows of its own speed, from all the links that it leads."""
 
     def __init__(self, random: Random) -> None:
-        self.delays = NodeDelays()
         self.lateness = Samples(7, 3 * SECOND // 4)
         """Of the node's timers."""
+        self.decisions = Samples(7, 3 * SECOND // 4)
+        """How long the latest took to become safe."""
+        self.overhead = Samples(64, 20 * SECOND)
+        """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
         self._random = random
 
     def sheds(self, now: int) -> bool:
-        usual_ns, _ = self.lateness.summary(now) or (0, 0)
-        if usual_ns <= _PUNCTUAL_NS:
-            return False
-        return self._random.uniform(_PUNCTUAL_NS, _HOPELESS_NS) < usual_ns
+        wait_ns, long_wait_ns = self.lateness.summary(now) or (0, 0)
+        if long_wait_ns <= _PUNCTUAL_NS:
+            return False  # slow decisions, if any, are some link's fault
+        decision_ns, _ = self.decisions.summary(now) or (0, 0)
+        wait_ns = max(wait_ns, decision_ns // _WAITS_A_DECISION)
+        return wait_ns > self._random.uniform(_PUNCTUAL_NS, _SWAMPED_NS)

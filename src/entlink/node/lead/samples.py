@@ -1,0 +1,27 @@
+"""A short memory of durations."""
+
+from collections import deque
+
+
+class Samples:
+    """Recent durations. Old ones expire, so that a link that refuses for slowness recovers."""
+
+    def __init__(self, count: int, memory_ns: int) -> None:
+        self._samples: deque[tuple[int, int]] = deque(maxlen=count)  # (when, how long)
+        self._memory_ns = memory_ns
+        self._summary: tuple[int, int] | None = None
+
+    def add(self, when: int, took_ns: int) -> None:
+        self._samples.append((when, took_ns))
+        self._summary = None
+
+    def summary(self, now: int) -> tuple[int, int] | None:
+        """The median and the second slowest, so that one outlier moves neither."""
+        samples = self._samples
+        while samples and samples[0][0] < now - self._memory_ns:
+            samples.popleft()
+            self._summary = None
+        if self._summary is None and len(samples) >= 3:
+            times = sorted([took_ns for _, took_ns in samples])
+            self._summary = times[(len(times) - 1) // 2], times[-2]
+        return self._summary
