@@ -13,7 +13,6 @@ and sleeps until more input comes, or until `output.wake_at`.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
 
 import msgspec
 
@@ -29,14 +28,14 @@ from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
-from entlink.wire.channel import channel_id
+from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
+_STARTING_NS = SECOND // 2
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 
-@dataclass(slots=True)
-class Output:
+class Output(msgspec.Struct):
     datagrams: list[Datagram]
     writes: list[tuple[int, bytes]]
     closes: list[int]
@@ -64,8 +63,10 @@ class Node:
         self._links.recover()
 
     def datagram_received(self, data: bytes, now: int) -> None:
-        if found := self._links.by_channel.get(channel_id(data)):
+        if found := self._links.by_channel.get(data[CHANNEL_ID]):
             link, channel = found
+            if now < link.deaf_until and channel is link.end.peer:
+                return
             self._links.stirred[link] = None
             try:
                 link.receive(channel, data, now)
@@ -148,7 +149,8 @@ class Node:
 
     def _run_timers(self, now: int) -> None:
         links = self._links
-        links.strain.lateness.add(now, now - self._timers_at)
+        if now - self._started_at > _STARTING_NS:
+            links.strain.lateness.add(now, now - self._timers_at)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
@@ -182,6 +184,7 @@ class Node:
         """The archive could not be read, so a fact may be half applied: catch up afresh."""
         self._log.report(error, now)
         link.end.peer.reset()
+        link.deaf_until = self._log.retry_at
 
     def _keep_house(self, now: int) -> None:
         self._housekeeping_at += (

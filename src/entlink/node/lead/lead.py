@@ -83,7 +83,9 @@ class Lead:
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name
         if request.holder is not None:
-            if self._strain.sheds(now):
+            terms = request.ticket.terms
+            life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
+            if life_ns >= 0 and self._strain.sheds(terms, life_ns, now):
                 return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)

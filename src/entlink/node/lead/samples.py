@@ -6,9 +6,10 @@ from collections import deque
 class Samples:
     """Recent durations. Old ones expire, so that a link that refuses for slowness recovers."""
 
-    def __init__(self, count: int, memory_ns: int) -> None:
+    def __init__(self, count: int, memory_ns: int, least: int = 3) -> None:
         self._samples: deque[tuple[int, int]] = deque(maxlen=count)  # (when, how long)
         self._memory_ns = memory_ns
+        self._least = least
         self._summary: tuple[int, int] | None = None
 
     def add(self, when: int, took_ns: int) -> None:
@@ -21,7 +22,7 @@ class Samples:
         while samples and samples[0][0] < now - self._memory_ns:
             samples.popleft()
             self._summary = None
-        if self._summary is None and len(samples) >= 3:
+        if self._summary is None and len(samples) >= self._least:
             times = sorted([took_ns for _, took_ns in samples])
             self._summary = times[(len(times) - 1) // 2], times[-2]
         return self._summary

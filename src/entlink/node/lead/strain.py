@@ -6,12 +6,14 @@ longer than the chances allowed for, so it turns orders away at random until it 
 
 from random import Random
 
+from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.lead.samples import Samples
 
 _PUNCTUAL_NS = MS // 2
 _SWAMPED_NS = 3 * MS // 2
 """As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
+_PATIENT_NS = SECOND
 _WAITS_A_DECISION = 8
 """About how often a decision waits, at either end, before it is safe."""
 
@@ -20,7 +22,7 @@ class Strain:
     """What a node knows of its own speed, from all the links that it leads."""
 
     def __init__(self, random: Random) -> None:
-        self.lateness = Samples(7, 3 * SECOND // 4)
+        self.lateness = Samples(7, 3 * SECOND // 4, least=5)
         """Of the node's timers."""
         self.decisions = Samples(7, 3 * SECOND // 4)
         """How long the latest took to become safe."""
@@ -28,7 +30,11 @@ class Strain:
         """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
         self._random = random
 
-    def sheds(self, now: int) -> bool:
+    def sheds(self, terms: Terms, life_ns: int, now: int) -> bool:
+        """Orders that can stand a slow hand-over are spared. They cost little, or are few."""
+        decays = terms.mode == "keep" and life_ns < _PATIENT_NS
+        if not decays and terms.deadline_ns >= _PATIENT_NS:
+            return False
         wait_ns, long_wait_ns = self.lateness.summary(now) or (0, 0)
         if long_wait_ns <= _PUNCTUAL_NS:
             return False  # slow decisions, if any, are some link's fault
