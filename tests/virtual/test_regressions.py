@@ -191,3 +191,25 @@ def test_the_first_arm_of_an_epoch_is_repeated_though_its_streams_are_the_same()
         cluster.inject("kill_station", "a:b", for_s=0)
         cluster.inject("loss", "a>*", for_s=1, value=0.5)
         assert run_to_end(cluster, order, within_s=4) == ["fulfilled"]
+
+
+def test_a_corrupt_archive_does_not_set_off_a_storm_of_handshakes():
+    cluster = Cluster([link()])
+    cluster.inject("corrupt", "b", for_s=3, value=1)
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    before = cluster.network.datagrams_sent
+    cluster.run(1)
+    assert cluster.network.datagrams_sent - before < 200
+    cluster.run(3)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+
+
+def test_a_holder_repeats_a_verdict_that_both_disks_have_lost():
+    cluster = Cluster([link()])
+    cluster.inject("pause_app", "b", for_s=1.2)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run(0.5)
+    for node in "ab":
+        cluster.inject("rollback", node, for_s=0.1, value=15)
+    cluster.run(17)
+    assert [state(cluster, node, order) for node in "ab"] == ["failed", "failed"]

@@ -265,6 +265,8 @@ class Order:
             return
         if self.outcome:
             self.unrecorded &= status.state != "unknown"
+            if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
+                self.send_verdict(now, hurry=False)  # both nodes came back with old disks
             self._receive_void(status.void, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)

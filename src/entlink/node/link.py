@@ -58,6 +58,8 @@ class Link:
         self.watch = Watch(end)
         self.channels = (end.peer, end.hardware.station, end.hardware.device)
         self.just_caught_up = False
+        self.deaf_until = 0
+        """It ignores its peer until then, as catching up at once would fail in the same way."""
         self._alarm_at = 0
         self._handlers = self._routes()
 

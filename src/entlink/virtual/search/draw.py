@@ -27,8 +27,6 @@ PATIENCE_S = 30
 """A patient order's time after the last fault. It needs the link for a second at most."""
 MAX_DRIFT_PPM = 200
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
-BRIEF_S = 20
-"""However short the retention, a node waits longer than this for an application."""
 
 
 def draw_case(seed: int) -> Case:
@@ -55,8 +53,8 @@ def draw_case(seed: int) -> Case:
         meddling = tuple(_draw_meddling(rng) for _ in range(3) if rng.random() < meddlesome)
         app, patient = rng.choice(apps), shape == "patient"
         requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
-    # What an application missed is kept for the retention time, so it must be back by then.
-    brief = healed_s - idle_s < BRIEF_S and rng.random() < 0.5
+    # What an end has missed is kept for the retention time, so it must be back by then.
+    least_retention_s = round(sum(s.fault.for_s + 0.1 for s in strikes if s.fault.at_s) + 0.2, 1)
     return Case(
         seed,
         links,
@@ -64,7 +62,7 @@ def draw_case(seed: int) -> Case:
         tuple(requests),
         strikes,
         _draw_timing(rng),
-        retention_s=rng.choice((2, 0.2)) if brief else DEFAULT_RETENTION_S,
+        retention_s=rng.choice((least_retention_s, DEFAULT_RETENTION_S)),
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
         drains_first=rng.random() < 0.3,
     )
