@@ -19,7 +19,7 @@ from entlink.client.blocks import MeasuredPair, StoredBlock, StoredPair
 from entlink.client.credential import ENVIRONMENT_VARIABLE
 from entlink.client.errors import EntlinkError
 from entlink.client.events import Outcome
-from entlink.model.orders import Quote, Terms
+from entlink.model.orders import Quote
 from entlink.model.physics import Basis, X, Y, Z
 
 _NAMED_BASES = {"X": X, "Y": Y, "Z": Z}
@@ -59,12 +59,6 @@ def connected(args: argparse.Namespace) -> Iterator[Client]:
         raise CommandError(str(error)) from error
 
 
-def describe(terms: Terms) -> str:
-    kind = "measured" if terms.mode == "measure" else "stored"
-    pairs = f"{terms.pairs} {kind} pair{'s' * (terms.pairs > 1)}{' together' * terms.together}"
-    return f"{pairs} of fidelity {terms.min_fidelity:g} within {terms.deadline_ms:g} ms"
-
-
 class Printer:
     """Writes whole lines, from any thread."""
 
@@ -81,7 +75,7 @@ class Printer:
         if quote.retry_after_ms is not None:
             lines.append(f"  try again in {quote.retry_after_ms:.0f} ms")
         for offer in quote.counter_offers:
-            lines.append(f"  or ask for {describe(offer.terms)} (chance {offer.chance:.4g})")
+            lines.append(f"  or ask for {offer.terms} (chance {offer.chance:.4g})")
         kind = "refused" if quote.reason else "quote"
         self.say(kind, "\n".join(lines), **msgspec.structs.asdict(quote))
 

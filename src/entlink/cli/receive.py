@@ -33,7 +33,7 @@ def run(args: argparse.Namespace) -> int:
         readers: list[threading.Thread] = []
         for _ in itertools.islice(itertools.count(), args.orders):
             order = client.receive()
-            text = f"{order.name} orders {pairs.describe(order.terms)}"
+            text = f"{order.name} orders {order.terms}"
             printer.say("incoming", text, order=order.name, terms=order.terms)
             reader = threading.Thread(target=_read, args=[printer, client, order], daemon=True)
             reader.start()

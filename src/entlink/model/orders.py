@@ -28,6 +28,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
     hold_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
     confidence: Annotated[float, Meta(ge=0, le=1)] = 0.95
 
+    def __str__(self) -> str:
+        kind = "measured" if self.mode == "measure" else "stored"
+        pairs = f"{self.pairs} {kind} pair{'s' * (self.pairs > 1)}{' together' * self.together}"
+        return f"{pairs} of fidelity {self.min_fidelity:g} within {self.deadline_ms:g} ms"
+
     @property
     def deadline_ns(self) -> int:
         return int(self.deadline_ms * MS)

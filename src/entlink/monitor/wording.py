@@ -41,12 +41,6 @@ _VERDICTS = {
 }
 
 
-def describe(terms: Terms) -> str:
-    kind = "measured" if terms.mode == "measure" else "stored"
-    pairs = f"{terms.pairs} {kind} pair{'s' * (terms.pairs > 1)}{' together' * terms.together}"
-    return f"{pairs} of fidelity {terms.min_fidelity:g} within {terms.deadline_ms:g} ms"
-
-
 def tell(story: Story) -> str:
     headline = f"{story.order}: {story.outcome}" + (f" ({story.reason})" if story.reason else "")
     sections = [[headline], [*_request(story), *_fate(story)], [*map(_account, story.ends)]]
@@ -59,7 +53,7 @@ def _request(story: Story) -> Iterable[str]:
         node, app, _ = story.order.split("/")
         peer = next(end.node for end in story.ends if end.role == "receiver")
         whom = f"{status.receiver} at {peer}" if status.receiver else peer
-        yield f"{app} at {node} asked {whom} for {describe(status.terms)}."
+        yield f"{app} at {node} asked {whom} for {status.terms}."
         if story.outcome != "refused" and status.chance is not None:
             yield f"It was admitted with a chance of {_percent(status.chance)}."
 
@@ -97,7 +91,7 @@ def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
     if quote.counter_offers:
         yield "The link offered instead:"
     for offer in quote.counter_offers:
-        yield f"- {describe(offer.terms)} (chance {_percent(offer.chance)})"
+        yield f"- {offer.terms} (chance {_percent(offer.chance)})"
 
 
 def _account(end: Testimony) -> str:

@@ -59,7 +59,7 @@ class Case(Struct, frozen=True):
         yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
         for r in self.requests:
             extras = "".join(f" {meddling}" for meddling in r.meddling)
-            yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms}{extras}"
+            yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
         for strike in self.strikes:
             cue, step = strike.moment.cue, strike.moment.step
             after = f", after a record of {cue.__name__}" if cue else ""
