@@ -18,9 +18,11 @@ MAX_CHANCE = 0.999
 MIN_ALLOWANCE = 0.0005
 MAX_ALLOWANCE = 0.02
 """The risk that an order sets aside for others to add by going ahead of it."""
-MAX_QUEUE = 160
-MAX_GREEDY_QUEUE = 128
+MAX_QUEUE = 128
+MAX_FLOOD_QUEUE = 48
 """Longer queues would make every answer slow. The last places are kept from floods."""
+SHORT_QUEUE = 16
+"""On a longer one, an order is tried in one way only, and against one probe."""
 BOOKING_NS = 300 * SECOND
 MAX_BOOKED = 0.75
 """Orders longer than `BOOKING_NS` may take this much of a link. The rest is for newcomers."""
@@ -76,7 +78,8 @@ class Admission:
             lingering = replace(entry, linger_ns=self._linger_ns(entry))
             if lingering.linger_ns:
                 verdict = self._judge(lingering)
-                if verdict.reason is None and verdict.chance >= 1 - MAX_LINGER_RISK:
+                safe = verdict.reason is None and verdict.chance >= 1 - MAX_LINGER_RISK
+                if safe or self.queued > SHORT_QUEUE:
                     return verdict
         return self._judge(entry)
 
@@ -114,6 +117,8 @@ class Admission:
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
         standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
+        if self.queued >= (MAX_FLOOD_QUEUE if standing.must_yield else MAX_QUEUE):
+            return Verdict(0.0, Reason.TOO_MANY_ORDERS, entry, None, standing, cost_ns)
         # A brief order with no rival in the queue need leave no room: that would idle the link.
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
         if yields:
@@ -130,8 +135,6 @@ class Admission:
                 reason = Reason.HOPELESS
             else:
                 reason = Reason.OVERLOADED
-        elif len(state.queue) >= (MAX_GREEDY_QUEUE if standing.greedy else MAX_QUEUE):
-            reason = Reason.TOO_MANY_ORDERS
         elif (
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
@@ -226,4 +229,7 @@ class Admission:
         """Stand-ins for the next orders of the first few flows."""
         brief = [flow for flow in flows if flow.work_ns < SHORT_NS]
         shapes = list(dict.fromkeys(flow.terms for flow in brief))
-        return [self.entry(self.job(terms)) for terms in shapes[:MAX_PROBES]]
+        return [
+            self.entry(self.job(terms))
+            for terms in shapes[: 1 if self.queued > SHORT_QUEUE else MAX_PROBES]
+        ]

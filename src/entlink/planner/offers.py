@@ -13,7 +13,7 @@ from entlink.planner.interface import Job
 
 MAX_CACHED_TERMS = 64
 FULL_ANSWERS_PER_S = 2.5
-SHORT_QUEUE = 8
+FULL_ANSWER_QUEUE = 8
 """Beyond either, a refusal carries one counter-offer, or none for a flood, and stays cheap."""
 LOWEST_FIDELITY = 0.51
 """At one half a Werner pair is no longer entangled."""
@@ -34,7 +34,9 @@ class Refusals:
 
     def explain(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         self._rate.add(1, now)
-        thorough = self._rate.value(now) <= FULL_ANSWERS_PER_S and admission.queued <= SHORT_QUEUE
+        thorough = (
+            self._rate.value(now) <= FULL_ANSWERS_PER_S and admission.queued <= FULL_ANSWER_QUEUE
+        )
         offerer = _Offerer(admission, job)
         if verdict.reason in _NEVER_ADMITTED:
             offers = offerer.verified(self._variants(admission, job.terms), thorough)

@@ -115,7 +115,7 @@ class Planner:
         """Learn about demand from an order, whether it is admitted or not."""
         state, now, entry = self._state, view.now, verdict.entry
         job, terms = entry.job, entry.job.terms
-        if verdict.placement is None or verdict.standing is None:
+        if verdict.standing is None:
             return
         if verdict.reason and entry.stored:
             state.warmth.refused(entry, verdict.reason, verdict.chance, view.handover_ns, now)
@@ -127,7 +127,8 @@ class Planner:
             state.warmth.asked(verdict.cost_ns, now)
             if admitted:
                 state.handovers.expect(verdict.miss_risk, now)
-        if not admitted and not (verdict.standing.greedy and verdict.standing.contended):
+        flooding = verdict.standing.greedy and verdict.standing.contended
+        if verdict.placement and not admitted and not flooding:
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)
             if state.wanted_allowance.raise_to(wanted, now):
                 state.wanting_deadline_ns = terms.deadline_ns
