@@ -52,7 +52,7 @@ def test_the_tutorial_works_from_an_empty_folder(tmp_path):
                 output += "".join(shell(line, tmp_path, jobs) for line in text.splitlines())
     assert output.count("fulfilled") == 3
     assert "2000 outcomes" in output
-    assert re.search(r"refused: hopeless.*\n0\.\d+ for Terms", output)
+    assert re.search(r"refused: hopeless.*\n0\.\d+ for \d+ stored pair", output)
 
 
 def test_the_reference_runs_as_one_program(cluster, tmp_path):
