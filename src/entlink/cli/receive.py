@@ -18,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         dest="senders",
         action="append",
         metavar="NODE/APP",
-        help="who may order, as a shell pattern; may be repeated (default: anyone)",
+        help="who may order, with * for anything; may be repeated (default: anyone)",
     )
     parser.add_argument("--orders", type=int, metavar="N", help="exit after this many orders")
 

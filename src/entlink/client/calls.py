@@ -204,7 +204,7 @@ def accept(
     max_open: int = 256,
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
 ) -> Steps[None]:
-    """Let orders in from senders that match a `node/application` shell pattern; none, to stop.
+    """Let orders in from senders named `node/application`, with `*` for anything; none, to stop.
 
     This end measures in `bases`. A later call replaces an earlier one.
     """

@@ -42,10 +42,7 @@ class Desk:
                     name = order_name(self._node, connection.app, request.id)
                     self._about(name, connection, request, now)
             case client.Pong():
-                for name, link_of_order in connection.reading.items():
-                    link = self._links.use(link_of_order)
-                    if link and (order := link.end.book.open.get(name)):
-                        link.end.replica.touched[order] = None
+                self._pong(connection)
             case client.Operate():
                 self._operate(connection, request)
             case client.GetQuote():
@@ -76,6 +73,14 @@ class Desk:
             requests[:] = [parked for parked in requests if parked[0] is not connection]
             if not requests:
                 del self.parked[name]
+
+    def _pong(self, connection: Connection) -> None:
+        """Hand-overs may have been waiting for it, but only if it was asked for."""
+        for name, link_of_order in connection.reading.items() if connection.owes_pong else ():
+            link = self._links.use(link_of_order)
+            if link and (order := link.end.book.open.get(name)):
+                link.end.replica.touched[order] = None
+        connection.owes_pong = False
 
     def _about(self, name: str, connection: Connection, request: _AboutAnOrder, now: int) -> None:
         if isinstance(request, client.Ack | client.Cancel):
@@ -207,7 +212,7 @@ class Desk:
 
     def _accept(self, connection: Connection, request: client.Accept) -> None:
         if _bases_are_valid(connection, request.bases, request.ref):
-            connection.acceptance = request
+            connection.accept(request)
             connection.send(client.Ok(request.ref))
             for link in self._links:
                 if link.end.book.open and link.end.replica.caught_up:

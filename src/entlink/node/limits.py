@@ -36,9 +36,16 @@ MAX_OPEN_PER_APPLICATION = 1024
 """On one link."""
 MAX_LOST_RUNS = 128
 """An order fails once an application has lost this many separate runs of pairs."""
+MAX_RECORDED_LOST_RUNS = 512
+"""More than fit in one request of a client that lists all its losses, as it must."""
 
 HELLO_WITHIN_NS = 5 * SECOND
 REQUESTS_PER_S = 10_000
 """For one connection, on average over a second."""
+ACCEPTS_PER_S = 100
+"""An `accept` looks at every open order, so it uses up more of that allowance."""
+PLANNED_REFUSALS_PER_S = 100
+PLANNED_REFUSALS_AT_ONCE = 32
+"""For one application on one link. Each takes a millisecond or so to work out."""
 MAX_PARKED = 4096
 """Requests of one connection that wait for their links."""

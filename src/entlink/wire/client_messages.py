@@ -21,7 +21,7 @@ OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
-Pattern = Annotated[str, Meta(max_length=130)]
+Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_/*-]{1,130}\Z")]
 Outcome = Literal["fulfilled", "failed"]
 State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
 
@@ -64,7 +64,7 @@ class Accept(_Question):
     """Receive orders on this connection, including open ones that no connection is reading."""
 
     senders: Annotated[tuple[Pattern, ...], Meta(max_length=256)]
-    """Shell patterns for `node/application`. None at all stops accepting."""
+    """Each is `node/application`, where `*` stands for anything. None at all stops accepting."""
     max_pairs: Count = MAX_PAIRS
     max_hold_ms: float = MAX_HOLD_MS
     max_open: Count = 256

@@ -75,6 +75,6 @@ class CatchUp:
             self._save(entry)
             if name not in book.open and (filed := book.filed(name)):
                 corrections.append(filed)
-        self._save(Marks(self._theirs.epoch, 0, self._theirs.forgotten_through))
+        self._save(self._theirs)  # their archive is all here now, or else forgotten
         self._merged_here = True
         self._channel.send(Merged(corrections))

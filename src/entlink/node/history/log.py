@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import msgpack
 
+from entlink.model.time import NEVER
 from entlink.node.limits import CHECKPOINT_NS, DISK_RETRY_NS
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.records import Entry
@@ -29,7 +30,8 @@ class Log:
 
     def recover(self) -> Iterator[tuple[str, Entry]]:
         for record in self.ledger.recover():
-            self._changed_since_checkpoint = True
+            # It may hold outcomes that were due to be erased.
+            self._changed_since_checkpoint, self._checkpointed_at = True, -NEVER
             yield _decode(record)
 
     def append(self, link: str, entry: Entry, *, urgent: bool = False) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from entlink.model.orders import Quote, Reason
+from entlink.model.time import SECOND
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
@@ -16,6 +17,8 @@ from entlink.node.limits import (
     MAX_LOST_RUNS,
     MAX_OPEN_PER_APPLICATION,
     MAX_OPEN_PER_LINK,
+    PLANNED_REFUSALS_AT_ONCE,
+    PLANNED_REFUSALS_PER_S,
 )
 from entlink.node.refusals import refusal
 from entlink.planner import policies
@@ -32,6 +35,8 @@ from entlink.wire.peer_messages import (
 from entlink.wire.records import Epoch, Filed, Held, Retimed
 from entlink.wire.station_messages import FromStation, Light
 
+_REFUSAL_NS = SECOND // PLANNED_REFUSALS_PER_S
+
 
 class Lead:
     def __init__(
@@ -46,6 +51,7 @@ class Lead:
         self._end = end
         self._lit = True
         self._unattended: set[str] = set()  # by the follower's applications
+        self._refusals_paid_until: dict[str, int] = {}  # by requester
 
     def trouble(self) -> Reason | None:
         """What stops the link from taking orders, that only the lead knows."""
@@ -82,6 +88,7 @@ class Lead:
 
     def answer(self, request: Request, now: int) -> Quote:
         book, name = self._end.book, request.ticket.name
+        flow = name.rpartition("/")[0]
         if request.holder is not None:
             terms = request.ticket.terms
             life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
@@ -89,10 +96,18 @@ class Lead:
                 return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)
-            open_for_flow = book.open_by_flow[name.rpartition("/")[0]]
+            open_for_flow = book.open_by_flow[flow]
             if len(book.open) >= MAX_OPEN_PER_LINK or open_for_flow >= MAX_OPEN_PER_APPLICATION:
                 return refusal(Reason.TOO_MANY_ORDERS)
-        return self.queue.answer(request, now) if self.queue else refusal(Reason.LINK_DOWN)
+        if self.queue is None:
+            return refusal(Reason.LINK_DOWN)
+        paid_until = max(self._refusals_paid_until.get(flow, now), now)
+        if paid_until - now >= PLANNED_REFUSALS_AT_ONCE * _REFUSAL_NS:
+            return refusal(Reason.OVER_SHARE)
+        quote = self.queue.answer(request, now)
+        if quote.reason:
+            self._refusals_paid_until[flow] = paid_until + _REFUSAL_NS
+        return quote
 
     def receive(self, message: Notice, now: int) -> None:
         """Between epochs the lead ignores requests, and each end then repeats its own."""

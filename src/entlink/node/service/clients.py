@@ -1,6 +1,5 @@
 """Who is connected to a node, and which of them will receive an order."""
 
-from fnmatch import fnmatchcase
 from hashlib import sha256
 from hmac import compare_digest
 
@@ -74,9 +73,7 @@ class Clients:
         return [
             connection
             for connection in self._by_app.get(app, {}).values()
-            if connection.acceptance
-            and not connection.closed
-            and any(fnmatchcase(flow, pattern) for pattern in connection.acceptance.senders)
+            if not connection.closed and connection.accepts(flow)
         ]
 
     def receiver(self, app: str, flow: str, terms: Terms) -> Connection | Reason:

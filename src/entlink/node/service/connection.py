@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from entlink.model.time import SECOND
-from entlink.node.limits import REQUESTS_PER_S
+from entlink.node.limits import ACCEPTS_PER_S, REQUESTS_PER_S
 from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event, Ping, Request
 from entlink.wire.clock import RemoteClock
 
@@ -25,6 +25,7 @@ class Connection:
         self.clock = RemoteClock()
         self.heard_at = now
         self.pinged = False
+        self.owes_pong = False
         self.closed = False
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
@@ -32,6 +33,7 @@ class Connection:
         self.incoming: set[str] = set()
         """Those of them that it receives, and that have not ended."""
         self.parked = 0
+        self._accepts: dict[str, bool] = {}  # by sender
         self._outbox = outbox
         self._partial = b""
         self._paid_until = now
@@ -47,8 +49,18 @@ class Connection:
 
     def ping(self) -> None:
         if not self.pinged:
-            self.pinged = True
+            self.pinged = self.owes_pong = True
             self.send(Ping())
+
+    def accept(self, acceptance: Accept) -> None:
+        self.acceptance, self._accepts = acceptance, {}
+        self._paid_until += SECOND // ACCEPTS_PER_S
+
+    def accepts(self, sender: str) -> bool:
+        if sender not in self._accepts:
+            patterns = self.acceptance.senders if self.acceptance else ()
+            self._accepts[sender] = any(_matches(sender, pattern) for pattern in patterns)
+        return self._accepts[sender]
 
     def requests(self, data: bytes, now: int) -> Iterator[Request]:
         """The requests that `data` completes, up to the first bad one."""
@@ -76,3 +88,18 @@ class Connection:
         elif self._paid_until > now + SECOND:
             self.reject(Error("too_fast", f"the limit is {REQUESTS_PER_S} requests a second"))
         return not self.closed
+
+
+def _matches(text: str, pattern: str) -> bool:
+    """`*` stands for anything. `fnmatch` would take half a millisecond to compile each pattern."""
+    if "*" not in pattern:
+        return text == pattern
+    head, *middle, tail = pattern.split("*")
+    if not text.startswith(head):
+        return False
+    rest = text[len(head) :]
+    for part in filter(None, middle):
+        _, found, rest = rest.partition(part)
+        if not found:
+            return False
+    return rest.endswith(tail)

@@ -5,7 +5,7 @@ from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.order import Order
-from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS, WINDOW
+from entlink.node.limits import LINGER_NS, MAX_RECORDED_LOST_RUNS, VERDICT_GRACE_NS, WINDOW
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
@@ -33,6 +33,7 @@ class Progress:
         if through <= old.through:
             return
         lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
+        lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
         for commit in record.commits if lost else ():
             if any(run.position <= commit.position < run.position + run.count for run in lost):
                 end.memory.abandon(commit)

@@ -1,0 +1,134 @@
+"""A book comes back from its log, from a snapshot or from its peer, and forgets for good."""
+
+from random import Random
+
+import pytest
+from msgspec import msgpack
+
+from entlink.model.time import SECOND
+from entlink.node.history.catch_up import CatchUp
+from entlink.storage.memory import MemoryDisk
+from entlink.wire.peer_messages import PeerMessage
+from entlink.wire.records import Entry, Marks
+from tests.support.books import RETENTION_S, contents, copy, link_history, open_book
+
+LENGTH = 400
+seeds = pytest.mark.parametrize("seed", range(25))
+
+
+class Writer:
+    """A book that logs what it applies."""
+
+    def __init__(self, snapshot=None):
+        self.disk = MemoryDisk()
+        if snapshot:
+            self.disk.restore(snapshot)
+        self.book, self.ledger = open_book(self.disk)
+
+    def save(self, entry):
+        self.book.apply(copy(entry, Entry))
+        self.ledger.append(msgpack.encode(entry))
+
+    def checkpoint(self, now=0):
+        self.ledger.checkpoint([msgpack.encode(entry) for entry in self.book.snapshot()], now)
+
+    def restarted(self):
+        self.ledger.sync()
+        return Writer(self.disk.snapshot())
+
+
+class Wire:
+    """What `CatchUp` needs of a channel."""
+
+    backlog = 0
+
+    def __init__(self):
+        self.messages = []
+
+    def send(self, message):
+        self.messages.append(copy(message, PeerMessage))
+
+
+def catch_up(*writers):
+    wires = [Wire(), Wire()]
+    ends = [CatchUp(w.book, x, w.save, restarted=True) for w, x in zip(writers, wires, strict=True)]
+    while any(wire.messages for wire in wires):
+        for end, wire in zip(ends, reversed(wires), strict=True):
+            while wire.messages:
+                end.receive(wire.messages.pop(0))
+                end.send_more()
+    assert all(end.done for end in ends)
+
+
+def replicated(writer):
+    """All but the outcomes, which never leave their node."""
+    marks, open_orders, _, filed = contents(writer.book)
+    return marks, {name: record for name, (record, _) in open_orders.items()}, filed
+
+
+def current_and_old(seed):
+    """A book, and the same book as it was at some earlier time."""
+    rng, writer = Random(seed), Writer()
+    copied_at, old = rng.randrange(LENGTH // 2), None
+    for count, entry in enumerate(link_history(rng, writer.book, LENGTH)):
+        writer.save(entry)
+        if count == copied_at:
+            old = writer.restarted()
+    return writer, old
+
+
+@seeds
+@pytest.mark.parametrize("checkpoint_chance", [0, 0.05])
+def test_replaying_the_log_rebuilds_the_book(seed, checkpoint_chance):
+    rng, writer = Random(seed), Writer()
+    for entry in link_history(rng, writer.book, LENGTH):
+        writer.save(entry)
+        if rng.random() < checkpoint_chance:
+            writer.checkpoint()
+        if rng.random() < 0.02:
+            assert contents(writer.restarted().book) == contents(writer.book)
+    assert contents(writer.restarted().book) == contents(writer.book)
+    assert writer.book.open and writer.book.filed_after(0, 1)
+
+
+@seeds
+def test_a_snapshot_alone_rebuilds_the_open_orders(seed):
+    writer, _ = current_and_old(seed)
+    rebuilt = Writer()
+    for entry in writer.book.snapshot():
+        rebuilt.save(entry)
+    assert contents(rebuilt.book)[:3] == contents(writer.book)[:3]
+
+
+@seeds
+@pytest.mark.parametrize("empty", [False, True])
+def test_an_old_or_empty_book_catches_up_and_teaches_nothing(seed, empty):
+    writer, old = current_and_old(seed)
+    behind, expected = Writer() if empty else old, replicated(writer.restarted())
+    catch_up(*Random(seed).sample([writer, behind], 2))
+    assert replicated(writer) == replicated(behind) == expected
+
+
+@seeds
+def test_nothing_revives_below_the_watermark(seed):
+    writer, old = current_and_old(seed)
+    writer.checkpoint(0)
+    writer.checkpoint((RETENTION_S + 1) * SECOND)
+    still_open, watermark = set(writer.book.open), writer.book.marks.forgotten_through
+    assert writer.book.filed_after(0, 1) == [] and watermark
+
+    heir = Writer()  # it has the watermark only by hearsay, and must keep it across a checkpoint
+    catch_up(writer, heir)
+    heir.checkpoint()
+    for current in (heir.restarted(), writer):
+        stale = old.restarted()
+        catch_up(current, stale)
+        assert set(current.book.open) == set(stale.book.open) == still_open
+        assert stale.book.marks.forgotten_through == watermark
+
+
+def test_marks_never_go_back():
+    writer = Writer()
+    writer.save(Marks(3, 20, 10))
+    writer.save(Marks(1, 30, 0))
+    assert writer.book.marks == Marks(3, 30, 10)

@@ -1,0 +1,48 @@
+"""Nodes open the ledgers that earlier versions wrote, and lose nothing."""
+
+import json
+import logging
+import shutil
+from pathlib import Path
+
+import pytest
+
+from entlink.storage.disk import FORMAT_VERSION
+from tests.fixtures import write_ledger as fixture
+from tests.support.raw_client import RawClient
+
+FIXTURES = Path(fixture.__file__).parent
+
+
+def assert_opens_whole(ledgers, kept, folder):
+    """The ends that are not `kept` start empty, so all that they say comes from the others."""
+    expected = json.loads((ledgers / "expected.json").read_text())
+    for node in kept:
+        shutil.copytree(ledgers / node, folder / node)
+    cluster = fixture.cluster_on(folder)
+    for node in "ab":
+        found = {name: fixture.account_of(cluster, node, name) for name in expected["finished"]}
+        assert found == expected["finished"]
+
+    ends = {node: RawClient(cluster, node, "key", "successor") for node in "ab"}
+    cursor = {"order": fixture.OPEN_ORDER, "through": fixture.ACKNOWLEDGED, "take_over": True}
+    for node, client in ends.items():
+        client.send("resume", peer=fixture.PEER[node], **cursor)
+    cluster.run(30)
+    for node in kept:
+        read, saved = fixture.pairs_read(ends[node]), expected["unacknowledged"][node]
+        assert saved and read[: len(saved)] == saved
+        assert len(read) == fixture.OPEN_PAIRS - fixture.ACKNOWLEDGED > len(saved)
+    fixture.shut_down(cluster)
+
+
+@pytest.mark.parametrize("kept", ["ab", "a", "b"])
+@pytest.mark.parametrize("version", range(1, FORMAT_VERSION + 1))
+def test_a_kept_ledger_opens_whole(version, kept, tmp_path, caplog):
+    assert_opens_whole(FIXTURES / f"ledger-{version}", kept, tmp_path)
+    assert not [record for record in caplog.records if record.levelno >= logging.WARNING]
+
+
+def test_the_script_still_writes_one(tmp_path):
+    fixture.write(tmp_path / "new")
+    assert_opens_whole(tmp_path / "new", "ab", tmp_path)
