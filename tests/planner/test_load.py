@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.planner.calibration import KINDS, random_trial, surprise
-from benchmarks.planner.fairness import RIVALS
+from benchmarks.planner.fairness import RIVALS, motley
 from benchmarks.planner.link_model import Request
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
@@ -112,6 +112,12 @@ def test_long_measured_orders_all_keep_pace():
     play([*keys, *traffic(300, single=(ONE_PAIR, 2))], 300, SERIAL)
     for key in keys:
         assert key.pairs / key.terms.pairs > 300 * SECOND / key.terms.deadline_ns
+
+
+def test_a_modest_application_gets_through_a_crowd_of_every_shape():
+    requests = traffic(30, modest=(SENSING, 2)) + motley(Random(1), 30)  # an eighth is its share
+    play(requests, 31)
+    assert share_fulfilled(requests, "modest") > 0.7
 
 
 def test_the_same_seed_gives_the_same_answers():

@@ -138,7 +138,7 @@ class Admission:
         elif (
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
-            or (standing.greedy and state.pacer.competes(entry) and state.pacer.behind(self._now))
+            or self._holds_back_keys(entry, standing)
             or (yields and self._crowds_out(entry, placement, standing))
         ):
             reason = Reason.OVER_SHARE
@@ -182,6 +182,12 @@ class Admission:
                 burst_ns = max(burst_ns, min(3 * flow.work_ns, lead_ns / 4))
         most = max(1 - standing.share, self._booked if entry.stored else 0.0)
         return min(steady_ns * RESERVE_SLACK + burst_ns, most * span_ns)
+
+    def _holds_back_keys(self, entry: Entry, standing: Standing) -> bool:
+        """Whether measured orders are owed the time that it would take beyond its share."""
+        pacer = self._state.pacer
+        over_share = standing.greedy or standing.ahead
+        return over_share and pacer.competes(entry) and pacer.behind(self._now)
 
     def _overbooks(self, entry: Entry, work_ns: float) -> bool:
         if entry.job.deadline - self._now < BOOKING_NS:

@@ -44,15 +44,27 @@ class Standing:
     share: float
     """The fraction of the link that its weight entitles it to."""
     greedy: bool
-    """It asks for more than that."""
+    """It asks for more than that, and than the others leave over."""
     contended: bool
     """All flows together ask for clearly more than the link has."""
+    ahead: bool
+    """It asks for more than its share, and has had more than its share of what was served."""
     underserved: list[tuple[Flow, float]]
     """Flows that have had clearly less, and the fraction owed to each; the most urgent first."""
 
     @property
     def must_yield(self) -> bool:
-        return self.greedy and self.contended and bool(self.underserved)
+        return self.greedy and self.contended and self.ahead and bool(self.underserved)
+
+
+def _left_over(weight: float, asks: list[tuple[float, float]], capacity: float) -> float:
+    """A flow's max-min fair part of `capacity`, beside others' (demand, weight)."""
+    weights = weight + sum(other for _, other in asks)
+    for demand, other in sorted(asks, key=lambda ask: ask[0] / ask[1]):
+        if demand > capacity * other / weights:
+            break
+        capacity, weights = capacity - demand, weights - other
+    return capacity * weight / weights
 
 
 class Flows:
@@ -88,7 +100,13 @@ class Flows:
                 underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
         underserved.sort(key=lambda pair: pair[0].terms.deadline_ms / pair[0].work_ns)
         share = weight / weights
-        return Standing(share, demand > share, total > CONTENDED, underserved)
+        asks = [(flow.demand * demand_fade, flow.weight) for flow in others]
+        fair = max(share, _left_over(weight, asks, 1 - booked))
+        # A few orders close together are luck, not greed.
+        noise = math.sqrt(2 * fair * min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS)
+        used_ns = usage_ns + sum(flow.usage_ns for flow in others) * usage_fade
+        ahead = usage_ns > share * used_ns and demand > share
+        return Standing(share, demand > fair + noise, total > CONTENDED, ahead, underserved)
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
