@@ -1,0 +1,89 @@
+# Computing an order's chance
+
+The chance has to be true for any hardware and any mix of orders, cost about 100 µs in pure Python,
+and need no warm-up: in the metro, most links see each shape of order only a few times a minute.
+Times here are CPU time on a shared, busy machine.
+
+## The options
+
+I built one and rejected three on estimates, which are not measurements.
+
+| Option | Why not, or how it went |
+|---|---|
+| Simulate the queue at each admission | A 5% risk to within a tenth needs 2,000 runs, tens of milliseconds. |
+| A sampled table for each shape, convolved on a time grid | Milliseconds for the first order of each shape on each link, and again whenever the hand-over time moves the usable life. One grid cannot span 5 ms and 3 hours. |
+| A Markov chain stepped through time | Cost grows with the square of the set's size. |
+| **Three cumulants, read as a shifted gamma** | No scale, no table, no randomness. Exact for a Poisson count and for a rare event, which are the two extremes. |
+
+## A set held together
+
+For one lifetime only the halves that are stored now can expire, and each expiry adds one stage to
+the runs that are still waiting. That is a short recursion on conditional moments. After one
+lifetime the set completes at a steady rate, taken from a birth-death chain.
+
+I expected that chain to need a correction of 20 to 60%, because real lifetimes are fixed and not
+exponential. Against simulation on 388 random links it was 6% off on average:
+
+| Correction | Error left, sd | Worst |
+|---|---|---|
+| One constant | 5.7% | 25% |
+| **Two terms** | 3.1% | 17% |
+| Three terms | 2.4% | 13% |
+| Four terms | 1.9% | 11% |
+
+The third term grows without bound on fast links, so I kept two. On 92 fresh links
+(`benchmarks/planner/steady_wait.py`) the error is 3.0%, and 11.5% at worst.
+
+Risk of the last order in a queue of sensing orders, against 40,000 simulated runs:
+
+| Qubits, life | Halves stored | Deadlines, ms | Computed | Simulated |
+|---|---|---|---|---|
+| 20, 77 ms | 0 | 165, 166 | 0.0436 | 0.0424 |
+| 20, 77 ms | 5 | 100, 170, 192 | 0.0477 | 0.0424 |
+| 20, 77 ms | 6, old | 40, 120, 192 | 0.0209 | 0.0209 |
+| 20, 57 ms | 4 | 170, 192 | 0.0522 | 0.0581 |
+| 20, 47 ms | 0 | 192 | 0.0283 | 0.0285 |
+| 16, 87 ms | 5 | 150, 192 | 0.0672 | 0.0773 |
+
+## Orders ahead may fail
+
+One that fails stops at its deadline, and a like order inherits its halves. Ignoring that is safe
+but refuses too much: at 1.5× load, 0.928 of capacity with 99.0% kept, against 0.935 with 98.7%.
+
+## Later arrivals
+
+A chance of 0.999 is false if urgent orders may later push it down to the confidence of 0.95. So an
+order states its chance net of what it will give up. My first version let the risk allowance follow
+whatever urgent orders had wanted, for every order. One flow was then told to expect 446 failures
+in 1,050 and had 1. It is now capped at 0.02, and only for orders with later deadlines.
+
+## What random hardware found
+
+The reference scenarios were calibrated at the first try, which proved little.
+`benchmarks/planner/calibration.py` draws hardware, shapes, holds and loads, and lists the flows
+whose failures are furthest above their stated risks. Its worst started at 10 standard deviations.
+
+| Symptom | Cause |
+|---|---|
+| 38 of 58 large sets failed, 1 expected | An order that went ahead was charged its own link time, but it also took the set's halves and held qubits. It is now charged the delay that it causes. |
+| 53 of 275, 4 expected | "Before stored pairs" is one rank in the hardware, so a measured order between two stored ones passed the first. |
+| 43 of 503, 11 expected | Short measured orders shared by pace while the forecast took them in turn. |
+| 36 of 919, 2 expected | Stored halves given to a one-by-one order were not counted as held afterwards. |
+| 62 of 575, 13 expected | An expired half keeps its qubit until the drop arrives, which matters when the set needs 18 of 20. |
+| 61 of 345, 2 expected | The head was credited with unreported time, but holds were counted from now. |
+| 75 of 242, 3 expected | Unreported warm halves filled the memory under a measured order. |
+
+The worst of 1,185 flows is now 2.9 standard deviations, about what chance gives. For low
+confidences the errors are on the safe side and large (0.59 stated, 0.66 to 0.76 achieved).
+
+## What real processes found
+
+- A quantile search never returned for a duration with no spread, and froze whole nodes. The link
+  model had not met one. Every loop is now bounded, and `tests/planner/test_extremes.py` feeds all
+  policies extreme hardware, terms and views. It found a division by zero at once.
+- When hand-overs grew slower than a pair's life, admitted orders waited for a safe half until
+  their deadlines. A half in the first third of its life is now always committed.
+- A stall made good links answer `hopeless`. That is now judged at the link's best delays.
+- Late hand-overs on short-lived memories were several times commoner than stated. Their tail is a
+  guess (a third power), so real misses now raise it, by at most 8 times. On a machine with no
+  idle core the stated chances can still be too high.
