@@ -213,3 +213,14 @@ def test_a_holder_repeats_a_verdict_that_both_disks_have_lost():
         cluster.inject("rollback", node, for_s=0.1, value=15)
     cluster.run(17)
     assert [state(cluster, node, order) for node in "ab"] == ["failed", "failed"]
+
+
+def test_a_lost_arm_that_stops_storing_does_not_starve_a_measured_order():
+    for seed in range(30):
+        cluster = Cluster([link(qubits=1, success_prob=1e-3)], seed=seed)
+        measured = cluster.app("a").order("b", key(50))
+        cluster.run(0.01)
+        stored = cluster.app("a").order("b", ONE_PAIR)
+        cluster.run_until(lambda stored=stored: stored.chance)
+        cluster.inject("loss", "b>*", for_s=0.1, value=0.5)
+        assert run_to_end(cluster, measured, within_s=4) == ["fulfilled"]

@@ -7,7 +7,7 @@ stops storing by itself when it has made what was asked for.
 from collections import Counter
 from collections.abc import Iterable
 
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.end import End
 from entlink.planner.interface import Decision, Share
 from entlink.wire.peer_messages import Attempt
@@ -16,6 +16,7 @@ from entlink.wire.station_messages import Arm, Herald, Plan, Stored, Stream
 
 _LEASE_NS = 30 * SECOND
 _RENEW_WITHIN_NS = 10 * SECOND
+_HEEDED_WITHIN_NS = 100 * MS
 
 
 class Attempts:
@@ -29,6 +30,7 @@ class Attempts:
         self._end = end
         self._stored = 0
         self._heard_until = 0
+        self._unheeded = False
         self._arm = Arm(Plan(epoch.number, epoch.nonce, 0, 0, 0, ()))
         end.begin(epoch.nonce)
         end.peer.send(Attempt(self._arm.plan))  # the follower, too, clears its memory now
@@ -38,6 +40,10 @@ class Attempts:
         self._heard_until = stored.as_of
         for herald in stored.heralds:
             self.spare[herald.at] = herald
+        # Storing that goes on long after a plan has stopped it shows that an arm was lost.
+        plan = self._arm.plan
+        heeded_by = plan.expires - _LEASE_NS + _HEEDED_WITHIN_NS
+        self._unheeded = self._stored > plan.keep_until and stored.heralds[-1].at > heeded_by
 
     def heard_until(self, now: int) -> int:
         """The time up to which every stored success has been heralded, or is about to be."""
@@ -59,7 +65,8 @@ class Attempts:
         storing = keep_until > self._stored
         working = storing or bool(streams)
         lapsing = working and now >= plan.expires - _RENEW_WITHIN_NS
-        if lapsing or keep_until != plan.keep_until or streams != plan.streams:
+        if lapsing or self._unheeded or keep_until != plan.keep_until or streams != plan.streams:
+            self._unheeded = False
             expires = now + _LEASE_NS
             plan = Plan(plan.epoch, plan.nonce, plan.version + 1, expires, keep_until, streams)
             self._end.peer.send(Attempt(plan), self._end.hardware.pace(plan))
