@@ -6,7 +6,7 @@ from msgspec import msgpack
 
 from entlink.model.config import LinkEnd
 from entlink.model.names import link_name
-from entlink.model.orders import Reason
+from entlink.model.orders import Reason, Terms
 from entlink.node.alarms import Alarms
 from entlink.node.hardware.hardware import Hardware
 from entlink.node.hardware.memory import Memory
@@ -15,6 +15,7 @@ from entlink.node.history.book import Book
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.history.replica import Replica
+from entlink.node.strain import PATIENT_NS, Strain
 from entlink.wire.channel import Channel, peer_channel_name
 from entlink.wire.datagram import Route
 from entlink.wire.peer_messages import Cancel, PeerMessage, ToLead
@@ -30,6 +31,7 @@ class End:
         config: LinkEnd,
         log: Log,
         index: dict[str, str],
+        strain: Strain,
         random_bytes: Callable[[int], bytes],
         now: int,
     ) -> None:
@@ -44,6 +46,7 @@ class End:
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
         )
+        self.strain = strain
         self.alarms = Alarms()
         self.book = Book(self.link, node, log.ledger, index)
         self.replica = Replica(self.book, self.peer, log)
@@ -62,6 +65,10 @@ class End:
             self.begun = nonce
             self.memory.begin(nonce)
             self.readout.begin(nonce)
+
+    def has_room(self, terms: Terms, now: int) -> bool:
+        """Whether this node has the time for a new order."""
+        return terms.deadline_ns >= PATIENT_NS or self.strain.has_room(self.link, now)
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

@@ -14,7 +14,6 @@ from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.lead.lead import Lead
-from entlink.node.lead.strain import Strain
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
 from entlink.node.refusals import refusal
@@ -44,11 +43,10 @@ class Link:
         end: End,
         clients: Clients,
         log: Log,
-        strain: Strain,
         random_bytes: Callable[[int], bytes],
     ) -> None:
         self.end = end
-        self.lead = Lead(end, clients.config.policy, strain, random_bytes) if end.leads else None
+        self.lead = Lead(end, clients.config.policy, random_bytes) if end.leads else None
         self.readiness = Readiness(end, self.lead, log)
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
@@ -224,7 +222,7 @@ class Link:
         if self.placing.asked:
             self.placing.review(order, now)
         if record.receiver_bases is None:
-            self.receiving.review(order)
+            self.receiving.review(order, now)
         if self.progress.claims:
             self.progress.review(order, now)
         del end.replica.touched[order]

@@ -7,9 +7,9 @@ from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
 from entlink.node.end import End
 from entlink.node.history.log import Log
-from entlink.node.lead.strain import Strain
 from entlink.node.link import Link
 from entlink.node.service.clients import Clients
+from entlink.node.strain import Strain
 from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 from entlink.wire.records import Entry
@@ -77,10 +77,10 @@ class Links:
         self.stir_all()
 
     def _add(self, node: str, config: LinkEnd, now: int) -> Link:
-        end = End(node, config, self._log, self._link_of_order, self._random_bytes, now)
-        link = self._by_name[end.link] = Link(
-            end, self._clients, self._log, self.strain, self._random_bytes
+        end = End(
+            node, config, self._log, self._link_of_order, self.strain, self._random_bytes, now
         )
+        link = self._by_name[end.link] = Link(end, self._clients, self._log, self._random_bytes)
         self.by_channel.update({channel.id: (link, channel) for channel in link.channels})
         return link
 

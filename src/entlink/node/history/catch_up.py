@@ -14,8 +14,9 @@ from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Backlog, Merged, Summary
 from entlink.wire.records import Entry, Filed, Forgotten, Known, Marks
 
-_ENTRIES_A_MESSAGE = 256
-_MAX_BYTES_IN_FLIGHT = 1 << 20
+_ENTRIES_A_MESSAGE = 32
+_MAX_BYTES_IN_FLIGHT = 64 << 10
+"""Enough to keep the channel full. Reading more at once holds up the node's other links."""
 
 
 class CatchUp:

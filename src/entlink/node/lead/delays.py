@@ -3,8 +3,8 @@
 from collections import deque
 
 from entlink.model.time import MS, SECOND, US
-from entlink.node.lead.samples import Samples
-from entlink.node.lead.strain import Strain
+from entlink.node.samples import Samples
+from entlink.node.strain import Strain
 
 _TO_APPLICATION_NS = 400 * US
 """From a commit being safe until the application has it."""

@@ -11,7 +11,6 @@ from entlink.node.history.order import Order
 from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.queue import Queue
-from entlink.node.lead.strain import Strain
 from entlink.node.limits import (
     LINGER_NS,
     MAX_LOST_RUNS,
@@ -21,6 +20,7 @@ from entlink.node.limits import (
     PLANNED_REFUSALS_PER_S,
 )
 from entlink.node.refusals import refusal
+from entlink.node.strain import is_hurried
 from entlink.planner import policies
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import (
@@ -39,14 +39,11 @@ _REFUSAL_NS = SECOND // PLANNED_REFUSALS_PER_S
 
 
 class Lead:
-    def __init__(
-        self, end: End, policy: str, strain: Strain, random_bytes: Callable[[int], bytes]
-    ) -> None:
+    def __init__(self, end: End, policy: str, random_bytes: Callable[[int], bytes]) -> None:
         self.epochs = Epochs(end, random_bytes)
         self.queue: Queue | None = None
         """None unless both ends have their hardware in the present epoch."""
         self._policy = policy
-        self._strain = strain
         self._random = Random(random_bytes(8))
         self._end = end
         self._lit = True
@@ -84,15 +81,15 @@ class Lead:
             if order and not order.record.ended and order.record.deadline != deadline:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy, Delays(self._strain))
+        self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain))
 
     def answer(self, request: Request, now: int) -> Quote:
-        book, name = self._end.book, request.ticket.name
+        end, book, name = self._end, self._end.book, request.ticket.name
         flow = name.rpartition("/")[0]
         if request.holder is not None:
             terms = request.ticket.terms
-            life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
-            if life_ns >= 0 and self._strain.sheds(terms, life_ns, now):
+            shed = is_hurried(terms, end.config.calibration) and end.strain.sheds(now)
+            if shed or not end.has_room(terms, now):
                 return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)

@@ -26,16 +26,19 @@ class Receiving:
         receiver = self._clients.receiver(ticket.receiver, flow, ticket.terms)
         return receiver if isinstance(receiver, Reason) else None
 
-    def review(self, order: Order) -> None:
+    def review(self, order: Order, now: int) -> None:
         """Accept a new order for its receiver, or have it failed."""
         record, end = order.record, self._end
         if order.side != RECEIVER or record.receiver_bases or record.ended or order.cancelled:
             return
         receiver = self._clients.receiver(order.app, order.flow, record.ticket.terms)
+        # An order from an earlier epoch may have been accepted on a disk that is now lost.
+        is_new = record.opened >> STAMP_BITS == end.book.epoch
         if isinstance(receiver, Reason):
-            # An order from an earlier epoch may have been accepted on a disk that is now lost.
-            if record.opened >> STAMP_BITS == end.book.epoch:
+            if is_new:
                 end.cancel(order, receiver)
+        elif is_new and not end.leads and not end.has_room(record.ticket.terms, now):
+            end.cancel(order, Reason.OVERLOADED)
         elif receiver.acceptance:
             rides_on_sync = record.opened > end.replica.safe_stamp
             accepted = Accepted(order.name, receiver.acceptance.bases)

@@ -2,24 +2,35 @@
 
 A node that is short of CPU, or is waiting on its disk, wakes late. Every hand-over then takes
 longer than the chances allowed for, so it turns orders away at random until it is punctual again.
+A burst on a hub's links would make it late only once admitted, so their number has a limit too.
 """
 
 from random import Random
 
 from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
-from entlink.node.lead.samples import Samples
+from entlink.node.limits import MAX_HURRIED_LINKS
+from entlink.node.samples import Samples
 
 _PUNCTUAL_NS = MS // 2
 _SWAMPED_NS = 3 * MS // 2
 """As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
-_PATIENT_NS = SECOND
+PATIENT_NS = SECOND
+_HURRY_NS = 80 * MS
 _WAITS_A_DECISION = 8
 """About how often a decision waits, at either end, before it is safe."""
 
 
+def is_hurried(terms: Terms, calibration: Calibration) -> bool:
+    """Whether a slow node would fail the order. Others are never refused for strain."""
+    life_ns = calibration.life_ns(terms.min_fidelity)
+    decays = terms.mode == "keep" and life_ns < PATIENT_NS
+    return life_ns >= 0 and (decays or terms.deadline_ns < PATIENT_NS)
+
+
 class Strain:
-    """What a node knows of its own speed, from all the links that it leads."""
+    """What a node knows of its own speed."""
 
     def __init__(self, random: Random) -> None:
         self.lateness = Samples(7, 3 * SECOND // 4, least=5)
@@ -29,12 +40,22 @@ class Strain:
         self.overhead = Samples(64, 20 * SECOND)
         """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
         self._random = random
+        self._hurried_until: dict[str, int] = {}  # by link
 
-    def sheds(self, terms: Terms, life_ns: int, now: int) -> bool:
-        """Orders that can stand a slow hand-over are spared. They cost little, or are few."""
-        decays = terms.mode == "keep" and life_ns < _PATIENT_NS
-        if not decays and terms.deadline_ns >= _PATIENT_NS:
-            return False
+    def has_room(self, link: str, now: int) -> bool:
+        """Whether the node can attend to a short deadline on one more link."""
+        hurried = self._hurried_until
+        if link not in hurried and len(hurried) >= MAX_HURRIED_LINKS:
+            hurried = self._hurried_until = {
+                k: until for k, until in hurried.items() if until > now
+            }
+            if len(hurried) >= MAX_HURRIED_LINKS:
+                return False
+        hurried[link] = now + _HURRY_NS
+        return True
+
+    def sheds(self, now: int) -> bool:
+        """Whether the lead should refuse a hurried order, because the node is already late."""
         wait_ns, long_wait_ns = self.lateness.summary(now) or (0, 0)
         if long_wait_ns <= _PUNCTUAL_NS:
             return False  # slow decisions, if any, are some link's fault
