@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-Ring = Callable[[int], None]
+Ring = Callable[[int], object]
 """Takes the time."""
 
 

@@ -161,8 +161,6 @@ class Desk:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
         elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
-        elif name not in link.placing.asked and not end.has_room(request.terms, now):
-            link.tally.refuse(connection, ticket, refusal(Reason.OVERLOADED), now)
         else:
             deadline = _deadline(link, connection, request.terms, request.submitted)
             link.placing.ask(Request(ticket, deadline, connection.client), connection, None, now)

@@ -7,6 +7,7 @@ from msgspec import msgpack
 from entlink.model.config import LinkEnd
 from entlink.model.names import link_name
 from entlink.model.orders import Reason, Terms
+from entlink.model.time import SECOND
 from entlink.node.alarms import Alarms
 from entlink.node.hardware.hardware import Hardware
 from entlink.node.hardware.memory import Memory
@@ -15,7 +16,7 @@ from entlink.node.history.book import Book
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.history.replica import Replica
-from entlink.node.strain import PATIENT_NS, Strain
+from entlink.node.strain import Strain, is_hurried
 from entlink.wire.channel import Channel, peer_channel_name
 from entlink.wire.datagram import Route
 from entlink.wire.peer_messages import Cancel, PeerMessage, ToLead
@@ -66,9 +67,13 @@ class End:
             self.memory.begin(nonce)
             self.readout.begin(nonce)
 
-    def has_room(self, terms: Terms, now: int) -> bool:
-        """Whether this node has the time for a new order."""
-        return terms.deadline_ns >= PATIENT_NS or self.strain.has_room(self.link, now)
+    def turn(self, terms: Terms, patience: float, now: int) -> int | None:
+        """When this node has time for an order that can wait this share of its deadline."""
+        if not is_hurried(terms, self.config.calibration):
+            return now
+        return self.strain.turn(
+            self.link, now + int(min(terms.deadline_ns, SECOND) * patience), now
+        )
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

@@ -31,8 +31,6 @@ DISK_RETRY_NS = 200 * MS
 WINDOW = {"measure": 65_536, "keep": 256}
 """How many of an order's pairs can be committed ahead of its slower reader."""
 
-MAX_HURRIED_LINKS = 28
-"""On how many links at once a node's one process can meet a deadline of under a second."""
 MAX_OPEN_PER_LINK = 4096
 MAX_OPEN_PER_APPLICATION = 1024
 """On one link."""

@@ -7,16 +7,15 @@ a part has anything to do are made here, on plain attributes.
 from collections.abc import Callable
 from typing import Any
 
-from entlink.model.orders import Quote
 from entlink.model.time import NEVER
 from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.history.order import Order
+from entlink.node.intake import Intake
 from entlink.node.lead.lead import Lead
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
-from entlink.node.refusals import refusal
 from entlink.node.service import handover
 from entlink.node.service.clients import Clients
 from entlink.node.service.placing import Placing
@@ -53,6 +52,9 @@ class Link:
         self.placing = Placing(end, self.readers, self.tally)
         self.progress = Progress(end, self.readers, self.tally)
         self.receiving = Receiving(end, self.readers, clients)
+        self.intake = Intake(
+            end, self.lead, self.readiness, self.placing, self.receiving, self.tally
+        )
         self.watch = Watch(end)
         self.channels = (end.peer, end.hardware.station, end.hardware.device)
         self.just_caught_up = False
@@ -182,9 +184,8 @@ class Link:
             self.end.hardware.arm(Arm(attempt.plan), now, for_clock=True)
 
     def _on_request(self, request: peer.Request, now: int) -> None:
-        self._review_touched(now)
-        if answer := self._answer(request, now):
-            self.end.peer.send(peer.Answer(request.ticket.name, answer), Pace.TWICE)
+        self._review_touched(now)  # so that the policy answers from the present queue
+        self.intake.take(request, now)
 
     def _epoch_is_safe(self, epoch: records.Epoch, now: int) -> None:
         end = self.end
@@ -210,7 +211,7 @@ class Link:
             touched.clear()  # every open order is reviewed once this end has caught up
         while touched or end.to_lead:
             if end.to_lead:
-                self._to_lead(end.to_lead.pop(0), now)
+                self.intake.pass_on(end.to_lead.pop(0), now)
             else:
                 self._review(next(iter(touched)), now)
 
@@ -236,24 +237,6 @@ class Link:
             watch.expect(order, now)
         if self.lead:
             self.lead.review(order, now, attended_here=attended)
-
-    def _to_lead(self, request: peer.ToLead, now: int) -> None:
-        if self.lead is None:
-            if self.end.replica.in_step:  # otherwise it is asked again, once in step
-                self.end.peer.send(request)
-        elif not isinstance(request, peer.Request):
-            self.lead.receive(request, now)
-        elif quote := self._answer(request, now):
-            self.placing.answered(request.ticket.name, quote, now)
-
-    def _answer(self, request: peer.Request, now: int) -> Quote | None:
-        """The lead's answer, or None for an admitted order: its record is the answer."""
-        assert self.lead is not None
-        reason = self.readiness.trouble(now) or self.receiving.objection(request)
-        quote = refusal(reason) if reason else self.lead.answer(request, now)
-        if quote.reason:
-            self.tally.answered(quote, now)
-        return quote if quote.reason or request.holder is None else None
 
     def _pass_on_freed(self, now: int) -> None:
         for hold in self.end.memory.freed:

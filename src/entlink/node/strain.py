@@ -2,7 +2,7 @@
 
 A node that is short of CPU, or is waiting on its disk, wakes late. Every hand-over then takes
 longer than the chances allowed for, so it turns orders away at random until it is punctual again.
-A burst on a hub's links would make it late only once admitted, so their number has a limit too.
+A burst on a hub's links would make it late only once admitted, so they take turns.
 """
 
 from random import Random
@@ -10,14 +10,16 @@ from random import Random
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
-from entlink.node.limits import MAX_HURRIED_LINKS
 from entlink.node.samples import Samples
 
 _PUNCTUAL_NS = MS // 2
 _SWAMPED_NS = 3 * MS // 2
 """As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
-PATIENT_NS = SECOND
-_HURRY_NS = 80 * MS
+_PATIENT_NS = SECOND
+_LINKS_AT_ONCE = 16
+_TURN_NS = 4 * MS
+"""Past that many, a node starts on one more link this often: about what an order costs it."""
+_TURN_LASTS_NS = 80 * MS
 _WAITS_A_DECISION = 8
 """About how often a decision waits, at either end, before it is safe."""
 
@@ -25,8 +27,8 @@ _WAITS_A_DECISION = 8
 def is_hurried(terms: Terms, calibration: Calibration) -> bool:
     """Whether a slow node would fail the order. Others are never refused for strain."""
     life_ns = calibration.life_ns(terms.min_fidelity)
-    decays = terms.mode == "keep" and life_ns < PATIENT_NS
-    return life_ns >= 0 and (decays or terms.deadline_ns < PATIENT_NS)
+    decays = terms.mode == "keep" and life_ns < _PATIENT_NS
+    return life_ns >= 0 and (decays or terms.deadline_ns < _PATIENT_NS)
 
 
 class Strain:
@@ -40,19 +42,19 @@ class Strain:
         self.overhead = Samples(64, 20 * SECOND)
         """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
         self._random = random
-        self._hurried_until: dict[str, int] = {}  # by link
+        self._turns: dict[str, int] = {}  # each link's latest
+        self._booked_until = 0
 
-    def has_room(self, link: str, now: int) -> bool:
-        """Whether the node can attend to a short deadline on one more link."""
-        hurried = self._hurried_until
-        if link not in hurried and len(hurried) >= MAX_HURRIED_LINKS:
-            hurried = self._hurried_until = {
-                k: until for k, until in hurried.items() if until > now
-            }
-            if len(hurried) >= MAX_HURRIED_LINKS:
-                return False
-        hurried[link] = now + _HURRY_NS
-        return True
+    def turn(self, link: str, latest: int, now: int) -> int | None:
+        """When the node can start on a hurried order; None if that would be after `latest`."""
+        at = self._turns.get(link)
+        if at is not None and at + _TURN_LASTS_NS > now:
+            return max(at, now) if at <= latest else None
+        at = max(now, self._booked_until - _LINKS_AT_ONCE * _TURN_NS)
+        if at > latest:
+            return None
+        self._turns[link], self._booked_until = at, max(self._booked_until, now) + _TURN_NS
+        return at
 
     def sheds(self, now: int) -> bool:
         """Whether the lead should refuse a hurried order, because the node is already late."""

@@ -87,9 +87,7 @@ class Lead:
         end, book, name = self._end, self._end.book, request.ticket.name
         flow = name.rpartition("/")[0]
         if request.holder is not None:
-            terms = request.ticket.terms
-            shed = is_hurried(terms, end.config.calibration) and end.strain.sheds(now)
-            if shed or not end.has_room(terms, now):
+            if is_hurried(request.ticket.terms, end.config.calibration) and end.strain.sheds(now):
                 return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)

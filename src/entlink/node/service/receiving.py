@@ -1,7 +1,7 @@
 """Finding a receiving application for the orders that come over one link."""
 
 from entlink.model.orders import Reason
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.service.clients import Clients
@@ -37,13 +37,23 @@ class Receiving:
         if isinstance(receiver, Reason):
             if is_new:
                 end.cancel(order, receiver)
-        elif is_new and not end.leads and not end.has_room(record.ticket.terms, now):
-            end.cancel(order, Reason.OVERLOADED)
+        elif is_new and not end.leads and not self._has_turn(order, now):
+            return
         elif receiver.acceptance:
-            rides_on_sync = record.opened > end.replica.safe_stamp
+            rides_on_sync = end.replica.unsynced and record.opened > end.replica.safe_stamp
             accepted = Accepted(order.name, receiver.acceptance.bases)
             end.replica.publish(accepted, Pace.LATER if rides_on_sync else Pace.URGENT)
             self._readers.attach(order, receiver)
+
+    def _has_turn(self, order: Order, now: int) -> bool:
+        end, terms = self._end, order.record.ticket.terms
+        # The lead has already stated the chance, so a short deadline can spare very little.
+        turn_at = end.turn(terms, 0.4 if terms.deadline_ns >= SECOND else 0.1, now)
+        if turn_at is None:
+            end.cancel(order, Reason.OVERLOADED)
+        elif turn_at > now:
+            end.alarms[lambda _: end.replica.touched.setdefault(order)] = turn_at
+        return turn_at == now
 
     def adopt_orphans(self, left_before: int = NEVER) -> None:
         """Give the orders that nobody is reading to a client of their receiver."""

@@ -1,0 +1,75 @@
+"""A new order's way to the lead, and its answer's way back, from either end."""
+
+from functools import partial
+
+from entlink.model.orders import Quote, Reason
+from entlink.node.end import End
+from entlink.node.lead.lead import Lead
+from entlink.node.readiness import Readiness
+from entlink.node.refusals import refusal
+from entlink.node.service.placing import Placing
+from entlink.node.service.receiving import Receiving
+from entlink.node.service.tally import Tally
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Answer, Request, ToLead
+
+_PATIENCE = 0.4
+"""The share of its deadline that an order can wait for its turn at a busy hub."""
+
+
+class Intake:
+    def __init__(
+        self,
+        end: End,
+        lead: Lead | None,
+        readiness: Readiness,
+        placing: Placing,
+        receiving: Receiving,
+        tally: Tally,
+    ) -> None:
+        self._end = end
+        self._lead = lead
+        self._readiness = readiness
+        self._placing = placing
+        self._receiving = receiving
+        self._tally = tally
+
+    def pass_on(self, message: ToLead, now: int) -> None:
+        """Something that this end asks of the lead, which may be itself."""
+        if isinstance(message, Request):
+            self.take(message, now)
+        elif self._lead:
+            self._lead.receive(message, now)
+        elif self._end.replica.in_step:  # otherwise it is asked again, once in step
+            self._end.peer.send(message)
+
+    def take(self, request: Request, now: int) -> None:
+        end = self._end
+        turn_at = end.turn(request.ticket.terms, _PATIENCE, now) if request.holder else now
+        if turn_at is None:
+            self._reply(request, refusal(Reason.OVERLOADED), now)
+        elif turn_at > now:
+            end.alarms[partial(self._proceed, request, end.peer.session)] = turn_at
+        else:
+            self._proceed(request, end.peer.session, now)
+
+    def _proceed(self, request: Request, session: int, now: int) -> None:
+        end = self._end
+        if session != end.peer.session:
+            return  # it is asked again, once in step
+        if self._lead is None:
+            if end.replica.in_step:
+                end.peer.send(request)
+            return
+        reason = self._readiness.trouble(now) or self._receiving.objection(request)
+        quote = refusal(reason) if reason else self._lead.answer(request, now)
+        if quote.reason or request.holder is None:  # an admitted order's record is its answer
+            self._reply(request, quote, now)
+
+    def _reply(self, request: Request, quote: Quote, now: int) -> None:
+        name = request.ticket.name
+        self._tally.answered(quote, now)
+        if name.partition("/")[0] == self._end.config.peer:
+            self._end.peer.send(Answer(name, quote), Pace.TWICE)
+        else:
+            self._placing.answered(name, quote, now)
