@@ -18,6 +18,7 @@ from tests.support.planning import (
     SENSING,
     SERIAL,
     fulfilled,
+    hardware,
     kept,
     play,
     share_fulfilled,
@@ -118,6 +119,13 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
     requests = traffic(30, modest=(SENSING, 2)) + motley(Random(1), 30)  # an eighth is its share
     play(requests, 31)
     assert share_fulfilled(requests, "modest") > 0.7
+
+
+def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
+    requests = traffic(40, modest=(SENSING, 2), flood=(SENSING, 50))
+    play(requests, 41, hardware(20, 20, 55))
+    assert share_fulfilled(requests, "modest") > 0.7
+    assert fulfilled(requests) / 40 > 9
 
 
 def test_the_same_seed_gives_the_same_answers():

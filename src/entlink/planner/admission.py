@@ -119,12 +119,14 @@ class Admission:
         standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
         if self.queued >= (MAX_FLOOD_QUEUE if standing.must_yield else MAX_QUEUE):
             return Verdict(0.0, Reason.TOO_MANY_ORDERS, entry, None, standing, cost_ns)
-        # A brief order with no rival in the queue need leave no room: that would idle the link.
+        # A brief order with no rival in the queue reserves nothing: that could idle the link.
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence, greedy=standing.must_yield)
         chance = _chance(self._forecast, entry, placement.outlook)
+        # If a warm memory has most of its pairs, nothing is gained by refusing it.
+        in_the_way = yields or placement.outlook.finish.mean > work_ns / 3
         reason = None
         if chance < terms.confidence:
             entry.reserve_ns = 0.0
@@ -139,7 +141,7 @@ class Admission:
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
             or self._holds_back_keys(entry, standing)
-            or (yields and self._crowds_out(entry, placement, standing))
+            or (in_the_way and self._crowds_out(entry, placement, standing))
         ):
             reason = Reason.OVER_SHARE
         elif terms.deadline_ns > state.wanting_deadline_ns:
@@ -226,6 +228,8 @@ class Admission:
         placer = Placer(self._forecast, queue)
         for probe in self._probes([flow for flow, _ in standing.underserved]):
             confidence = probe.job.terms.confidence
+            if _chance(self._forecast, probe, self._forecast.alone(probe)) < confidence:
+                continue  # no room would help it
             outlook = placer.place(probe, 1 - confidence).outlook
             if _chance(self._forecast, probe, outlook) < confidence:
                 return True

@@ -14,6 +14,7 @@ TOLERANCE_NS = 0.4 * SECOND
 CLEARLY_MORE = 1.7
 CONTENDED = 1.3
 """Below this demand, room left for a rare flow would often go unused."""
+FLOOD = 4
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
 """One order adds at most a whole link's worth of demand."""
@@ -48,7 +49,7 @@ class Standing:
     contended: bool
     """All flows together ask for clearly more than the link has."""
     ahead: bool
-    """It asks for more than its share, and has had more than its share of what was served."""
+    """It asks for more than its share and has had more, or else asks for many times more."""
     underserved: list[tuple[Flow, float]]
     """Flows that have had clearly less, and the fraction owed to each; the most urgent first."""
 
@@ -105,7 +106,7 @@ class Flows:
         # A few orders close together are luck, not greed.
         noise = math.sqrt(2 * fair * min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS)
         used_ns = usage_ns + sum(flow.usage_ns for flow in others) * usage_fade
-        ahead = usage_ns > share * used_ns and demand > share
+        ahead = demand > (share if usage_ns > share * used_ns else FLOOD * share)
         return Standing(share, demand > fair + noise, total > CONTENDED, ahead, underserved)
 
     def asked(

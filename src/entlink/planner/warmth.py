@@ -52,7 +52,8 @@ class Warmth:
     ) -> None:
         terms = entry.job.terms
         near = 1 - chance < min(REACH * (1 - terms.confidence), 0.5)
-        avoidable = reason is Reason.OVERLOADED or (reason is Reason.HOPELESS and near)
+        busy = reason in (Reason.OVERLOADED, Reason.OVER_SHARE)
+        avoidable = busy or (reason is Reason.HOPELESS and near)
         if avoidable and entry.life_ns > 8 * handover_ns:
             self._refusals.add(min(1, 1.5 * MANY_REFUSALS - self._refusals.value(now)), now)
             self._life_ns, self._pairs = min(entry.life_ns, MAX_LIFE_NS), terms.pairs
