@@ -9,6 +9,7 @@ from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.model.time import SECOND
+from entlink.scenario import Fault
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
@@ -136,3 +137,19 @@ def test_links_do_not_share_random_streams():
     first, second = labels(["ab", "cd"])
     assert len(first) == len(second) == 200
     assert sum(x == y for x, y in zip(first, second, strict=True)) < 80
+
+
+@pytest.mark.parametrize("action", ["disconnect", "rekey"])
+@pytest.mark.parametrize("after_us", range(0, 700, 100))
+def test_a_rotation_that_is_repeated_after_a_break_is_done_once(action, after_us):
+    cluster = Cluster([PERFECT], seed=8)
+    run_to_end(cluster, cluster.app("a").order("b", Terms("keep", 1, 0.9, 1000, hold_ms=5000)))
+    ((pair, _, bell),) = delivered(cluster, "a")
+    cluster.at(cluster.now_s + after_us / 1e6, cluster.faults.schedule, Fault(0, action, "a", 0))
+    flipped = cluster.app("a").ask(wire.Operate, actions=[wire.Rotation(pair, "x", math.pi)])
+    assert flipped.results == [0]
+    (here,), (there,) = (
+        cluster.app(node).ask(wire.Operate, actions=[wire.Measurement(pair, Z)]).results
+        for node in "ab"
+    )
+    assert here ^ there != bell >> 1

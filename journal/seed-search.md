@@ -1,0 +1,104 @@
+# Searching seeds
+
+The promises must hold under any interleaving of faults, and a test on real processes sees a few
+hundred interleavings a minute, none of which can be repeated. So the shipped code also runs on a
+virtual cluster, where one seed is one small network, its orders and its faults. All times here
+were taken on a busy 32-core machine.
+
+## Where faults strike
+
+A process's turn is a generator that yields at each step: after an input, before its sends, between
+two sends, and either side of a sync. A fault can wait there. At first faults fell at random times
+near an order. Defects patched into the product showed how little that finds, so a fault may now
+also wait for a cue, such as a delivery, and strike 10 µs to 5 ms after it.
+
+| Defect patched in | Seeds of 500 that found it, by time | With cues |
+|---|---|---|
+| Clock bounds forget drift | 244 | 231 |
+| A commit counts as safe on one disk | 8 | 54 |
+| A qubit is reclaimed 1 ms early | 6 | 16 |
+| A sync does not flush | 2 | 9 |
+| A restart does not wait before its reset | 1 | 0 (4 of 1,200 later) |
+| Orphaned orders are never adopted | 7 | 1 |
+| A repeated rotation is done twice | 0 | 0 (and 0 of 1,200 later) |
+
+Each figure is for the commonest kind of failure, and the product changed between the columns. The
+last defect was invisible at first, since the measurement in the same request used the qubit up. It
+is still too rare for the search, and has a scripted test.
+
+## What it found
+
+Each has a script in `tests/virtual/test_regressions.py` that failed before its fix, but for the
+planner's, which is in `tests/planner/test_duration.py`. A seed means the same only at its commit.
+
+| Seed | Bug | Fixed in |
+|---|---|---|
+| 253 | An order sent into a half-open connection was never offered to the client when it came back. | ba7a693 |
+| 233 | An order that was refused after both ends restarted got no verdict, and stayed `running`. | ba7a693 |
+| 371 | A station that rebooted with a wrong wall clock made every deadline fire. | ba7a693 |
+| 990 | An order was filed with pairs unacknowledged, so a late report of their loss voided nothing. | ba7a693 |
+| 145 | A new client could not tell where its pairs started. | the `position` of `OrderIncoming` |
+| 556 | A quantile of the planner looped for ever at 1e24 ns, and hung the node. | f6b2e4e |
+| 40 | A restarted follower reset its memory only at the next order. | 522fb56 |
+| 1722 | A declined take-over counted as the holder, and put `unconfirmed` off by a minute. | f6b2e4e |
+| 1986 | A closed connection's orders were not passed to the receiver's other client. | caff9ce |
+| 8873 | An application that left and came back before the acknowledgement stayed absent. | caff9ce |
+| 11011 | The receiver's acceptance was on one disk only; with that lost, a key order failed. | caff9ce |
+| 351 | After a spell of delay, an idle link kept its old round trip and refused everything. | caff9ce |
+| 21299 | An order filed during a catch-up closed before its receiver heard the outcome. | f9871a9 |
+| 12228 | A `hello` that a paused node read late made pairs arrive already expired. | f9871a9 |
+| 30414 | A take-over that waited for its answer lost that long from its deadline. | bee5328 |
+| 2258 | An epoch's first arm went unacknowledged if its streams were the old ones. | bee5328 |
+| 9608 | A measured pair that followed the verdict went unreported after a restart. | bee5328 |
+| 41454 | A corrupt archive set off handshakes at 10,000 datagrams a second. | 68d8e3f |
+| 44129 | A holder did not repeat a verdict that both disks had lost. | 68d8e3f |
+| 33949 | With the arm that stops storing lost, measured orders starved until the next keep-alive. | f83eda7 |
+
+Most were in liveness and reporting, at the edge between a node and its clients. None of these
+handed over a pair below its fidelity, or gave an order two outcomes.
+
+## The long run
+
+100,000 seeds at 40993d7 took 653 s on 8 cores, or 52 ms of CPU each. They had 794,000 orders and
+15.2 million pairs, and 23 failed.
+
+| Seeds | Cause |
+|---|---|
+| 14 | the last six bugs above; these seeds pass with the fixes |
+| 3 | a new receiving client was told that pairs of a fulfilled order were lost (below) |
+| 2 | chances missed; they pass once taking pairs late counts as a fault (below) |
+| 2 | an end was away for longer than a retention time of 0.2 s (below) |
+| 1 | **open**, 65573: 3 of 6 orders failed on a 4-qubit link with a 50 ms hold, where their chances predicted 0.007; not diagnosed |
+| 1 | **open**, 93140: the lead is killed between admitting an order and telling the follower, and the station reboots with a wrong wall clock, so no running node sees the jump |
+
+Seeds 100,000 to 124,999 then ran at 14560e4, with all but the last fix, and none failed.
+
+## Where a check gave way
+
+Each of these is a limit in `docs/guarantees.md`, or an excuse in `docs/audit.md`.
+
+- **Both disks lost.** A receiver can only say `unconfirmed`, and a retry is a new order.
+- **A requester frozen for 3 s.** If its connection breaks too, no node can tell it from a lost one.
+- **A wrong wall clock at a station's reboot, while both ends restart.** No clock is left that spans
+  the gap, so orders can fail early. The search does not draw that combination.
+- **An end away for longer than the retention time.** The search keeps retention above its faults.
+- **Stored pairs reported `lost` to a receiver's new client** after both nodes lost the record that
+  its predecessor had them. The outcome is true, and the audit counts the case as unverified.
+  Curing it takes a sync at both ends before every `complete`.
+- **Qubits kept longer than the order said** count as a fault in the test of chances.
+
+Wrong guesses: the first checker called a sealed order leaked before its holder's grace time was up,
+and took any `busy` hang-up for a protocol error. With timers 1 ns late, a 3 µs gap between two
+clock bounds looked like a spinning node.
+
+## Replaying the metro
+
+The aim was `tidewater-serial` faster than real time in one process. It takes 188 s for 60 s. The
+profile is flat: node 30%, channels 18%, the virtual cluster 17%, planner 9%, client 7%, station
+and simulator 13%, and no function over 2.3%. A twentieth of the metro cost 1.6 times less an order,
+which points to cold caches. Turning the collector off gave 2.9 s a virtual second against about
+3.1. Nothing there is worth a factor of three.
+
+Links meet only in their nodes, so `--parts` deals them out to processes. Eight take 27 s. The two
+runs agree: 681,785 and 681,783 pairs, and a hand-over p99 of 1.89 and 1.88 ms. It is not the
+default, because a hub's links no longer wait for each other's syncs.
