@@ -72,8 +72,9 @@ whose failures are furthest above their stated risks. Its worst started at 10 st
 | 62 of 575, 13 expected | An expired half keeps its qubit until the drop arrives, which matters when the set needs 18 of 20. |
 | 61 of 345, 2 expected | The head was credited with unreported time, but holds were counted from now. |
 | 75 of 242, 3 expected | Unreported warm halves filled the memory under a measured order. |
+| 15 of 179, 2 expected | A turn granted to measured orders went on after a new stored order had been admitted without it. |
 
-The worst of 1,185 flows is now 2.9 standard deviations, about what chance gives. For low
+The worst of 1,186 flows is now 2.9 standard deviations, about what chance gives. For low
 confidences the errors are on the safe side and large (0.59 stated, 0.66 to 0.76 achieved).
 
 ## What real processes found

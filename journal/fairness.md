@@ -19,7 +19,7 @@ would still get in. That probe goes through the ordinary admission code, so it w
 | A hot metro link left room for a flow that came every few seconds | up to 220 such refusals on one link in a minute | Probe only above 1.3× demand | 10 in four whole runs, though most became plain `overloaded` |
 | A flood of short measured orders counted as bookings, and needed to leave no room | 6% | They compete as stored orders do | 94% |
 | A flood used up the slack that patient orders had kept for others, in a crowd of mixed shapes | 75% | It passes only orders with a fifth of their time and 200 ms to spare | 87 to 92% |
-| Short measured orders were served at the last moment | 198 of 289 stood still for over 6 s | They are owed a pace, and share unless time is tight | 33 of 300 |
+| Short measured orders were served at the last moment | 198 of 289 stood still for over 6 s | They are owed a pace, and share unless time is tight | 28 to 53 of 300 |
 | A flood with 5 s deadlines filled the queue | 89% | At most 48 queued before it is refused | 99% |
 | On a link that takes one sensing order at a time, a flood was let in whenever the queue was empty | 40% | Only once the warm memory nearly has its set | 86%, with 11.3 orders a second in all against 15.4 |
 

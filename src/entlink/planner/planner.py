@@ -11,7 +11,7 @@ from entlink.planner.admission import MAX_ALLOWANCE, Admission, Verdict
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import Dispatcher, earliest_completion
 from entlink.planner.duration import stages
-from entlink.planner.forecast import Forecast, Storing
+from entlink.planner.forecast import Forecast, Outlook, Storing
 from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
 from entlink.planner.pacing import batch_ns
@@ -50,6 +50,7 @@ class Planner:
         if verdict.reason is None:
             assert verdict.placement is not None
             charge(verdict.placement)
+            self._end_turn_for(verdict.entry, verdict.placement.outlook)
             self._state.queue.insert(verdict.placement.position, verdict.entry)
         quote = self._answer(admission, job, verdict, view.now)
         if quote.retry_after_ms and verdict.standing and verdict.standing.must_yield:
@@ -150,6 +151,16 @@ class Planner:
             ):
                 doomed.append(entry)
         return doomed
+
+    def _end_turn_for(self, new: Entry, outlook: Outlook) -> None:
+        """A turn is not in the forecast, so it ends unless a new order can afford the rest."""
+        state = self._state
+        pairs = sum(max(entry.job.remaining - entry.turn_until, 0) for entry in state.queue)
+        rest_ns = pairs / state.source.full_rate
+        if pairs and outlook.risk(new.reserve_ns + 2 * rest_ns) > new.allowance:
+            state.pacer.debt_ns += rest_ns
+            for entry in state.queue:
+                entry.turn_until = NEVER
 
     def _grant_turn(self, view: View) -> None:
         """Let the measured orders go first for what they are owed, if the others can afford it."""
