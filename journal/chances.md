@@ -77,13 +77,16 @@ whose failures are furthest above their stated risks. Its worst started at 10 st
 The worst of 1,186 flows is now 2.9 standard deviations, about what chance gives. For low
 confidences the errors are on the safe side and large (0.59 stated, 0.66 to 0.76 achieved).
 
-## What real processes found
+## What the whole system found
 
 - A quantile search never returned for a duration with no spread, and froze whole nodes. The link
   model had not met one. Every loop is now bounded, and `tests/planner/test_extremes.py` feeds all
   policies extreme hardware, terms and views. It found a division by zero at once.
 - When hand-overs grew slower than a pair's life, admitted orders waited for a safe half until
   their deadlines. A half in the first third of its life is now always committed.
+- With 4 ms of life over 60 km, the virtual cluster failed 19 of 192 orders where 1.6 were expected.
+  The hardware stopped at a full set, and its halves expired faster than a new plan could replace
+  them. Such links now store without pause.
 - A stall made good links answer `hopeless`. That is now judged at the link's best delays.
 - Late hand-overs on short-lived memories were several times commoner than stated. Their tail is a
   guess (a third power), so real misses now raise it, by at most 8 times. On a machine with no

@@ -2,7 +2,17 @@ from msgspec.structs import replace
 
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER, SECOND
-from tests.support.planning import KEY, NOW, ONE_PAIR, SENSING, admitted, job, planner, view
+from tests.support.planning import (
+    KEY,
+    NOW,
+    ONE_PAIR,
+    SENSING,
+    admitted,
+    hardware,
+    job,
+    planner,
+    view,
+)
 
 ONE_BY_ONE = replace(SENSING, together=False)
 
@@ -99,6 +109,12 @@ def test_a_stalled_reader_costs_others_nothing():
     admitted(policy, replace(KEY, pairs=150, deadline_ms=1000)).credit = 0
     admitted(policy, SENSING)
     assert policy.decide(view()).shares == []
+
+
+def test_a_set_of_fleeting_halves_is_stored_for_without_pause():
+    policy = planner(hardware(48, 48, 4, 200))
+    admitted(policy, replace(SENSING, deadline_ms=40))
+    assert policy.decide(view()).stock == 48
 
 
 def test_restored_orders_are_served_by_deadline():

@@ -79,7 +79,9 @@ class Dispatcher:
         kept = self._claimed + len(self._free)
         if head is None:
             return decision
-        always = head.churns or (warm and warm.stock == source.qubits)
+        # Where halves expire in about the time of a new plan, topping up would never catch up.
+        fleeting = head.job.terms.together and head.life_ns < 4 * self._view.slow_handover_ns
+        always = head.churns or fleeting or (warm and warm.stock == source.qubits)
         decision.stock = source.qubits if always else kept + self._lacking
         decision.report_at += kept
         if not head.job.terms.together:
