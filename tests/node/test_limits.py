@@ -142,6 +142,22 @@ def test_a_flood_of_hopeless_quotes_is_not_planned_for(cluster, node, peer):
     assert client.answer_to(order(client, peer=peer))["type"] == "acknowledged"
 
 
+@pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])
+def test_other_planning_that_gives_no_pairs_is_rationed_too(client, waste):
+    for number in range(34):
+        if waste == "quotes":
+            client.send("get_quote", ref=1, peer="b", terms=terms())
+        else:
+            cancel = client.line("cancel", ref=1, order=f"a/raw/{number}")
+            client.write(order(client, str(number)) + cancel)
+        client.cluster.run(0.0002)
+    client.write(order(client))
+    client.cluster.run(0.1)
+    reasons = {event["order"]: event["quote"]["reason"] for event in client.of_type("refused")}
+    assert reasons["a/raw/o"] == "over_share"
+    assert client.answer_to(order(client, "later"))["type"] == "acknowledged"
+
+
 def test_needless_pongs_cost_no_more_with_many_open_orders(cluster, client):
     def pongs():
         client.write(client.line("pong") * 200)

@@ -44,8 +44,8 @@ REQUESTS_PER_S = 10_000
 """For one connection, on average over a second."""
 ACCEPTS_PER_S = 100
 """An `accept` looks at every open order, so it uses up more of that allowance."""
-PLANNED_REFUSALS_PER_S = 100
-PLANNED_REFUSALS_AT_ONCE = 32
-"""For one application on one link. Each takes a millisecond or so to work out."""
+WASTED_PLANS_PER_S = 100
+WASTED_PLANS_AT_ONCE = 32
+"""The quotes, refusals and failed orders of one application on one link."""
 MAX_PARKED = 4096
 """Requests of one connection that wait for their links."""

@@ -5,7 +5,6 @@ from entlink.model.orders import Quote, Reason
 _RETRY_AFTER_MS = {
     Reason.CATCHING_UP: 100.0,
     Reason.OVERLOADED: 100.0,
-    Reason.OVER_SHARE: 100.0,
     Reason.LINK_DARK: 250.0,
     Reason.LINK_DOWN: 250.0,
     Reason.DISK_TROUBLE: 1000.0,

@@ -4,20 +4,19 @@ from collections.abc import Callable
 from random import Random
 
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import SECOND
+from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
 from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.queue import Queue
+from entlink.node.lead.waste import Waste
 from entlink.node.limits import (
     LINGER_NS,
     MAX_LOST_RUNS,
     MAX_OPEN_PER_APPLICATION,
     MAX_OPEN_PER_LINK,
-    PLANNED_REFUSALS_AT_ONCE,
-    PLANNED_REFUSALS_PER_S,
 )
 from entlink.node.refusals import refusal
 from entlink.node.strain import is_hurried
@@ -35,8 +34,6 @@ from entlink.wire.peer_messages import (
 from entlink.wire.records import Epoch, Filed, Held, Retimed
 from entlink.wire.station_messages import FromStation, Light
 
-_REFUSAL_NS = SECOND // PLANNED_REFUSALS_PER_S
-
 
 class Lead:
     def __init__(self, end: End, policy: str, random_bytes: Callable[[int], bytes]) -> None:
@@ -48,7 +45,7 @@ class Lead:
         self._end = end
         self._lit = True
         self._unattended: set[str] = set()  # by the follower's applications
-        self._refusals_paid_until: dict[str, int] = {}  # by requester
+        self._waste = Waste()
 
     def trouble(self) -> Reason | None:
         """What stops the link from taking orders, that only the lead knows."""
@@ -96,12 +93,11 @@ class Lead:
                 return refusal(Reason.TOO_MANY_ORDERS)
         if self.queue is None:
             return refusal(Reason.LINK_DOWN)
-        paid_until = max(self._refusals_paid_until.get(flow, now), now)
-        if paid_until - now >= PLANNED_REFUSALS_AT_ONCE * _REFUSAL_NS:
-            return refusal(Reason.OVER_SHARE)
+        if wait_ns := self._waste.wait_ns(flow, now):
+            return Quote(0.0, Reason.OVER_SHARE, wait_ns // MS + 1.0)
         quote = self.queue.answer(request, now)
-        if quote.reason:
-            self._refusals_paid_until[flow] = paid_until + _REFUSAL_NS
+        if quote.reason or request.holder is None:
+            self._waste.charge(flow, now)
         return quote
 
     def receive(self, message: Notice, now: int) -> None:
@@ -141,6 +137,8 @@ class Lead:
         if not record.ended and order.name in self._end.book.open:
             self._end_if_over(order)
         if queue := self.queue:
+            if record.failure and order in queue:
+                self._waste.charge(order.flow, now)
             queue.review(order, now, attended=attended_here and order.name not in self._unattended)
         if record.verdict and rules.acknowledged(record) >= record.committed:
             self._file(order)

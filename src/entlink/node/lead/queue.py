@@ -46,6 +46,9 @@ class Queue:
             free_at = end.clock.at_least(hold.reclaim_at)
             self.occupancy.committed(hold.stamp, len(hold.halves), free_at)
 
+    def __contains__(self, order: Order) -> bool:
+        return order.name in self._running or order.name in self._jobs
+
     def answer(self, request: Request, now: int) -> Quote:
         """Quote the request or, if it has a holder, try to admit it."""
         ticket = request.ticket
