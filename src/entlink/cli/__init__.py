@@ -5,6 +5,7 @@ is imported.
 """
 
 import argparse
+import gc
 import importlib
 import os
 import signal
@@ -79,6 +80,7 @@ def main(argv: Sequence[str] | None = None) -> int:
 
 def _run(name: str, arguments: list[str]) -> int:
     command = importlib.import_module(f"{__name__}.{name}")
+    gc.freeze()  # or exiting would spend tens of milliseconds collecting what was just imported
     parser = argparse.ArgumentParser(
         f"entlink {name}",
         description=command.__doc__,
