@@ -60,3 +60,18 @@ The price: bookkeeping that nobody waits for, such as `recorded`, now rides on k
 The profile is flat: no Python function has over 5%, and system calls are a third. An order needs about
 17 turns in this protocol, and each costs 300 to 500 µs on these machines. Reaching 4 cores would take
 fewer processes, or a protocol that trusts one disk.
+
+## Polling instead of sleeping (rejected)
+
+Goodput under overload follows the hand-over time, so we tried letting each process poll its sockets for a
+while before it sleeps: four lines in `runtime/loop.py`, not committed. Two 15 s runs each of
+`overload --scale 0.25`, on a machine at a load of 18 to 25:
+
+| Polls for | Share of capacity | Hand-over p50 | Cores |
+|---|---|---|---|
+| no time | 0.885, 0.895 | 3.0, 2.8 ms | 0.9 |
+| 1.5 ms | 0.893, 0.900 | 2.6, 2.6 ms | 2.3 |
+| 20 ms | 0.900, 0.905 | 2.5, 2.3 ms | 5.3 |
+
+A core for every process buys 0.012, and would make a machine that is short of CPU collapse sooner. So most of
+a hand-over is the five turns themselves, and not the waking.
