@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.errors import ProtocolError
-from entlink.client.runs import Runs, end_of, union
+from entlink.client.runs import Runs, union
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis, werner_fidelity
@@ -128,8 +128,8 @@ class PairStream:
         """Move the saved cursor to `through`, and on over lost pairs, which need no saving."""
         through = max(through, self.acknowledged)
         for run in self.lost:
-            if run.position <= through < end_of(run):
-                through = end_of(run)
+            if run.position <= through < run.end:
+                through = run.end
         self.acknowledged = min(through, self.reported)
 
     def _report(

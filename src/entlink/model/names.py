@@ -16,6 +16,16 @@ def order_name(node: str, app: str, order_id: str) -> str:
     return f"{node}/{app}/{order_id}"
 
 
+def origin_of(order: str) -> str:
+    """The node at which an order was placed."""
+    return order.partition("/")[0]
+
+
+def flow_of(order: str) -> str:
+    """An order's requester, as `node/app`. A link is shared out between flows."""
+    return order.rpartition("/")[0]
+
+
 def pair_prefix(link: str, epoch: int, nonce: int) -> str:
     """What the IDs of one epoch's pairs share. Fixed widths make text order the pairs' order."""
     return f"{link}/{epoch:08x}-{nonce:016x}/"
@@ -23,3 +33,7 @@ def pair_prefix(link: str, epoch: int, nonce: int) -> str:
 
 def pair_id(prefix: str, seq: int) -> str:
     return f"{prefix}{seq:012x}"
+
+
+def link_of(pair: str) -> str:
+    return pair.partition("/")[0]

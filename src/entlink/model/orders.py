@@ -30,7 +30,9 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __str__(self) -> str:
         kind = "measured" if self.mode == "measure" else "stored"
-        pairs = f"{self.pairs} {kind} pair{'s' * (self.pairs > 1)}{' together' * self.together}"
+        pairs = f"{self.pairs} {kind} {'pairs' if self.pairs > 1 else 'pair'}"
+        if self.together:
+            pairs += " together"
         return f"{pairs} of fidelity {self.min_fidelity:g} within {self.deadline_ms:g} ms"
 
     @property
@@ -100,3 +102,7 @@ class Lost(Struct, frozen=True, order=True):
     count: int
     first_pair: str
     last_pair: str
+
+    @property
+    def end(self) -> int:
+        return self.position + self.count

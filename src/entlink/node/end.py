@@ -31,7 +31,7 @@ class End:
         node: str,
         config: LinkEnd,
         log: Log,
-        index: dict[str, str],
+        link_of_order: dict[str, str],
         strain: Strain,
         random_bytes: Callable[[int], bytes],
         now: int,
@@ -49,11 +49,12 @@ class End:
         )
         self.strain = strain
         self.alarms = Alarms()
-        self.book = Book(self.link, node, log.ledger, index)
+        self.book = Book(self.link, node, log.ledger, link_of_order)
         self.replica = Replica(self.book, self.peer, log)
         self.hardware = Hardware(self.link, node, config, random_bytes, now)
         self.clock = self.hardware.clock
-        self.memory = Memory(self.link, self.hardware, self.alarms, int.from_bytes(random_bytes(7)))
+        first_operation = int.from_bytes(random_bytes(7))  # clear of an earlier process's numbers
+        self.memory = Memory(self.link, self.hardware, self.alarms, first_operation)
         self.readout = Readout(self.hardware.device, self.replica)
         self.to_lead: list[ToLead] = []
         """Requests from this end. The link passes them on, within the process if it leads."""
@@ -67,13 +68,12 @@ class End:
             self.memory.begin(nonce)
             self.readout.begin(nonce)
 
-    def turn(self, terms: Terms, patience: float, now: int) -> int | None:
+    def book_turn(self, terms: Terms, patience: float, now: int) -> int | None:
         """When this node has time for an order that can wait this share of its deadline."""
         if not is_hurried(terms, self.config.calibration):
             return now
-        return self.strain.turn(
-            self.link, now + int(min(terms.deadline_ns, SECOND) * patience), now
-        )
+        latest = now + int(min(terms.deadline_ns, SECOND) * patience)
+        return self.strain.book_turn(self.link, latest, now)
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from entlink.model.names import origin_of
 from entlink.model.orders import Quote, Reason
 from entlink.node.end import End
 from entlink.node.lead.lead import Lead
@@ -10,11 +11,9 @@ from entlink.node.refusals import refusal
 from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
+from entlink.node.strain import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
-
-_PATIENCE = 0.4
-"""The share of its deadline that an order can wait for its turn at a busy hub."""
 
 
 class Intake:
@@ -44,8 +43,9 @@ class Intake:
             self._end.peer.send(message)
 
     def take(self, request: Request, now: int) -> None:
+        """An order waits for its turn at this node. A quote does not."""
         end = self._end
-        turn_at = end.turn(request.ticket.terms, _PATIENCE, now) if request.holder else now
+        turn_at = end.book_turn(request.ticket.terms, PATIENCE, now) if request.holder else now
         if turn_at is None:
             self._reply(request, refusal(Reason.OVERLOADED), now)
         elif turn_at > now:
@@ -69,7 +69,7 @@ class Intake:
     def _reply(self, request: Request, quote: Quote, now: int) -> None:
         name = request.ticket.name
         self._tally.answered(quote, now)
-        if name.partition("/")[0] == self._end.config.peer:
+        if origin_of(name) == self._end.config.peer:
             self._end.peer.send(Answer(name, quote), Pace.TWICE)
         else:
             self._placing.answered(name, quote, now)

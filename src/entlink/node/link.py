@@ -32,11 +32,14 @@ from entlink.wire.device_messages import Done, Outcomes
 from entlink.wire.station_messages import Arm, Light, Measured, Stored
 
 _SHORT_HOLD_MS = 50
+"""The end of a hold this short is not worth a message: the lead takes it to be on time."""
 
 Handler = Callable[[Any, int], object]
 
 
 class Link:
+    """In each turn that stirs it, the node has it `receive`, `settle` and then `transmit`."""
+
     def __init__(
         self,
         end: End,
@@ -58,6 +61,7 @@ class Link:
         self.watch = Watch(end)
         self.channels = (end.peer, end.hardware.station, end.hardware.device)
         self.just_caught_up = False
+        """For the first time since the start. The node clears it."""
         self.deaf_until = 0
         """It ignores its peer until then, as catching up at once would fail in the same way."""
         self._alarm_at = 0
@@ -93,9 +97,9 @@ class Link:
                 queue.decide(now)
             if not replica.touched:
                 break
-        if not lead:
+        if not lead:  # its condition can change with time only if it is in trouble, or may be
             owed = station.silent_since != NEVER or device.silent_since != NEVER
-            if owed or not readiness.reported or readiness.reported[1]:
+            if owed or not readiness.reported or readiness.reported.trouble:
                 readiness.report(now)
 
     def transmit(self, out: list[Datagram], now: int, *, syncing: bool) -> int:
@@ -108,8 +112,8 @@ class Link:
             station.transmit(now, out)
         # What can ride on the coming `Synced` waits for it, which saves the peer a wake-up.
         waiting = syncing and replica.unsynced
-        if now >= to_peer.wake_at and (replica.leads_disk or not waiting):
-            replica.leads_disk = False
+        if now >= to_peer.wake_at and (replica.send_before_sync or not waiting):
+            replica.send_before_sync = False
             to_peer.transmit(now, out)
         if waiting:
             return NEVER  # it settles again after the sync
@@ -135,6 +139,7 @@ class Link:
             self.lead.reconsider_epoch()
 
     def take_safe_facts(self, now: int) -> None:
+        """Act on the facts that have just reached both disks."""
         end, replica = self.end, self.end.replica
         for fact in replica.newly_safe():
             if isinstance(fact, records.Decided):
@@ -199,7 +204,7 @@ class Link:
         if new_session:
             if not self.progress.caught_up_at:
                 self.progress.caught_up_at, self.just_caught_up = now, True
-            self.readers.report_attendance(*orders)
+            self.readers.report_attendance(orders)
             self.placing.ask_again()
         self.progress.ask_again(new_session=new_session)
         if self.lead:

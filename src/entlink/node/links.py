@@ -21,11 +21,12 @@ class Links:
         """Those that something has happened to since they last settled."""
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
+        self.strain = Strain(Random(random_bytes(8)))
+        self.draining = False
         self._by_name: dict[str, Link] = {}
         self._link_of_order: dict[str, str] = {}
         self._clients = clients
         self._log = log
-        self.strain = Strain(Random(random_bytes(8)))
         self._random_bytes = random_bytes
 
     def __iter__(self) -> Iterator[Link]:
@@ -47,6 +48,12 @@ class Links:
         for link in self:
             link.readiness.reported = None  # the lead hears this end's condition again
             self.stirred[link] = None
+
+    def drain(self, draining: bool) -> None:
+        self.draining = draining
+        for link in self:
+            link.readiness.draining = draining
+        self.stir_all()
 
     def recover(self) -> None:
         for name, entry in self._log.recover():
@@ -74,7 +81,7 @@ class Links:
                 book = self._add(config.name, end, now).end.book
                 for entry in history:
                     book.apply(entry)
-        self.stir_all()
+        self.drain(self.draining)  # new links too
 
     def _add(self, node: str, config: LinkEnd, now: int) -> Link:
         end = End(

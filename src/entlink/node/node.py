@@ -18,8 +18,9 @@ import msgspec
 
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER, SECOND
-from entlink.node import reports
-from entlink.node.desk import Desk
+from entlink.node.desk import reports
+from entlink.node.desk.console import Console
+from entlink.node.desk.desk import Desk
 from entlink.node.history.log import Log
 from entlink.node.limits import HOUSEKEEPING_NS
 from entlink.node.link import Link
@@ -32,6 +33,7 @@ from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
 _STARTING_NS = SECOND // 2
+"""Timers that are late this soon after the start are no sign of strain."""
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 
@@ -51,14 +53,14 @@ class Node:
         self._log = Log(ledger, now)
         self._clients = Clients(config)
         self._links = Links(self._clients, self._log, random_bytes)
-        self._desk = Desk(config.name, self._links, self._clients)
+        console = Console(self._links, self._clients, self._log, now)
+        self._desk = Desk(self._links, self._clients, console)
         self._started_at = self._now = now
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._tidying = False  # the next sync is one that nobody is waiting for
         self._timers_at = now
-        self._synced: dict[Link, None] = {}
+        self._synced: dict[Link, None] = {}  # since they last settled
         self._unsynced: dict[Link, None] = {}
-        self._draining = False
         self._links.configure(config, now)
         self._links.recover()
 
@@ -71,7 +73,7 @@ class Node:
             try:
                 link.receive(channel, data, now)
             except DiskError as error:
-                self._lose_step(link, error, now)
+                self._fall_out_of_step(link, error, now)
 
     def client_connected(self, connection: int, now: int) -> None:
         self._clients.open(connection, now)
@@ -80,7 +82,7 @@ class Node:
         if sender := self._clients.connections.get(connection):
             try:
                 for request in sender.requests(data, now):
-                    self._handle(sender, request, now)
+                    self._desk.handle(sender, request, now)
             except DiskError as error:
                 self._log.report(error, now)
                 sender.reject(client.Error("busy", str(error)))
@@ -90,6 +92,7 @@ class Node:
             self._hang_up(closed, now)
 
     def advance(self, now: int) -> Output:
+        """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now
         links, log, clients = self._links, self._log, self._clients
         if now >= self._timers_at:
@@ -102,7 +105,7 @@ class Node:
                 try:
                     self._settle(link, now)
                 except DiskError as error:
-                    self._lose_step(link, error, now)
+                    self._fall_out_of_step(link, error, now)
             if clients.outbox:
                 self._write_to_clients(output, now)
 
@@ -111,7 +114,7 @@ class Node:
             links.wake_at[link] = link.transmit(output.datagrams, now, syncing=syncing)
             if link.end.replica.unsynced:
                 self._unsynced[link] = None
-        wake_at = min(self._housekeeping_at, NEVER, *links.wake_at.values())
+        wake_at = min([self._housekeeping_at, *links.wake_at.values()])
         if clients.strangers:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
         if log.trouble:
@@ -120,6 +123,7 @@ class Node:
         return output
 
     def sync(self) -> None:
+        """The one call that waits for the disk."""
         log, now = self._log, self._now
         had_trouble = log.trouble
         self._links.stirred.update(self._unsynced)
@@ -138,7 +142,6 @@ class Node:
         self._clients.reconfigure(config)
         self._links.configure(config, now)
         self._unsynced = {link: None for link in self._links if link in self._unsynced}
-        self._drain(self._draining)
 
     def stop(self, now: int) -> None:
         """Before a planned exit: the next output asks for a last sync."""
@@ -168,7 +171,7 @@ class Node:
             link.receiving.adopt_orphans()
             link.just_caught_up = False
         link.settle(now)
-        if self._desk.parked:
+        if self._desk.parking.orders:
             self._desk.unpark(link, now)
 
     def _write_to_clients(self, output: Output, now: int) -> None:
@@ -180,16 +183,15 @@ class Node:
                 output.closes.append(connection.number)
                 self._hang_up(connection, now)
 
-    def _lose_step(self, link: Link, error: DiskError, now: int) -> None:
+    def _fall_out_of_step(self, link: Link, error: DiskError, now: int) -> None:
         """The archive could not be read, so a fact may be half applied: catch up afresh."""
         self._log.report(error, now)
         link.end.peer.reset()
         link.deaf_until = self._log.retry_at
 
     def _keep_house(self, now: int) -> None:
-        self._housekeeping_at += (
-            (now - self._housekeeping_at) // HOUSEKEEPING_NS + 1
-        ) * HOUSEKEEPING_NS
+        missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
+        self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         retention_ns = int(self._clients.config.retention_s * SECOND)
         for link in self._links:
             if link.end.book.open:
@@ -201,41 +203,3 @@ class Node:
     def _hang_up(self, connection: Connection, now: int) -> None:
         self._clients.forget(connection)
         self._desk.hang_up(connection, now)
-
-    def _handle(self, connection: Connection, request: client.Request, now: int) -> None:
-        if not connection.app:
-            if replaced := self._clients.greet(connection, request):
-                self._desk.hang_up(replaced, now)
-        elif isinstance(request, client.GetLinks):
-            neighbours = [reports.neighbour(link, now) for link in self._links]
-            connection.send(client.Links(request.ref, neighbours))
-        elif not isinstance(request, client.Inspect | client.Drain):
-            self._desk.handle(connection, request, now)
-        elif not self._clients.is_operator(connection):
-            connection.send(client.Error("denied", "only an operator may ask this", request.ref))
-        elif isinstance(request, client.Drain):
-            self._drain(request.draining)
-            connection.send(client.Ok(request.ref))
-        else:
-            connection.send(self._report(request, now))
-
-    def _drain(self, draining: bool) -> None:
-        self._draining = draining
-        for link in self._links:
-            link.readiness.draining = draining
-        self._links.stir_all()
-
-    def _report(self, request: client.Inspect, now: int) -> client.Report:
-        return client.Report(
-            request.ref,
-            self._clients.config.name,
-            (now - self._started_at) / SECOND,
-            len(self._clients.connections),
-            self._draining,
-            self._log.trouble,
-            {"syncs": self._log.syncs},
-            [
-                reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
-                for link in self._links
-            ],
-        )

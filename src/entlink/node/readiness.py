@@ -18,7 +18,7 @@ class Readiness:
         self.draining = False
         self.sessions = (0, 0, 0)
         """With the peer, the station and the device, as last acted on."""
-        self.reported: tuple[int, Reason | None] | None = None
+        self.reported: Condition | None = None
         """The follower's condition, as the lead last heard it."""
         self._end = end
         self._lead = lead
@@ -36,21 +36,21 @@ class Readiness:
 
     def follow_sessions(self, now: int) -> None:
         end, hardware = self._end, self._end.hardware
-        peer, _, device = self.sessions
+        old_peer, _, old_device = self.sessions
         self.sessions = (end.peer.session, hardware.station.session, hardware.device.session)
-        if peer != end.peer.session:
-            if peer:
+        if old_peer != end.peer.session:
+            if old_peer:
                 _logger.info("the peer has a new session", extra={"link": end.link})
             self.reported = None
             end.replica.restart()
             if self._lead:
                 self._lead.restart()
-        if device != hardware.device.session:
-            if device:
+        if old_device != hardware.device.session:
+            if old_device:
                 _logger.info("the hardware has a new session", extra={"link": end.link})
             end.memory.repeat_commands()
             end.readout.begin(None)
-        hardware.count_generation(now)
+        hardware.update_generation(now)
         self._changed(now)
 
     def catch_up(self, message: Summary | Backlog | Merged, now: int) -> None:
@@ -61,20 +61,25 @@ class Readiness:
         catch_up.receive(message)
         catch_up.send_more()
         if isinstance(message, Merged) and not end.replica.caught_up and end.clock.known:
-            commits = (c for order in end.book.open.values() for c in order.record.commits)
-            if max((commit.limit for commit in commits), default=0) > end.clock.at_least(now):
-                end.hardware.keep_quiet(now)
-                end.alarms[self.follow_sessions] = end.hardware.quiet_until
+            self._respect_handovers(now)
         self._changed(now)
 
     def report(self, now: int) -> None:
         """At the follower: tell the lead of any change."""
-        end = self._end
-        condition = (end.hardware.generation, self._own_trouble(now))
-        if condition != self.reported:
-            self.reported = condition
+        end, reported = self._end, self.reported
+        generation, trouble = end.hardware.generation, self._own_trouble(now)
+        if reported is None or (reported.hardware, reported.trouble) != (generation, trouble):
             moved = deadlines.corrections(end.book.open.values(), end.clock)
-            end.peer.send(Condition(*condition, moved))
+            self.reported = Condition(generation, trouble, moved)
+            end.peer.send(self.reported)
+
+    def _respect_handovers(self, now: int) -> None:
+        """Leave the memory alone while the peer may be handing over an earlier process's commit."""
+        end = self._end
+        limits = [commit.limit for o in end.book.open.values() for commit in o.record.commits]
+        if max(limits, default=0) > end.clock.at_least(now):
+            end.hardware.keep_quiet(now)
+            end.alarms[self.follow_sessions] = end.hardware.quiet_until
 
     def _changed(self, now: int) -> None:
         if self._lead:

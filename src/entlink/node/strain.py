@@ -12,6 +12,9 @@ from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 from entlink.node.samples import Samples
 
+PATIENCE = 0.4
+"""The share of its deadline, or of a second if that is less, that an order can wait for a turn."""
+
 _PUNCTUAL_NS = MS // 2
 _SWAMPED_NS = 3 * MS // 2
 """As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
@@ -20,6 +23,7 @@ _LINKS_AT_ONCE = 16
 _TURN_NS = 4 * MS
 """Past that many, a node starts on one more link this often: about what an order costs it."""
 _TURN_LASTS_NS = 80 * MS
+"""For this long, a link's further orders share the turn of its first."""
 _WAITS_A_DECISION = 8
 """About how often a decision waits, at either end, before it is safe."""
 
@@ -45,7 +49,7 @@ class Strain:
         self._turns: dict[str, int] = {}  # each link's latest
         self._booked_until = 0
 
-    def turn(self, link: str, latest: int, now: int) -> int | None:
+    def book_turn(self, link: str, latest: int, now: int) -> int | None:
         """When the node can start on a hurried order; None if that would be after `latest`."""
         at = self._turns.get(link)
         if at is not None and at + _TURN_LASTS_NS > now:

@@ -18,6 +18,8 @@ _RETIME_EVERY_NS = 250 * MS
 
 
 class Watch:
+    """Probes when a sync or a stored order is late, or the round trip seems slow."""
+
     def __init__(self, end: End) -> None:
         self.orders: dict[Order, Ring] = {}
         """The stored orders that have no verdict yet."""

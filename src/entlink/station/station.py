@@ -44,7 +44,7 @@ class Station:
         self._sessions = [0, 0]
         self._agreement = Agreement()
         self._epoch: Epoch | None = None
-        self._wishes = _NO_WISHES  # the lead's last arm
+        self._wishes = _NO_WISHES  # the lead's last arm, which says when to report
         self._told_lit: bool | None = None
         self._batches: list[tuple[int, int, Measured]] = []  # a heap, by the time to leave
         self.herald_due = NEVER

@@ -30,9 +30,12 @@ LONGEST_HANDOVER_NS = int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT))
 
 
 def is_silent(channel: Channel, now: int) -> bool:
-    if channel.session and now - channel.silent_since <= SILENCE_NS:
+    """Whether it has no session, or has owed an answer for too long."""
+    if not channel.session:
+        return True
+    if now - channel.silent_since <= SILENCE_NS:
         return False
-    return not channel.session or channel.waiting_ns(now) > max(SILENCE_NS, 4 * channel.rtt_ns)
+    return channel.waiting_ns(now) > max(SILENCE_NS, 4 * channel.rtt_ns)
 
 
 class Hardware:
@@ -67,7 +70,7 @@ class Hardware:
         self._quiet_spells = 0
         self._armed: tuple[int, tuple[Stream, ...]] = (0, ())  # the epoch and its streams
 
-    def count_generation(self, now: int) -> None:
+    def update_generation(self, now: int) -> None:
         station, device = self.station.session, self.device.session
         ready = station and device and self.clock.known and now >= self.quiet_until
         self.generation = station + device + self._quiet_spells if ready else 0

@@ -31,12 +31,15 @@ class Hold:
     halves: dict[str, int]
     """By pair ID, those that the application has not released or measured."""
     untouchable_until: int
+    """T, on this node's clock."""
     reclaim_at: int
     reclaim: Ring
 
 
 @dataclass(slots=True, eq=False)
 class _Operation:
+    """One request's rotations and measurements."""
+
     command: Operate
     measured: list[str]
     answer: Callable[[Results], None]
@@ -122,15 +125,17 @@ class Memory:
             return True
         if len(self._pending) >= _MAX_PENDING_OPERATIONS:
             return False
+        app, _, _ = key
         commands: list[Rotate | Measure] = []
         measured = []
         for action in actions:
-            half = self._half(key[0], action.pair)
+            half = self._half(app, action.pair)
             if isinstance(action, client.Rotation):
                 commands.append(Rotate(half, action.axis, action.angle))
             else:
                 commands.append(Measure(half, action.basis))
-                measured += [action.pair] if half != _NO_HALF else []
+                if half != _NO_HALF:
+                    measured.append(action.pair)
         self._last_operation += 1
         operation = _Operation(Operate(self._last_operation, commands), measured, answer)
         self._pending[self._last_operation] = self._recent[key] = operation

@@ -17,7 +17,7 @@ class Readout:
         self._device = channel
         self._replica = replica
         self._nonce: int | None = None
-        self._streams: set[int] = set()
+        self._streams: set[int] = set()  # those whose bases the device has
         self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
         self._awaited: dict[int, tuple[Order, Commit]] = {}
 
@@ -59,8 +59,10 @@ class Readout:
     def forgo_unshared(self, theirs: list[Known]) -> None:
         """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
         replica = self._replica
+        if not replica.caught_up:
+            return
         revisions = {known.record.ticket.name: known.record.revision for known in theirs}
-        for order in replica.book.open.values() if replica.caught_up else ():
+        for order in replica.book.open.values():
             shared = max(replica.safe_stamp, revisions.get(order.name, 0))
             order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
 

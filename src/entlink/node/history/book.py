@@ -29,14 +29,16 @@ _decode = msgpack.Decoder(Record).decode
 class Book:
     """Replaying a log's entries through `apply` gives back the book that wrote them."""
 
-    def __init__(self, link: str, node: str, ledger: storage.Ledger, index: dict[str, str]) -> None:
+    def __init__(
+        self, link: str, node: str, ledger: storage.Ledger, link_of_order: dict[str, str]
+    ) -> None:
         self.link = link
         self.open: dict[str, Order] = {}
         self.open_by_flow: Counter[str] = Counter()
         self.epoch = 0
         self._node = node
         self._ledger = ledger
-        self._index = index  # the link of each open order on this node
+        self._link_of_order = link_of_order  # for every open order on this node
         self._filed_through = 0
         self._forgotten_through = 0
 
@@ -79,8 +81,9 @@ class Book:
                 return self._close(name)
             case Epoch(number, _, cold):
                 self.epoch = max(self.epoch, number)
-                for order in self.open.values() if cold else ():
-                    order.record.doubted |= not order.record.ended
+                if cold:
+                    for order in self.open.values():
+                        order.record.doubted |= not order.record.ended
             case Marks(epoch, filed_through, forgotten_through):
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)
@@ -116,7 +119,7 @@ class Book:
                 return None
         order = self.open[name] = Order(replace(record), self._node)
         self.open_by_flow[order.flow] += 1
-        self._index[name] = self.link
+        self._link_of_order[name] = self.link
         return order
 
     def _file(self, position: int, record: Record) -> Order | None:
@@ -133,7 +136,7 @@ class Book:
     def _close(self, name: str) -> Order | None:
         if order := self.open.pop(name, None):
             order.outcomes.clear()
-            self._index.pop(name, None)
+            self._link_of_order.pop(name, None)
             self.open_by_flow[order.flow] -= 1
             if not self.open_by_flow[order.flow]:
                 del self.open_by_flow[order.flow]

@@ -26,6 +26,7 @@ class CatchUp:
         self.sent_all = False
         """From here on, facts go to the peer as they happen."""
         self.cold = restarted
+        """Whether both ends have restarted, so that both disks may be old."""
         self._book = book
         self._channel = channel
         self._save = save

@@ -11,8 +11,8 @@ class Order:
         "cancelled",
         "expires",
         "flow",
+        "hand_over_by",
         "left_at",
-        "limits",
         "name",
         "outcomes",
         "quiet_since",
@@ -34,7 +34,7 @@ class Order:
         self.stored = ticket.terms.mode == "keep"
         self.outcomes: dict[int, Outcomes] = {}
         """By commit stamp: this end's measurement results, until they are acknowledged."""
-        self.limits: dict[int, int] = {}
+        self.hand_over_by: dict[int, int] = {}
         """By commit stamp: the local time before which stored pairs may be handed over."""
         self.cancelled: Reason | None = None
         """Why this end has asked the lead to fail the order."""

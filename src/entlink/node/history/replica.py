@@ -29,6 +29,8 @@ from entlink.wire.records import (
 
 _Awaited = Known | Committed | Ended | Held | Retimed | Epoch
 """Someone is waiting for these to be safe, so they are synced at once."""
+_Followed = _Awaited | Decided
+"""Something happens when these become safe."""
 
 
 class _Facts:
@@ -37,8 +39,11 @@ class _Facts:
     __slots__ = ("awaited", "count", "here", "there", "unsafe")
 
     def __init__(self) -> None:
-        self.awaited = self.count = self.here = self.there = 0
-        self.unsafe: deque[tuple[int, _Awaited | Decided]] = deque()
+        self.count = self.here = self.there = 0
+        self.awaited = 0
+        """The count at the last fact that someone is waiting for."""
+        self.unsafe: deque[tuple[int, _Followed]] = deque()
+        """Each with the count at which it came."""
 
 
 class Replica:
@@ -54,9 +59,10 @@ class Replica:
         self.caught_up = False
         """Whether this end can answer for the link. Once true, it stays true."""
         self.unsynced = False
+        """Whether this session has facts that this end's disk lacks."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
-        self.leads_disk = False
+        self.send_before_sync = False
         """Whether the peer should hear something before this end's next sync."""
         self._channel = channel
         self._log = log
@@ -85,11 +91,12 @@ class Replica:
         return order
 
     def publish(self, fact: Fact, pace: Pace = Pace.URGENT) -> Order | None:
+        """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it."""
         if not (self.catch_up and self.catch_up.sent_all):
             return self.save(fact, urgent=isinstance(fact, _Awaited))
         self._channel.send(fact, pace)
         if isinstance(fact, Committed) and fact.commit.limit:
-            self.leads_disk = True
+            self.send_before_sync = True
         return self._take(fact, self._own)
 
     def receive(self, fact: Fact) -> Order | None:
@@ -109,11 +116,10 @@ class Replica:
         own.there, received.there = synced.received, synced.own
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
-    def newly_safe(self) -> Iterator[_Awaited | Decided]:
-        """The facts that have become safe, of the kinds for which it matters."""
+    def newly_safe(self) -> Iterator[_Followed]:
         for facts in (self._own, self._received):
             unsafe = facts.unsafe
-            while unsafe and facts.here >= unsafe[0][0] <= facts.there:
+            while unsafe and unsafe[0][0] <= facts.here and unsafe[0][0] <= facts.there:
                 _, fact = unsafe.popleft()
                 if isinstance(fact, Committed):
                     self.safe_stamp = fact.commit.stamp
@@ -135,12 +141,9 @@ class Replica:
         facts.count += 1
         self.unsynced = True
         awaited = False
-        if isinstance(fact, Decided):
+        if isinstance(fact, _Followed):
             facts.unsafe.append((facts.count, fact))
-            awaited = fact.hurry
-        elif isinstance(fact, _Awaited):
-            facts.unsafe.append((facts.count, fact))
-            awaited = True
+            awaited = not isinstance(fact, Decided) or fact.hurry
         if awaited:
             facts.awaited, self.awaits_peer = facts.count, True
         return self.save(fact, urgent=awaited)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Lost
 from entlink.model.physics import Basis
 from entlink.wire.records import (
+    RECEIVER,
     Accepted,
     Acked,
     Change,
@@ -30,7 +31,7 @@ def apply(record: Record, change: Change) -> None:
     match change:
         case Acked(_, side, cursor):
             requester, receiver = record.cursors
-            if side:
+            if side == RECEIVER:
                 record.cursors = (requester, _join_cursors(receiver, cursor))
             else:
                 record.cursors = (_join_cursors(requester, cursor), receiver)
@@ -89,13 +90,13 @@ def missing(record: Record) -> int:
 def _covered(runs: Iterable[Lost]) -> int:
     total = reach = 0
     for run in sorted(runs):
-        end = run.position + run.count
-        total += max(0, end - max(reach, run.position))
-        reach = max(reach, end)
+        total += max(0, run.end - max(reach, run.position))
+        reach = max(reach, run.end)
     return total
 
 
 def _trim(record: Record) -> None:
+    """Forget the commits that both applications have acknowledged."""
     done = acknowledged(record)
     if record.commits and record.commits[0].end <= done:
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
@@ -115,5 +116,6 @@ def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:
+    """If the copies differ, either will do, so long as both ends choose the same."""
     copies = [r.receiver_bases for r in (newer, older) if r.receiver_bases is not None]
     return max(copies, key=repr, default=None)

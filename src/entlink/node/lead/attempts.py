@@ -28,7 +28,7 @@ class Attempts:
         """Successes heard of, by stream."""
         self.renew_at = NEVER
         self._end = end
-        self._stored = 0
+        self._stored = 0  # pairs heralded so far
         self._heard_until = 0
         self._unheeded = False
         self._arm = Arm(Plan(epoch.number, epoch.nonce, 0, 0, 0, ()))
@@ -57,8 +57,8 @@ class Attempts:
 
     def arm(self, decision: Decision, now: int, local_now: int) -> None:
         """Arm both ends, if the decision asks for anything that the present plan does not do."""
-        old, plan = self._arm, self._arm.plan
         self._heard_until = self.heard_until(now)
+        old, plan = self._arm, self._arm.plan
         keep_until = self._keep_until(decision.stock)
         earlier = {stream.stream: stream for stream in plan.streams}
         streams = tuple([self._stream(share, earlier) for share in decision.shares])
@@ -85,6 +85,7 @@ class Attempts:
             self._end.hardware.arm(arm, local_now)
 
     def _keep_until(self, stock: int) -> int:
+        """The count of stored pairs at which the hardware should stop, to have `stock` spare."""
         if stock >= self._end.config.calibration.qubits:
             return NEVER
         wanted = self._stored + stock - len(self.spare)

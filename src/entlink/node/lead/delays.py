@@ -12,6 +12,8 @@ _MARGIN_NS = MS
 _FAULT_NS = 15 * MS
 """A longer sample shows a fault on its link, and says nothing of the others."""
 _UNKNOWN_OVERHEAD_NS = (700 * US, 1500 * US)
+_IN_TURN_SCALE = 0.7
+"""How long two syncs at once take, as a share of two in turn."""
 
 
 class Delays:
@@ -22,7 +24,7 @@ class Delays:
 
     def decided(self, stamp: int, now: int, *, both_at_once: bool) -> None:
         """Only a stored commit is synced at both ends at once. The rest take longer than one."""
-        self._started.append((stamp, now, 1 if both_at_once else 0.7))
+        self._started.append((stamp, now, 1 if both_at_once else _IN_TURN_SCALE))
 
     def safe_through(self, stamp: int, rtt_ns: int, now: int) -> None:
         while self._started and self._started[0][0] <= stamp:
@@ -35,7 +37,8 @@ class Delays:
 
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
         """The usual hand-over time, and nearly the slowest."""
-        node = self._strain.overhead.summary(now) or _UNKNOWN_OVERHEAD_NS
-        usual, slow = self._link.summary(now) or node
+        node_usual, node_slow = self._strain.overhead.summary(now) or _UNKNOWN_OVERHEAD_NS
+        usual, slow = self._link.summary(now) or (node_usual, node_slow)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
-        return fixed_ns + usual, fixed_ns + max(slow, node[1], usual + rtt_ns // 2) + _MARGIN_NS
+        slow = max(slow, node_slow, usual + rtt_ns // 2)
+        return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS

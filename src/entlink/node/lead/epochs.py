@@ -31,6 +31,7 @@ class Epochs:
         self.follower, self.active, self._current = Condition(0, None), False, None
 
     def open_if_due(self) -> bool:
+        """Returns whether it opened one."""
         end = self._end
         catch_up = end.replica.catch_up
         if catch_up is None or not catch_up.done:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from random import Random
 
+from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MS
 from entlink.node.end import End
@@ -43,7 +44,7 @@ class Lead:
         self._policy = policy
         self._random = Random(random_bytes(8))
         self._end = end
-        self._lit = True
+        self._lit = True  # the fibre
         self._unattended: set[str] = set()  # by the follower's applications
         self._waste = Waste()
 
@@ -81,8 +82,9 @@ class Lead:
         self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain))
 
     def answer(self, request: Request, now: int) -> Quote:
+        """Admit an order, or quote it, or say why not."""
         end, book, name = self._end, self._end.book, request.ticket.name
-        flow = name.rpartition("/")[0]
+        flow = flow_of(name)
         if request.holder is not None:
             if is_hurried(request.ticket.terms, end.config.calibration) and end.strain.sheds(now):
                 return refusal(Reason.OVERLOADED)
@@ -110,9 +112,7 @@ class Lead:
                 self.epochs.follower = message
                 self.reconsider_epoch()
             case Attendance(names, present):
-                for order in filter(None, map(end.book.open.get, names)):
-                    (self._unattended.discard if present else self._unattended.add)(order.name)
-                    end.replica.touched[order] = None
+                self._note_attendance(names, present=present)
             case Cancel(name, reason) if self.epochs.active and name in end.book.open:
                 self.epochs.end(end.book.open[name], reason)
             case TakeOver(name, client) if self.epochs.active and name in end.book.open:
@@ -145,13 +145,24 @@ class Lead:
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them."""
-        for order in list(self._end.book.open.values()) if self.epochs.active else ():
+        if not self.epochs.active:
+            return
+        short_ns, long_ns = sorted((LINGER_NS, retention_ns))
+        for order in list(self._end.book.open.values()):
             record = order.record
-            unreported = rules.acknowledged(record) < record.committed
-            linger_ns = (max if unreported else min)(LINGER_NS, retention_ns)
+            linger_ns = long_ns if rules.acknowledged(record) < record.committed else short_ns
             lingered = order.quiet_since is not None and now - order.quiet_since >= linger_ns
             if lingered and (record.verdict or (record.failure and not record.doubted)):
                 self._file(order)
+
+    def _note_attendance(self, names: list[str], *, present: bool) -> None:
+        for name in names:
+            if order := self._end.book.open.get(name):
+                self._end.replica.touched[order] = None
+                if present:
+                    self._unattended.discard(name)
+                else:
+                    self._unattended.add(name)
 
     def _end_if_over(self, order: Order) -> None:
         record = order.record

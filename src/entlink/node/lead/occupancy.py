@@ -6,10 +6,13 @@ from entlink.model.time import MS, US
 
 _RELEASE_NS = 300 * US
 """From an application's release until its qubit attempts again."""
+_SURPRISE_NS = 5 * MS
 
 
 @dataclass(slots=True)
 class _Held:
+    """One commit's qubits, and which ends still hold them."""
+
     count: int
     free_at: int
     here: bool = True
@@ -30,14 +33,17 @@ class Occupancy:
         held = self._held.get(stamp)
         if held is None:
             return False
-        held.here &= not here
-        held.there &= here
+        if here:
+            held.here = False
+        else:
+            held.there = False
         if held.here or (held.there and now < held.free_at):
             return False
         del self._held[stamp]
-        return abs(now - held.free_at) > 5 * MS
+        return abs(now - held.free_at) > _SURPRISE_NS
 
     def forecast(self, now: int) -> list[tuple[int, int]]:
+        """When qubits will be free, and how many."""
         forecast = []
         for stamp, held in list(self._held.items()):
             if now < held.free_at:

@@ -4,6 +4,7 @@ A herald only names a pair. A commit made here is the one thing that gives a pai
 the ends cannot file it differently, whatever is lost on the way.
 """
 
+from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.node.end import End
@@ -22,6 +23,7 @@ from entlink.wire.records import Commit, Committed, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Measured, Stored
 
 _UNHEARD_NS = 100 * MS
+"""A follower that has been quiet for this long may be gone."""
 
 
 class Queue:
@@ -131,13 +133,14 @@ class Queue:
             return False
         if is_silent(end.peer, now):
             return True
+        if not self._jobs or now - end.peer.heard_at <= _UNHEARD_NS:
+            return False
         life_ns = end.config.calibration.life_ns
-        can_wait = now - end.peer.heard_at > _UNHEARD_NS and all(
-            life_ns(job.terms.min_fidelity) > HANDOVER_LIMIT_NS for job in self._jobs.values()
-        )
-        if can_wait and self._jobs and not end.peer.waiting_ns(now):
+        if any(life_ns(job.terms.min_fidelity) <= HANDOVER_LIMIT_NS for job in self._jobs.values()):
+            return False
+        if not end.peer.waiting_ns(now):
             end.peer.probe()
-        return can_wait and bool(self._jobs)
+        return True
 
     def _carry_out(self, decision: Decision, view: View, now: int) -> int:
         """Returns when to decide again."""
@@ -202,7 +205,6 @@ class Queue:
 
 
 def _job(ticket: Ticket, deadline: int) -> Job:
-    terms = ticket.terms
-    flow = ticket.name.rpartition("/")[0]
+    name, terms = ticket.name, ticket.terms
     credit = min(terms.pairs, WINDOW[terms.mode])
-    return Job(ticket.name, flow, ticket.weight, terms, deadline, terms.pairs, credit)
+    return Job(name, flow_of(name), ticket.weight, terms, deadline, terms.pairs, credit)

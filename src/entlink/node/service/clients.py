@@ -14,9 +14,10 @@ class Clients:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
         self.connections: dict[int, Connection] = {}
-        self.strangers: dict[Connection, int] = {}  # and when they must have said hello
-        self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self.strangers: dict[Connection, int] = {}
+        """Those that have yet to say `hello`, and by when they must."""
         self.outbox: dict[Connection, list[Event]] = {}
+        self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
 
     def open(self, number: int, now: int) -> None:
         connection = self.connections[number] = Connection(number, self.outbox, now)
@@ -32,12 +33,11 @@ class Clients:
 
     def greet(self, connection: Connection, hello: Request) -> Connection | None:
         """Returns the same client's earlier connection, which this one replaces."""
-        digest = sha256(hello.token.encode()).digest() if isinstance(hello, Hello) else b""
         if not isinstance(hello, Hello):
             connection.reject(Error("denied", "the first request must be `hello`"))
         elif hello.version != VERSION:
             connection.reject(Error("version", f"this node speaks version {VERSION}"))
-        elif not self._admits(hello.app, digest):
+        elif not self._admits(hello.app, digest := sha256(hello.token.encode()).digest()):
             connection.reject(Error("denied", "wrong application or token for this node"))
         else:
             return self._welcome(connection, hello, digest)

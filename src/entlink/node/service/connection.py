@@ -25,6 +25,7 @@ class Connection:
         self.clock = RemoteClock()
         self.heard_at = now
         self.pinged = False
+        """Since it was last heard from."""
         self.owes_pong = False
         self.closed = False
         self.acceptance: Accept | None = None
@@ -36,7 +37,7 @@ class Connection:
         self._accepts: dict[str, bool] = {}  # by sender
         self._outbox = outbox
         self._partial = b""
-        self._paid_until = now
+        self._paid_until = now  # each request costs time, of which it may owe a second
 
     def send(self, event: Event) -> None:
         if not self.closed:

@@ -16,7 +16,7 @@ def permit(end: End, order: Order, commit: Commit) -> None:
     catching up is never permitted, and is reported lost.
     """
     if commit.stamp in end.memory.holds:
-        order.limits[commit.stamp] = end.clock.local_before(commit.limit)
+        order.hand_over_by[commit.stamp] = end.clock.local_before(commit.limit)
 
 
 def pairs_for(
@@ -31,14 +31,14 @@ def pairs_for(
     if not order.stored:
         return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
-    limit = order.limits.get(commit.stamp, now)
+    limit = order.hand_over_by.get(commit.stamp, now)
     if limit <= now or not end.clock.known:
         end.memory.abandon(commit)
         return LostPairs(*pairs)
     if (now - connection.heard_at) * MAX_DRIFT > (limit - now) / 2:
         connection.ping()  # its clock may have drifted through most of the time that is left
         return None
-    del order.limits[commit.stamp]  # a qubit is handed over once
+    del order.hand_over_by[commit.stamp]  # a qubit is handed over once
     calibration, client_clock = end.config.calibration, connection.clock
     born = [client_clock.at_least(end.clock.local_before(at)) for at in commit.attempts[skip:]]
     life_ns = int(calibration.life_ns(order.record.ticket.terms.min_fidelity) * (1 - MAX_DRIFT))

@@ -21,11 +21,12 @@ _MAX_PAIR_ID_LENGTH = 200
 class Progress:
     def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
         self.caught_up_at = 0
+        self.claims: dict[str, tuple[Connection, client.Resume]] = {}
+        """By order, the resumptions that are yet to be answered."""
         self._end = end
         self._readers = readers
         self._tally = tally
-        self.claims: dict[str, tuple[Connection, client.Resume]] = {}  # take-overs under way
-        self._unrecorded: dict[str, tuple[Connection, Decided]] = {}
+        self._unrecorded: dict[str, tuple[Connection, Decided]] = {}  # verdicts not yet safe
 
     def acknowledge(self, order: Order, through: int, lost: tuple[Lost, ...]) -> None:
         end, record, old = self._end, order.record, order.cursor
@@ -34,9 +35,10 @@ class Progress:
             return
         lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
         lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
-        for commit in record.commits if lost else ():
-            if any(run.position <= commit.position < run.position + run.count for run in lost):
-                end.memory.abandon(commit)
+        if lost:
+            for commit in record.commits:
+                if any(run.position <= commit.position < run.end for run in lost):
+                    end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
         end.replica.publish(Acked(order.name, order.side, Cursor(through, lost)), pace)
 
@@ -84,6 +86,7 @@ class Progress:
     def decide(
         self, order: Order, connection: Connection, request: client.Verdict, now: int
     ) -> None:
+        """Record the holder's verdict."""
         end, record = self._end, order.record
         sealed = record.ended and record.failure is None
         if request.outcome == "fulfilled" and not (sealed or record.doubted):
@@ -108,11 +111,13 @@ class Progress:
             connection.send(client.Recorded(decided.name))
 
     def ask_again(self, *, new_session: bool) -> None:
+        """A new epoch is safe: repeat what the lead may have ignored, or the peer missed."""
         end = self._end
         for name, (connection, _) in self.claims.items():
             end.to_lead.append(TakeOver(name, connection.client))
-        for _, decided in self._unrecorded.values() if new_session else ():
-            end.replica.publish(decided)
+        if new_session:
+            for _, decided in self._unrecorded.values():
+                end.replica.publish(decided)
 
     def note_missing_verdicts(self, now: int) -> None:
         """Where only a holder that is gone could know the outcome, say that nobody does."""
@@ -142,5 +147,5 @@ class Progress:
 def _is_new(run: Lost, acknowledged: int, through: int, committed: int) -> bool:
     """Pairs that have been acknowledged as received cannot be called lost afterwards."""
     well_formed = max(len(run.first_pair), len(run.last_pair)) <= _MAX_PAIR_ID_LENGTH
-    end = run.position + run.count
-    return well_formed and 0 <= run.position < min(through, end) and acknowledged < end <= committed
+    starts_in_range = 0 <= run.position < min(through, run.end)
+    return well_formed and starts_in_range and acknowledged < run.end <= committed

@@ -1,5 +1,6 @@
 """The connections that read one link's orders, and what each has been told so far."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from entlink.model.orders import Lost, Reason
@@ -23,6 +24,7 @@ _STALE_CLOCK_NS = 2 * SECOND
 class _Reader:
     connection: Connection
     sent: int
+    """The position of the next pair to send."""
     announced: bool
     void: tuple[Lost, ...] = ()
     concluded: bool = False
@@ -57,17 +59,19 @@ class Readers:
         self._end.replica.touched[order] = None
         is_new = order.record.opened > self._end.replica.safe_stamp and not order.left_at
         if not is_new:  # a new one counts as attended
-            self.report_attendance(order)
+            self.report_attendance([order])
 
     def detach(self, order: Order, now: int) -> None:
         self._unlink(order.name)
         order.left_at = now
         self._end.replica.touched[order] = None
-        self.report_attendance(order)
+        self.report_attendance([order])
 
-    def report_attendance(self, *orders: Order) -> None:
+    def report_attendance(self, orders: Collection[Order]) -> None:
         """The lead makes no pairs for an application that is not there to get them."""
-        for present in (True, False) if not self._end.leads else ():
+        if self._end.leads:
+            return
+        for present in (True, False):
             names = [o.name for o in orders if (o in self) == present and not o.record.ended]
             if names:
                 self._end.to_lead.append(Attendance(names, present))
@@ -78,9 +82,8 @@ class Readers:
         if reader is None:
             return False
         record = order.record
-        if (reader.announced or self._announce(order, reader, now)) and (
-            reader.sent >= record.committed or self._send_pairs(order, reader, now)
-        ):
+        announced = reader.announced or self._announce(order, reader, now)
+        if announced and (reader.sent >= record.committed or self._send_pairs(order, reader, now)):
             if (void := record.cursors[1 - order.side].lost) != reader.void:
                 reader.void = void
                 reader.connection.send(client.Void(order.name, void))
@@ -91,6 +94,7 @@ class Readers:
         return order.name in self._readers
 
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
+        """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection
         if record.opened > replica.safe_stamp:
             return False
@@ -127,10 +131,12 @@ class Readers:
                     return False
                 reader.connection.send(pairs)
                 reader.sent = commit.end
-                self._tally.counters["pairs"] += len(pairs.seqs) * (order.side == REQUESTER)
+                # Each pair is counted at one end only.
+                self._tally.counters["pairs"] += len(pairs.seqs) if order.side == REQUESTER else 0
         return True
 
     def _conclude(self, order: Order, reader: _Reader) -> None:
+        """Tell a holder what it needs for its verdict, and any other reader the outcome."""
         record, connection = order.record, reader.connection
         event: client.Complete | client.Ended
         if order.side == RECEIVER or record.holder != connection.client:
@@ -140,7 +146,7 @@ class Readers:
             event = client.Ended(order.name, state, reason, record.committed)
         elif record.verdict and record.verdict.state != "unconfirmed":
             return  # the holder has spoken
-        elif reason := record.failure or self._advice(order):
+        elif reason := record.failure or _reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
         elif order.far_cursor.through >= record.committed:
             event = client.Complete(order.name, record.committed)
@@ -150,14 +156,14 @@ class Readers:
         connection.incoming.discard(order.name)
         connection.send(event)
 
-    @staticmethod
-    def _advice(order: Order) -> Reason | None:
-        """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
-        if order.stored and (order.cursor.lost or order.far_cursor.lost):
-            return Reason.HANDOVER_MISSED
-        return order.cancelled if order.far_cursor.through < order.record.committed else None
-
     def _unlink(self, name: str) -> None:
         if reader := self._readers.pop(name, None):
             reader.connection.reading.pop(name, None)
             reader.connection.incoming.discard(name)
+
+
+def _reason_to_give_up(order: Order) -> Reason | None:
+    """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
+    if order.stored and (order.cursor.lost or order.far_cursor.lost):
+        return Reason.HANDOVER_MISSED
+    return order.cancelled if order.far_cursor.through < order.record.committed else None

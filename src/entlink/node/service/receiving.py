@@ -1,14 +1,19 @@
 """Finding a receiving application for the orders that come over one link."""
 
+from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER, SECOND
 from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.service.clients import Clients
 from entlink.node.service.readers import Readers
+from entlink.node.strain import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted
+
+_ADMITTED_PATIENCE = 0.1
+"""The lead has already stated the chance, so a deadline under a second can spare very little."""
 
 
 class Receiving:
@@ -20,10 +25,9 @@ class Receiving:
     def objection(self, request: Request) -> Reason | None:
         """Why this end's receiver would not take the order. It saves admitting one in vain."""
         ticket = request.ticket
-        flow = ticket.name.rpartition("/")[0]
-        if request.holder is None or not flow.startswith(f"{self._end.config.peer}/"):
+        if request.holder is None or origin_of(ticket.name) != self._end.config.peer:
             return None
-        receiver = self._clients.receiver(ticket.receiver, flow, ticket.terms)
+        receiver = self._clients.receiver(ticket.receiver, flow_of(ticket.name), ticket.terms)
         return receiver if isinstance(receiver, Reason) else None
 
     def review(self, order: Order, now: int) -> None:
@@ -46,9 +50,10 @@ class Receiving:
             self._readers.attach(order, receiver)
 
     def _has_turn(self, order: Order, now: int) -> bool:
+        """Whether the order's turn at this node has come. If it will, it is reviewed then."""
         end, terms = self._end, order.record.ticket.terms
-        # The lead has already stated the chance, so a short deadline can spare very little.
-        turn_at = end.turn(terms, 0.4 if terms.deadline_ns >= SECOND else 0.1, now)
+        patience = PATIENCE if terms.deadline_ns >= SECOND else _ADMITTED_PATIENCE
+        turn_at = end.book_turn(terms, patience, now)
         if turn_at is None:
             end.cancel(order, Reason.OVERLOADED)
         elif turn_at > now:
@@ -58,11 +63,12 @@ class Receiving:
     def adopt_orphans(self, left_before: int = NEVER) -> None:
         """Give the orders that nobody is reading to a client of their receiver."""
         for order in self._end.book.open.values():
+            if order.side != RECEIVER:
+                continue
             record = order.record
-            if order.side == RECEIVER and record.receiver_bases is None:
-                self._end.replica.touched[order] = None
             unfinished = not record.ended or order.cursor.through < record.committed
-            orphan = order.side == RECEIVER and record.receiver_bases and order not in self._readers
-            if orphan and unfinished and order.left_at < left_before:
-                for connection in self._clients.accepting(order.app, order.flow)[-1:]:
-                    self._readers.attach(order, connection)
+            orphan = unfinished and order not in self._readers and order.left_at < left_before
+            if record.receiver_bases is None:
+                self._end.replica.touched[order] = None  # its review looks for a receiver
+            elif orphan and (accepting := self._clients.accepting(order.app, order.flow)):
+                self._readers.attach(order, accepting[-1])

@@ -7,7 +7,7 @@ from msgspec import Struct
 from entlink.audit import records
 from entlink.audit.report import Report
 from entlink.client.order import Order
-from entlink.model.names import link_name, order_name, pair_id
+from entlink.model.names import link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS
@@ -103,7 +103,7 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
     for born in cluster.truth:
         if isinstance(born, records.Born):
             pair = pair_id(born.prefix, born.seq)
-            link, seen = cluster.links[pair.partition("/")[0]], bits.get(pair, ())
+            link, seen = cluster.links[link_of(pair)], bits.get(pair, ())
             perfect = link.decay_ms == PERFECT_DECAY_MS
             if perfect and len(seen) == 2 and seen[0] ^ seen[1] != born.bell >> 1:
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")

@@ -1,0 +1,1 @@
+"""Where clients' requests arrive: who may ask what, and which link each concerns."""

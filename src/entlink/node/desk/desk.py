@@ -1,0 +1,189 @@
+"""Checks each request of a client, and takes it to the link that it concerns."""
+
+import math
+from collections.abc import Iterable
+
+from entlink.model.names import link_name, link_of, order_name
+from entlink.model.orders import Reason
+from entlink.model.physics import Basis
+from entlink.node.desk import reports
+from entlink.node.desk.console import Console
+from entlink.node.desk.look_up import look_up
+from entlink.node.desk.ordering import Ordering
+from entlink.node.desk.parking import FollowUp, Parking, must_wait
+from entlink.node.history.order import Order
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.node.service.clients import Clients
+from entlink.node.service.connection import Connection
+from entlink.wire import client_messages as client
+from entlink.wire.records import REQUESTER
+
+
+class Desk:
+    def __init__(self, links: Links, clients: Clients, console: Console) -> None:
+        self.parking = Parking()
+        self._node = clients.config.name
+        self._links = links
+        self._clients = clients
+        self._console = console
+        self._ordering = Ordering(links, clients)
+
+    def handle(self, connection: Connection, request: client.Request, now: int) -> None:
+        if not connection.app:
+            if replaced := self._clients.greet(connection, request):
+                self.hang_up(replaced, now)
+            return
+        match request:
+            case client.Ack() | client.Verdict() | client.Resume() | client.Cancel():
+                self._follow_up(connection, request, now)
+            case client.Release(pairs=pairs):
+                for name, group in _by_link(pairs).items():
+                    if link := self._links.use(name):
+                        link.end.memory.release(connection.app, group, now)
+            case client.Order():
+                self._order(connection, request, now)
+            case client.Pong():
+                self._pong(connection)
+            case client.Operate():
+                self._operate(connection, request)
+            case client.GetQuote():
+                self._ordering.quote(connection, request, now)
+            case client.LookUp():
+                connection.send(look_up(self._links, self._clients, connection, request, now))
+            case client.Accept():
+                self._accept(connection, request)
+            case client.GetLinks():
+                neighbours = [reports.neighbour(link, now) for link in self._links]
+                connection.send(client.Links(request.ref, neighbours))
+            case client.Inspect() | client.Drain():
+                self._console.handle(connection, request, now)
+            case client.Hello():
+                connection.reject(client.Error("invalid", "`hello` comes only once"))
+
+    def unpark(self, link: Link, now: int) -> None:
+        """Handle the requests that were waiting for this link, if they need wait no longer."""
+        for connection, request in self.parking.take_ready(link):
+            self.handle(connection, request, now)
+
+    def hang_up(self, connection: Connection, now: int) -> None:
+        """The orders of a closed connection wait for their clients to come back."""
+        for link, order in self._orders_read_by(connection):
+            link.readers.detach(order, now)
+        self.parking.forget(connection)
+
+    def _order(self, connection: Connection, request: client.Order, now: int) -> None:
+        if not _check_bases(connection, request.bases, None):
+            return
+        name = order_name(self._node, connection.app, request.id)
+        link = self._links.use(link_name(self._node, request.peer))
+        is_retry = request.submitted < connection.greeted_at
+        if link and is_retry and not link.end.replica.caught_up:
+            # An earlier process of this node may have admitted it.
+            self.parking.park(name, link, connection, request)
+        else:
+            self._ordering.place(name, link, connection, request, now)
+
+    def _follow_up(self, connection: Connection, request: FollowUp, now: int) -> None:
+        name = request.order
+        if isinstance(request, client.Resume | client.Verdict):
+            link = self._links.use(link_name(self._node, request.peer))
+        else:
+            parked = self.parking.orders.get(name)
+            link = parked.link if parked else self._links.of_order(name)
+            if link is None and isinstance(request, client.Cancel):
+                link = next((each for each in self._links if name in each.placing.asked), None)
+        if link and must_wait(link, name):
+            self.parking.park(name, link, connection, request)
+            return
+
+        order = link.end.book.find(name) if link else None
+        if link is None or order is None or not self._may(connection, order, request):
+            _answer_unknown(connection, request)
+            return
+        match request:
+            case client.Ack():
+                link.progress.acknowledge(order, request.through, request.lost)
+            case client.Verdict():
+                link.progress.decide(order, connection, request, now)
+            case client.Resume():
+                link.progress.resume(order, connection, request, now)
+            case client.Cancel():
+                link.end.cancel(order, Reason.CANCELLED)
+                connection.send(client.Ok(request.ref))
+
+    def _may(self, connection: Connection, order: Order, request: FollowUp) -> bool:
+        own = order.app == connection.app
+        if isinstance(request, client.Cancel):
+            return own or self._clients.is_operator(connection)
+        if isinstance(request, client.Verdict):
+            return own and order.side == REQUESTER and order.record.holder == connection.client
+        return own
+
+    def _pong(self, connection: Connection) -> None:
+        """Hand-overs may have been waiting for it, but only if it was asked for."""
+        if connection.owes_pong:
+            connection.owes_pong = False
+            for link, order in self._orders_read_by(connection):
+                link.end.replica.touched[order] = None
+
+    def _orders_read_by(self, connection: Connection) -> list[tuple[Link, Order]]:
+        return [
+            (link, order)
+            for name, link_of_order in connection.reading.items()
+            if (link := self._links.use(link_of_order)) and (order := link.end.book.open.get(name))
+        ]
+
+    def _accept(self, connection: Connection, request: client.Accept) -> None:
+        if not _check_bases(connection, request.bases, request.ref):
+            return
+        connection.accept(request)
+        connection.send(client.Ok(request.ref))
+        for link in self._links:
+            if link.end.book.open and link.end.replica.caught_up:
+                self._links.stirred[link] = None
+                link.receiving.adopt_orphans()
+
+    def _operate(self, connection: Connection, request: client.Operate) -> None:
+        ref = request.ref
+        name, *others = _by_link(action.pair for action in request.actions)
+        if others:
+            connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
+        elif (link := self._links.use(name)) is None:
+            connection.send(client.Results(ref, [None] * len(request.actions)))
+        elif not link.end.memory.operate(
+            (connection.app, connection.client, ref),
+            request.actions,
+            lambda results: connection.send(client.Results(ref, results)),
+        ):
+            connection.send(client.Error("busy", "the device has too many actions waiting", ref))
+
+
+def _by_link(pairs: Iterable[str]) -> dict[str, list[str]]:
+    groups: dict[str, list[str]] = {}
+    for pair in pairs:
+        groups.setdefault(link_of(pair), []).append(pair)
+    return groups
+
+
+def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | None) -> bool:
+    """Whether they are valid. If not, the client is told; with no `ref` to answer, by closing."""
+    if all(basis.weight > 0 for basis in bases) and math.isfinite(sum(b.weight for b in bases)):
+        return True
+    error = client.Error("invalid", "each basis needs a positive, finite weight", ref)
+    if ref is None:
+        connection.reject(error)
+    else:
+        connection.send(error)
+    return False
+
+
+def _answer_unknown(connection: Connection, request: FollowUp) -> None:
+    """Another application's order gets the same answers as one that does not exist."""
+    match request:
+        case client.Resume():
+            connection.send(client.Status(request.order, "unknown"))
+        case client.Verdict():
+            connection.send(client.Recorded(request.order))
+        case client.Cancel():
+            connection.send(client.Error("invalid", "there is no such order here", request.ref))

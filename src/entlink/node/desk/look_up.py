@@ -1,0 +1,30 @@
+"""What became of an order. Only its application at this end, or an operator, is told."""
+
+from entlink.model.names import flow_of, origin_of
+from entlink.node.links import Links
+from entlink.node.service.clients import Clients
+from entlink.node.service.connection import Connection
+from entlink.node.service.status import status
+from entlink.wire.client_messages import LookUp, Status
+
+
+def look_up(
+    links: Links, clients: Clients, connection: Connection, request: LookUp, now: int
+) -> Status:
+    name, ref, node = request.order, request.ref, clients.config.name
+    operator = clients.is_operator(connection)
+    if (link := links.of_order(name)) and link.end.replica.caught_up:
+        order = link.end.book.find(name)
+        if order and (operator or order.app == connection.app):
+            return status(link.end, order, now, ref=ref)
+        return Status(name, "unknown", ref)
+
+    possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
+    caught_up = [link for link in possible if link.end.replica.caught_up]
+    if operator or flow_of(name) == f"{node}/{connection.app}":
+        for link in caught_up:
+            if name in link.tally.refusals and name not in link.placing.asked:
+                ticket, quote = link.tally.refusals[name]
+                peer = link.end.config.peer
+                return Status(name, "unknown", ref, peer=peer, terms=ticket.terms, refusal=quote)
+    return Status(name, "unknown" if caught_up == possible else "catching_up", ref)

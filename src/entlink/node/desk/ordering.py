@@ -1,0 +1,84 @@
+"""New orders and quotes: answered at once if this end can, or else put to the link's lead."""
+
+from entlink.model.names import link_name, order_name
+from entlink.model.orders import Reason, Terms
+from entlink.model.physics import Basis
+from entlink.node.history.order import Order
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.node.refusals import refusal
+from entlink.node.service.clients import Clients
+from entlink.node.service.connection import Connection
+from entlink.node.service.status import status
+from entlink.wire import client_messages as client
+from entlink.wire.peer_messages import Request
+from entlink.wire.records import Ticket
+
+
+class Ordering:
+    def __init__(self, links: Links, clients: Clients) -> None:
+        self._node = clients.config.name
+        self._links = links
+        self._clients = clients
+        self._quotes = 0
+
+    def place(
+        self, name: str, link: Link | None, connection: Connection, request: client.Order, now: int
+    ) -> None:
+        if link is None:
+            connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
+            return
+        ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
+        used_on = self._links.of_order(name)
+        if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
+            _place_again(link, order, connection, ticket, now)
+        elif used_on is not None and used_on is not link:
+            connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+        elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
+            link.tally.refuse(connection, ticket, refusal(reason), now)
+        else:
+            deadline = _deadline(link, connection, request.terms, request.submitted)
+            link.placing.ask(Request(ticket, deadline, connection.client), connection, None, now)
+
+    def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
+        link = self._links.use(link_name(self._node, request.peer))
+        if link is None:
+            connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
+        elif reason := link.readiness.trouble(now):
+            connection.send(client.Quoted(request.ref, refusal(reason)))
+        else:
+            self._quotes += 1
+            name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
+            ticket = self._ticket(name, connection, request.terms, "", ())
+            deadline = _deadline(link, connection, request.terms, request.now)
+            link.placing.ask(Request(ticket, deadline, None), connection, request.ref, now)
+
+    def _ticket(
+        self,
+        name: str,
+        connection: Connection,
+        terms: Terms,
+        receiver: str,
+        bases: tuple[Basis, ...],
+    ) -> Ticket:
+        weight = self._clients.config.applications[connection.app].weight
+        return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
+
+
+def _place_again(
+    link: Link, order: Order, connection: Connection, ticket: Ticket, now: int
+) -> None:
+    """The link already has an order of this name."""
+    placed = order.record.ticket
+    if (placed.receiver, placed.terms) != (ticket.receiver, ticket.terms):
+        connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
+    elif order.record.holder != connection.client:
+        connection.send(status(link.end, order, now))
+    else:
+        link.placing.reconnect(order, connection)
+
+
+def _deadline(link: Link, connection: Connection, terms: Terms, submitted: int) -> int:
+    """When the client will give up, on the link's clock."""
+    gives_up = submitted + terms.deadline_ns - terms.verdict_margin_ns
+    return link.end.clock.at_least(connection.clock.local_after(gives_up))

@@ -1,0 +1,49 @@
+"""Requests about an order that its link cannot answer for yet."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from entlink.node.limits import MAX_PARKED
+from entlink.node.link import Link
+from entlink.node.service.connection import Connection
+from entlink.wire import client_messages as client
+
+FollowUp = client.Ack | client.Resume | client.Verdict | client.Cancel
+_Request = client.Order | FollowUp
+
+
+def must_wait(link: Link, name: str) -> bool:
+    unanswered = name in link.placing.asked and name not in link.end.book.open
+    return unanswered or not link.end.replica.caught_up
+
+
+class _Parked(NamedTuple):
+    link: Link
+    requests: list[tuple[Connection, _Request]]
+
+
+class Parking:
+    def __init__(self) -> None:
+        self.orders: dict[str, _Parked] = {}
+
+    def park(self, name: str, link: Link, connection: Connection, request: _Request) -> None:
+        self.orders.setdefault(name, _Parked(link, [])).requests.append((connection, request))
+        connection.parked += 1
+        if connection.parked > MAX_PARKED:
+            connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
+
+    def take_ready(self, link: Link) -> Iterator[tuple[Connection, _Request]]:
+        for name, parked in list(self.orders.items()):
+            if parked.link is link and not must_wait(link, name):
+                del self.orders[name]
+                for connection, request in parked.requests:
+                    connection.parked -= 1
+                    yield connection, request
+
+    def forget(self, connection: Connection) -> None:
+        if not connection.parked:
+            return
+        for name, (_, requests) in list(self.orders.items()):
+            requests[:] = [(sender, each) for sender, each in requests if sender is not connection]
+            if not requests:
+                del self.orders[name]
