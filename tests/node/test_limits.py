@@ -101,6 +101,13 @@ def test_an_order_has_a_largest_size(client, fields):
     assert_closed_with(client, "malformed")
 
 
+def test_a_link_queues_at_most_128_orders(cluster):
+    orders = [cluster.app("a").order("b", key(2000, WEEK_MS)) for _ in range(129)]
+    cluster.run(1)
+    reasons = [order.declined and order.declined.reason for order in orders]
+    assert reasons == [None] * 128 + [Reason.TOO_MANY_ORDERS]
+
+
 def test_open_orders_are_limited_for_an_application_and_for_the_link(cluster, monkeypatch):
     monkeypatch.setattr(lead, "MAX_OPEN_PER_APPLICATION", 4)
     monkeypatch.setattr(lead, "MAX_OPEN_PER_LINK", 6)
