@@ -14,9 +14,10 @@ trip and independent losses.
 | Twice, acknowledged at once | 4 | 3.02 |
 
 An order crosses the network several times, so 1% late on each crossing would own the p99. The
-copy follows the original at once and is dropped by its number before decryption. Both ways are
-kept, as `Pace.ONCE` and `Pace.URGENT`, because only the sender knows what lateness costs. Losses
-that come in bursts would take both copies, and then the 4 ms retransmission is the floor.
+copy follows the original at once and is dropped by its number before decryption. The sender
+chooses, since only it knows what lateness costs; the lazy way later became `Pace.TWICE`
+([wake-ups.md](wake-ups.md)). Losses that come in bursts
+would take both copies, and then the 4 ms retransmission is the floor.
 
 ## A stream, rather than messages that are safe to repeat
 

@@ -8,7 +8,7 @@ the receiver's node had synced the final acknowledgement.
 
 That has a hole. The receiver's node syncs the acknowledgement and passes it on. The requester's node
 says `complete` without a sync of its own, and the client says `fulfilled`. Then the requester's node
-loses power and the receiver's comes back empty: both faults are in the contract. No disk has the
+loses power and the receiver's comes back empty: both faults are in the fault model. No disk has the
 acknowledgement, so the nodes fail the order at its deadline, and a look-up contradicts the client.
 
 ## Options
@@ -28,7 +28,7 @@ make-up pairs after its last commit, so it is sealed by a fact of its own, once 
 saved everything.
 
 The price: if a sealed order's client dies before its verdict, the outcome is `unconfirmed` even when
-the receiver plainly never got the pairs. The contract allows that.
+the receiver plainly never got the pairs. The promises allow that.
 
 ## Two old disks
 

@@ -1,4 +1,4 @@
-"""The physics of a link, written from the contract and not from the service's own model."""
+"""The physics of a link, written from docs/physics.md and not from the service's own model."""
 
 import math
 

@@ -56,7 +56,7 @@ class Kind(StrEnum):
 
     @property
     def promise(self) -> int:
-        """Its number in the contract: the kinds are listed promise by promise."""
+        """Its number in docs/guarantees.md: the kinds are listed promise by promise."""
         firsts = (
             Kind.PAIR_ID_REUSED,
             Kind.BELOW_MINIMUM,

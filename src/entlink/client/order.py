@@ -27,7 +27,7 @@ class Order:
     """Applications read its attributes. They act on it through the session."""
 
     __slots__ = (
-        "_complete_at", "_deadline", "_ending", "_fail_at", "_out", "_release_by", "_request",
+        "_complete_through", "_deadline", "_ending", "_fail_at", "_out", "_release_by", "_request",
         "_resumed_at", "_sent", "_unread", "acked_at", "cancelling", "chance", "context",
         "declined", "detached", "holding", "is_requester", "name", "outcome", "peer", "resuming",
         "scheduled_at", "stream", "submitted_ns", "unrecorded", "void",
@@ -47,9 +47,14 @@ class Order:
         self.context: Any = None
         """The application's own."""
         self.stream = PairStream(is_requester)
-        self.holding = self.resuming = self.cancelling = self.detached = self.unrecorded = False
+        self.holding = False
+        """Whether the outcome is this client's to decide."""
+        self.resuming = self.cancelling = self.detached = False
+        self.unrecorded = False
+        """Whether the nodes have yet to record this client's verdict."""
         self.acked_at = -NEVER
         self.scheduled_at = NEVER
+        """The time of its timer in the `OrderBook`."""
         self._out = out
         self._request: wire.Order | None = None  # until it is answered
         self._sent = False
@@ -57,8 +62,8 @@ class Order:
         self._unread: list[Block] = []  # reported as lost, and not yet taken
         self._deadline = self._fail_at = NEVER
         self._resumed_at = -NEVER
-        self._complete_at: int | None = None
-        self._ending: wire.Status | None = None
+        self._complete_through: int | None = None  # as the node's `complete` says
+        self._ending: wire.Status | None = None  # waits for the last pairs
 
     def __repr__(self) -> str:
         return f"<Order {self.name}: {self.outcome or 'open'}>"
@@ -212,7 +217,7 @@ class Order:
                 self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
                 self._announce_pairs(now)
             case wire.Complete() if self.holding:
-                self._complete_at = message.through
+                self._complete_through = message.through
                 self._fulfil_if_complete(now)
             case wire.Recorded():
                 self.unrecorded = False
@@ -359,7 +364,7 @@ class Order:
 
     def _fulfil_if_complete(self, now: int) -> None:
         """By now a missed deadline, or a lost or void stored pair, has ended the order."""
-        through = self._complete_at
+        through = self._complete_through
         if through is not None and self.stream.reported >= through and self.holding:
             self.end("fulfilled", None, now)
 

@@ -1,4 +1,4 @@
-"""Draws a fault schedule within the contract's fault model."""
+"""Draws a fault schedule within the fault model of docs/guarantees.md."""
 
 import math
 from collections.abc import Sequence

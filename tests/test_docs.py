@@ -1,4 +1,4 @@
-"""The code in the client's pages runs, and their tables are complete."""
+"""The code in the README and the manual runs, and their tables are complete."""
 
 import re
 import shlex
@@ -14,12 +14,12 @@ import msgspec
 from entlink import Reason
 from entlink.wire import client_messages as wire
 
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[1]
 PROGRAMS = {"python": [sys.executable], "entlink": [sys.executable, "-m", "entlink"]}
 
 
 def page(name):
-    return (ROOT / "docs" / name).read_text()
+    return (ROOT / name).read_text()
 
 
 def blocks(name):
@@ -39,10 +39,19 @@ def shell(line, folder, jobs):
     return ""
 
 
+def test_the_readme_orders_pairs(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    (script,) = [text for language, text in blocks("README.md") if language == "sh"]
+    with ExitStack() as jobs:
+        output = "".join(shell(line, tmp_path, jobs) for line in script.splitlines())
+    assert output.count("fidelity ≥") == 2
+    assert output.endswith("fulfilled\n")
+
+
 def test_the_tutorial_works_from_an_empty_folder(tmp_path):
     output = ""
     with ExitStack() as jobs:
-        for language, text in blocks("tutorial.md"):
+        for language, text in blocks("docs/tutorial.md"):
             if language == "csv":
                 assert text == (ROOT / "examples" / "links.csv").read_text()
                 (tmp_path / "links.csv").write_text(text)
@@ -57,7 +66,7 @@ def test_the_tutorial_works_from_an_empty_folder(tmp_path):
 
 def test_the_reference_runs_as_one_program(cluster, tmp_path):
     (tmp_path / "network").symlink_to(cluster.layout.directory)
-    code = "".join(text for language, text in blocks("client.md") if language == "python")
+    code = "".join(text for language, text in blocks("docs/client.md") if language == "python")
     (tmp_path / "reference.py").write_text(code)
     with ExitStack() as jobs:
         shell("entlink receive --as b/bob --orders 2 &", tmp_path, jobs)
@@ -65,15 +74,15 @@ def test_the_reference_runs_as_one_program(cluster, tmp_path):
 
 
 def test_every_reason_and_message_has_its_row():
-    missing = [reason for reason in Reason if f"\n| `{reason}` |" not in page("client.md")]
+    missing = [reason for reason in Reason if f"\n| `{reason}` |" not in page("docs/client.md")]
     for message in typing.get_args(wire.Request | wire.Event):
-        if f"\n| `{message.__struct_config__.tag}` |" not in page("client-protocol.md"):
+        if f"\n| `{message.__struct_config__.tag}` |" not in page("docs/client-protocol.md"):
             missing.append(message)
     assert missing == []
 
 
 def test_the_transcript_is_valid():
-    ((_, transcript),) = blocks("client-protocol.md")
+    ((_, transcript),) = blocks("docs/client-protocol.md")
     types = {">": wire.Request, "<": wire.Event}
     lines = [msgspec.json.decode(line[2:], type=types[line[0]]) for line in transcript.splitlines()]
     assert isinstance(lines[-1], wire.Recorded)
