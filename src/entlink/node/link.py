@@ -144,6 +144,8 @@ class Link:
         for fact in replica.newly_safe():
             if isinstance(fact, records.Decided):
                 self.progress.recorded(fact)
+                if self.lead and (order := end.book.open.get(fact.name)):
+                    replica.touched[order] = None
             elif isinstance(fact, records.Epoch):
                 self._epoch_is_safe(fact, now)
             else:
@@ -233,6 +235,8 @@ class Link:
             self.progress.review(order, now)
         del end.replica.touched[order]
         attended = self.readers.update(order, now) and order.cancelled is None
+        if end.memory.holds:
+            end.memory.limit_holds(order, now)
         if not order.stored:
             end.readout.review(order)
         elif record.verdict or order.name not in end.book.open:

@@ -18,7 +18,7 @@ from entlink.client.blocks import Block, MeasuredBlock
 from entlink.client.order import Order
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
-from entlink.model.names import link_name, link_of
+from entlink.model.names import link_name
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER, US
@@ -218,7 +218,6 @@ class QuirkyPlayer(Player):
 
     def _release(self, name: str, pair_ids: list[str], now: int) -> None:
         if self._does(self.habits.hoard):
-            self._own_up_to_hoarding(link_of(pair_ids[0]))
             return
         if not self._does(self.habits.measure):
             super()._release(name, pair_ids, now)
@@ -242,7 +241,7 @@ class QuirkyPlayer(Player):
                     self._notebook.flipped_bits[pair] = bit
 
     def _own_up_to_hoarding(self, link: str) -> None:
-        """Qubits stay in use for longer than the order said, which no stated chance allows for."""
+        """Pairs that are taken late keep their qubits, which no stated chance allows for."""
         now = self._true_time(self._clock())
         self._record(records.Fault(now, now + HANDOVER_LIMIT_NS, "hoard", link))
 

@@ -6,8 +6,10 @@ from dataclasses import dataclass
 from functools import partial
 
 from entlink.model.names import pair_id, pair_prefix
+from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.alarms import Alarms, Ring
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
+from entlink.node.history import rules
 from entlink.node.history.order import Order
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
@@ -15,6 +17,8 @@ from entlink.wire.device_messages import Begin, Done, Measure, Operate, Release,
 from entlink.wire.records import Commit
 
 _NO_HALF = -1
+_LAST_REQUEST_NS = 2 * MS
+"""For a request that an application makes at the very end of its hold."""
 _MAX_PENDING_OPERATIONS = 32
 """The device remembers the results of at least this many, whatever their size."""
 _REMEMBERED_OPERATIONS = 1024
@@ -28,6 +32,8 @@ class Hold:
 
     order: Order
     stamp: int
+    end: int
+    """The position after its last pair."""
     halves: dict[str, int]
     """By pair ID, those that the application has not released or measured."""
     untouchable_until: int
@@ -87,7 +93,7 @@ class Memory:
         reclaim_at = untouchable_until + order.record.ticket.terms.hold_ns
         halves = dict(zip(pairs, commit.attempts, strict=True))
         reclaim = partial(self._reclaim, halves)
-        hold = Hold(order, commit.stamp, halves, untouchable_until, reclaim_at, reclaim)
+        hold = Hold(order, commit.stamp, commit.end, halves, untouchable_until, reclaim_at, reclaim)
         self._alarms[reclaim] = reclaim_at
         self.holds[commit.stamp] = hold
         self._by_pair.update(dict.fromkeys(pairs, hold))
@@ -96,6 +102,17 @@ class Memory:
         """The application never got these pairs, so they need not be held past T."""
         if hold := self.holds.get(commit.stamp):
             hold.reclaim_at = self._alarms[hold.reclaim] = hold.untouchable_until
+
+    def limit_holds(self, order: Order, now: int) -> None:
+        """Once both applications have a pair, T protects nobody, and its hold runs from now."""
+        record = order.record
+        taken = rules.acknowledged(record)
+        if not taken or order.cursor.lost or order.far_cursor.lost:
+            return  # a client that was replaced may yet hand over what its successor lost
+        reclaim_at = now + int(record.ticket.terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+        for hold in self.holds.values():
+            if hold.order is order and hold.end <= taken and reclaim_at < hold.reclaim_at:
+                hold.reclaim_at = self._alarms[hold.reclaim] = reclaim_at
 
     def drop(self, halves: list[int]) -> None:
         """Free halves that no commit has."""

@@ -31,6 +31,7 @@ class CatchUp:
         self._channel = channel
         self._save = save
         self._theirs: Marks | None = None
+        self._they_restarted = False
         self._sent_through = 0
         self._merged_here = self._merged_there = False
         channel.send(Summary(book.marks, restarted))
@@ -43,6 +44,7 @@ class CatchUp:
         match message:
             case Summary(marks, restarted):
                 self._theirs, self._sent_through = marks, marks.filed_through
+                self._they_restarted = restarted
                 self.cold &= restarted
             case Backlog(filed, known):
                 for entry in filed:
@@ -68,7 +70,9 @@ class CatchUp:
     def _merge(self, known: list[Known]) -> None:
         assert self._theirs is not None
         book, corrections = self._book, list[Filed | Forgotten]()
-        forgotten_through = book.marks.forgotten_through
+        # A running peer that has seen every filing is right: this end has lost a long order.
+        stale = self._they_restarted or self._theirs.filed_through < book.marks.filed_through
+        forgotten_through = book.marks.forgotten_through if stale else 0
         for entry in known:
             name = entry.record.ticket.name
             if entry.record.opened <= forgotten_through and book.find(name) is None:

@@ -64,6 +64,8 @@ class Replica:
         """Whether the peer has yet to sync something that is being waited for."""
         self.send_before_sync = False
         """Whether the peer should hear something before this end's next sync."""
+        self.unsafe_verdicts: set[str] = set()
+        """The orders whose verdicts this end has sent, and the peer may not have."""
         self._channel = channel
         self._log = log
         self._own, self._received = _Facts(), _Facts()
@@ -76,6 +78,7 @@ class Replica:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received = _Facts(), _Facts()
         self.in_step = self.awaits_peer = False
+        self.unsafe_verdicts.clear()
         self.catch_up = None
         if self._channel.session:
             self.catch_up = CatchUp(
@@ -97,6 +100,8 @@ class Replica:
         self._channel.send(fact, pace)
         if isinstance(fact, Committed) and fact.commit.limit:
             self.send_before_sync = True
+        elif isinstance(fact, Decided):
+            self.unsafe_verdicts.add(fact.name)
         return self._take(fact, self._own)
 
     def receive(self, fact: Fact) -> Order | None:
@@ -129,6 +134,8 @@ class Replica:
                     self.safe_stamp, self.caught_up = fact.number << STAMP_BITS, True
                 elif not isinstance(fact, Decided):
                     self.safe_stamp = fact.stamp
+                else:
+                    self.unsafe_verdicts.discard(fact.name)
                 yield fact
 
     def _merge(self, entry: Entry) -> None:

@@ -178,6 +178,8 @@ class Lead:
 
     def _file(self, order: Order) -> None:
         end, record = self._end, order.record
+        if order.name in end.replica.unsafe_verdicts:
+            return  # filing starts the retention time, which the follower's absence could outlast
         if record.ended and end.replica.is_safe(order) and order.name in end.book.open:
             self._unattended.discard(order.name)
             end.replica.publish(Filed(self.epochs.stamp(), record), Pace.LATER)

@@ -86,6 +86,9 @@ class Queue:
         credit = min(remaining, max(room, 0)) if attended else 0
         ready = record.opened <= self._end.replica.safe_stamp and record.receiver_bases is not None
         known = self._jobs.get(order.name)
+        if not known and self._end.config.calibration.life_ns(record.ticket.terms.min_fidelity) < 0:
+            self._fail(order, Reason.FIDELITY_UNREACHABLE)  # the link has been calibrated anew
+            return
         job = known or _job(record.ticket, record.deadline)
         if not known or (job.remaining, job.credit, job.ready) != (remaining, credit, ready):
             job.remaining, job.credit, job.ready = remaining, credit, ready

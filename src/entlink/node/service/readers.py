@@ -90,6 +90,8 @@ class Readers:
             if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                 self._conclude(order, reader)
         if order.name not in self._end.book.open:
+            if not (record.verdict or record.failure):  # the peer has forgotten how it ended
+                reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
         return order.name in self._readers
 

@@ -10,12 +10,20 @@ from random import Random
 from entlink.model.orders import Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import MS, US
+from entlink.runtime.faults import Fault
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
+from entlink.virtual.injector import APPLICATION_ACTIONS
 from entlink.virtual.player import Habits
 from entlink.virtual.search.case import Case, Meddling, Request, Verb
-from entlink.virtual.search.strikes import both_disks_lost, draw_strikes, log_uniform, some_of
+from entlink.virtual.search.strikes import (
+    LOSES_DISK,
+    both_disks_lost,
+    draw_strikes,
+    log_uniform,
+    some_of,
+)
 from entlink.virtual.timing import Span, Timing
 
 TOPOLOGIES = {("ab",): 14, ("ab", "bc"): 4, ("ab", "ac"): 1, ("ab", "bc", "ac"): 1}
@@ -53,8 +61,7 @@ def draw_case(seed: int) -> Case:
         meddling = tuple(_draw_meddling(rng) for _ in range(3) if rng.random() < meddlesome)
         app, patient = rng.choice(apps), shape == "patient"
         requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
-    # What an end has missed is kept for the retention time, so it must be back by then.
-    least_retention_s = round(sum(s.fault.for_s + 0.1 for s in strikes if s.fault.at_s) + 0.2, 1)
+    least_retention_s = _least_retention_s([strike.fault for strike in strikes])
     return Case(
         seed,
         links,
@@ -66,6 +73,13 @@ def draw_case(seed: int) -> Case:
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
         drains_first=rng.random() < 0.3,
     )
+
+
+def _least_retention_s(faults: list[Fault]) -> float:
+    """What an application or a lost disk has missed is kept for the retention time, no longer."""
+    if not any(fault.action in (*APPLICATION_ACTIONS, *LOSES_DISK) for fault in faults):
+        return 0.2
+    return round(sum(fault.for_s + 0.1 for fault in faults if fault.at_s) + 0.2, 1)
 
 
 def _draw_link(rng: Random, a: str, b: str) -> Link:

@@ -1,0 +1,73 @@
+"""Breaches that the seed search excused, or could not reach. See journal/seed-search.md."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.audit import records
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, recorded, run_to_end
+
+
+def outlast_retention(cluster, peer):
+    """Orders from `a` for 10 s, so that it files and forgets those that ended before."""
+    for _ in range(40):
+        run_to_end(cluster, cluster.app("a").order(peer, ONE_PAIR))
+        cluster.run(0.25)
+
+
+def reconfigure(node, config):
+    node.post(lambda: node.node.reconfigure(config, node.now()))
+
+
+def test_chances_hold_beside_an_application_that_never_releases():
+    cluster, rng = Cluster([link(success_prob=1e-4)], ["modest", "hoarder"]), Random(1)
+    for node in "ab":
+        cluster.app(node, "hoarder").habits = Habits(hoard=1)
+    modest = []
+    for turn in range(200):
+        cluster.run(rng.expovariate(20))
+        if turn % 7:
+            cluster.app("b", "hoarder").order("a", Terms("keep", 8, 0.6, 300, True, hold_ms=1))
+        else:
+            modest.append(cluster.app("a", "modest").order("b", SENSING))
+    assert run_to_end(cluster, *modest).count("fulfilled") > len(modest) / 2
+    assert audited(cluster).chances_tested > 100
+
+
+@pytest.mark.parametrize("absence", ["kill", "cut"])
+def test_a_receiver_that_is_away_past_the_retention_time_hears_the_outcome(absence):
+    cluster = Cluster([link(), link("a", "c")], retention_s=1, checkpoint_bytes=200)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.inject(absence, "b", for_s=15)
+    outlast_retention(cluster, "c")
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(20)
+    assert [told.state for told in recorded(cluster, records.Outcome, "b", order)] == ["fulfilled"]
+    audited(cluster)
+
+
+def test_an_end_that_lacks_an_order_older_than_the_retention_time_does_not_end_it():
+    cluster = Cluster([link(success_prob=2e-5)], retention_s=1, checkpoint_bytes=2000)
+    order = cluster.app("a").order("b", key(1500, deadline_ms=200_000))
+    outlast_retention(cluster, "b")
+    node = cluster.nodes["b"]
+    reconfigure(node, replace(node.config, links=()))
+    cluster.run(0.1)
+    reconfigure(node, node.config)
+    assert run_to_end(cluster, order, within_s=200) == ["fulfilled"]
+
+
+def test_a_new_calibration_fails_the_orders_that_it_cannot_meet():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(4000))
+    cluster.run(1)
+    for node in cluster.nodes.values():
+        (end,) = node.config.links
+        worse = replace(end, calibration=replace(end.calibration, fidelity=0.8))
+        reconfigure(node, replace(node.config, links=(worse,)))
+    assert run_to_end(cluster, order) == ["failed: fidelity_unreachable"]
