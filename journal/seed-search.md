@@ -68,14 +68,15 @@ handed over a pair below its fidelity, or gave an order two outcomes.
 | 3 | a new receiving client was told that pairs of a fulfilled order were lost (below) |
 | 2 | chances missed; they pass once taking pairs late counts as a fault (below) |
 | 2 | an end was away for longer than a retention time of 0.2 s (below) |
-| 1 | **open**, 65573: 3 of 6 orders failed on a 4-qubit link with a 50 ms hold, where their chances predicted 0.007; not diagnosed |
+| 1 | **open**, 65573: 3 of 6 orders failed on a 4-qubit link with a 50 ms hold, where their chances predicted 0.007; the disks were slow (below) |
 | 1 | **open**, 93140: the lead is killed between admitting an order and telling the follower, and the station reboots with a wrong wall clock, so no running node sees the jump |
 
 Seeds 100,000 to 124,999 then ran at 14560e4, with all but the last fix, and none failed.
 
 ## Where a check gave way
 
-Each of these is a limit in `docs/guarantees.md`, or an excuse in `docs/audit.md`.
+Each of these became a limit in `docs/guarantees.md`, or an excuse in `docs/audit.md`. The next
+section says which of them stood.
 
 - **Both disks lost.** A receiver can only say `unconfirmed`, and a retry is a new order.
 - **A requester frozen for 3 s.** If its connection breaks too, no node can tell it from a lost one.
@@ -90,6 +91,41 @@ Each of these is a limit in `docs/guarantees.md`, or an excuse in `docs/audit.md
 Wrong guesses: the first checker called a sealed order leaked before its holder's grace time was up,
 and took any `busy` hang-up for a protocol error. With timers 1 ns late, a 3 µs gap between two
 clock bounds looked like a spinning node.
+
+## Reviewing the checks that gave way
+
+Every loosened check was then read against the promises, by someone who had not made the change.
+The breaches below have scripts in `tests/virtual/test_beyond_the_search.py`, which failed first.
+
+| Check | Verdict |
+|---|---|
+| Qubits never released count as a fault | **It hid a breach.** They were kept until T, up to 200 ms, while the forecast used `hold_ms`. Beside such an application, 27 of 49 sensing orders failed where 1.0 was predicted. A hold now runs from when both ends have the pair: 0 of 131 fail. The check is restored. |
+| Pairs taken late count as a fault | **It hides a breach, still open.** Beside an application that always takes its pairs just before T, 22 of 37 failed against 0.5. The halves cannot be freed sooner, so the planner would have to learn each application's delay. |
+| Retention outlasts every fault | **It hid a breach.** The lead forgot a verdict that the follower never got, and the receiver heard `unconfirmed`, or nothing. The lead now files only a verdict that both disks have, for no more syncs and at most 2% more datagrams. Outages of nodes and networks are drawn past retention again. An absent application remains a true limit of bounded storage. |
+| No wrong wall clock while both ends restart | **A shortfall, still open** (93140). The order fails early and nothing false is said, but a running holder does know its deadline. `resume` could carry it, if the lead waited for the holder before failing the order. |
+| `unconfirmed` for a requester frozen 3 s | Justified, but too wide: it added up short stalls, and needed no broken connection. Narrowed. |
+| Stored pairs `lost` to a new client | Justified, but too wide: it needed no fault at any node. Both must now have restarted. |
+| Short stalls stay in the test of chances | Mostly stricter, but stalled orders diluted the others' missed hand-overs. The unstalled ones are tested alone too. |
+| Both disks lost: `unconfirmed`, and no retries | Justified: nobody is left who knows. |
+| An order may be `unknown` once it has ended; `busy` hang-ups | Justified. The search still asks both ends about every order under the default retention. |
+| The channel's tests, when `ONCE` became `TWICE` | Justified. They count datagrams as exactly as before. The repair of a double loss went from 1 s to 10 s by design, and a new test covers the repair on request. |
+| The client's tests, and the independent check | Justified: each follows a documented change, or mends the check's own mistake. |
+
+Reading the node found two more, both out of the search's reach. An end that lacked an order older
+than its retention time told the other to forget it, which ended a running key order; the script
+removes a link and puts it back. And after a new calibration of 0.8, a measured order with a minimum
+of 0.9 went on to be fulfilled.
+
+Seed 65573 is not about the hold. Its syncs take 1 to 8 ms, but a node with no recent decisions
+assumes a hand-over of 1.5 ms, where the truth was about 10. The same three orders, over 100 seeds:
+
+| Syncs | Decisions before | Admitted | Failed | Predicted |
+|---|---|---|---|---|
+| 0.3 to 0.6 ms | none | 300 | 0 | 0.4 |
+| 1 to 8 ms | none | 289 | 165 | 1.0 |
+| 1 to 8 ms | 8 orders | 118 | 4 | 0.8 |
+
+It is still open. The node would have to time its own syncs, and tell its peer.
 
 ## Replaying the metro
 

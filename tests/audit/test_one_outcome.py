@@ -241,6 +241,9 @@ def test_stored_pairs_that_a_new_client_is_told_are_lost_leave_a_doubt(run):
         r.Resumed(6 * SECOND, "b", "x", name, 0),
         r.Lost(6 * SECOND, "b", "x", name, got.prefix, got.seqs, got.bells),
     ]
+    for node in "ab":
+        assert "false_fulfilment" in run.found()
+        run.fault("kill", node, 1.1, 1.2)
     assert run.found() == {"orders_with_lost_records?", "voids_outstanding?"}
 
 
@@ -258,12 +261,22 @@ def test_measured_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(
     assert "false_fulfilment" not in run.found()
 
 
-@pytest.mark.parametrize(("frozen_s", "found"), [(2, {"needless_unconfirmed"}), (4, set())])
-def test_a_requester_that_is_frozen_for_long_seems_lost(run, frozen_s, found):
+@pytest.mark.parametrize(
+    ("freezes_s", "disconnected", "seems_lost"),
+    [([2], True, False), ([4], True, True), ([4], False, False), ([2, 2], True, False)],
+)
+def test_a_requester_that_is_frozen_and_cut_off_seems_lost(
+    run, freezes_s, disconnected, seems_lost
+):
     name = run.sensing_order()
-    run.history.append(r.Frozen(SECOND + 52 * MS, "a", "x", (1 + frozen_s) * SECOND))
-    run.history.append(r.LookedUp(5 * SECOND, "b", "x", name, 5 * SECOND, "unconfirmed"))
-    assert run.found() == found
+    at = SECOND + 52 * MS
+    for frozen_s in freezes_s:
+        run.history.append(r.Frozen(at, "a", "x", at + frozen_s * SECOND))
+        at += frozen_s * SECOND + 100 * MS
+    if disconnected:
+        run.fault("disconnect", "a/x", 1.1, 1.1)
+    run.history.append(r.LookedUp(6 * SECOND, "b", "x", name, 6 * SECOND, "unconfirmed"))
+    assert run.found() == (set() if seems_lost else {"needless_unconfirmed"})
 
 
 def test_an_order_may_be_forgotten_once_anyone_has_heard_that_it_ended(run):

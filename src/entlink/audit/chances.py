@@ -16,24 +16,34 @@ BRIEF_SHARE = 0.02
 def check_chances(
     link: str, admitted: Sequence[Story], disruptions: Disruptions, findings: Findings
 ) -> None:
-    risks, failures = [], 0
+    trials: list[tuple[float, bool]] = []
+    unstalled: list[tuple[float, bool]] = []
     for story in admitted:
         assert story.terms is not None and story.chance is not None
         if not story.terms.confidence <= story.chance <= 1:
             detail = f"admitted at chance {story.chance}, with confidence {story.terms.confidence}"
             findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
         elif (verdict := story.verdict) and _is_fair_trial(story, verdict.at, disruptions):
-            risks.append(1 - story.chance)
-            failures += verdict.state != "fulfilled"
-    findings.chances_tested += len(risks)
-    expected = sum(risks)
+            trials.append((1 - story.chance, verdict.state != "fulfilled"))
+            if _is_fair_trial(story, verdict.at, disruptions, allow_stalls=False):
+                unstalled.append(trials[-1])
+    findings.chances_tested += len(trials)
+    # A stalled order's missed hand-over is excused, so such orders would dilute the others' misses.
+    if detail := _overstatement(trials) or _overstatement(unstalled):
+        findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link)
+
+
+def _overstatement(trials: Sequence[tuple[float, bool]]) -> str:
+    """Each trial is a stated risk, and whether the order failed. Empty if they agree."""
+    risks = [risk for risk, _ in trials]
+    failures, expected = sum(failed for _, failed in trials), sum(risks)
     # The median is within one of the mean, so a smaller count is likelier than not.
     if failures and failures >= expected and (p := tail(risks, failures)) < SIGNIFICANCE:
-        detail = (
+        return (
             f"{failures} of {len(risks)} undisturbed orders failed; "
             f"their chances predict {expected:.3g} (p = {p:.1e})"
         )
-        findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link)
+    return ""
 
 
 def tail(probabilities: Sequence[float], at_least: int) -> float:
@@ -44,7 +54,9 @@ def tail(probabilities: Sequence[float], at_least: int) -> float:
     return reached[-1]
 
 
-def _is_fair_trial(story: Story, ended: int, disruptions: Disruptions) -> bool:
+def _is_fair_trial(
+    story: Story, ended: int, disruptions: Disruptions, *, allow_stalls: bool = True
+) -> bool:
     clocks = disruptions.clocks
     if story.cancelled_at is not None and clocks.elapsed(story.cancelled_at, ended)[1] >= 0:
         return False
@@ -55,7 +67,7 @@ def _is_fair_trial(story: Story, ended: int, disruptions: Disruptions) -> bool:
     if on_link.touch(start, end):
         return False
     assert story.terms is not None and story.verdict is not None
-    if story.verdict.reason == "handover_missed":  # which the briefest stall can cause
+    if not allow_stalls or story.verdict.reason == "handover_missed":  # any stall can cause it
         return not any(spells.touch(start, end) for spells in idleness)
     idle_ns = max((spells.length_within(start, end) for spells in idleness), default=0)
     return idle_ns <= BRIEF_SHARE * story.terms.deadline_ms * MS

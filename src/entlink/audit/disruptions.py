@@ -18,8 +18,9 @@ RECOVERY_NS = 2 * SECOND
 """How long after its end a fault still counts as touching a link."""
 SETTLE_NS = 3 * SECOND
 """The undisturbed time before the run's end in which news must have reached the other end."""
-PASSES_MESSAGES = ("skew", "dark", "duplicate", "reorder")
+PASSES_MESSAGES = ("skew", "dark", "duplicate", "reorder", "hoard")
 LOSES_DISK = ("wipe", "rollback", "corrupt")
+STOPS_NODE = ("kill", "power_cut", *LOSES_DISK)
 
 
 class Disruptions:
@@ -111,6 +112,25 @@ class Disruptions:
             if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
                 return True
         return False
+
+    def both_restarted(self, story: Story) -> bool:
+        """Whether, since the order, each end has lost what it had not yet synced."""
+        since = self.clocks.earliest(story.submitted)
+        return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
+
+    def requester_cut_off(self, story: Story) -> bool:
+        """Whether, since the order, a fault may have broken the requester's connection."""
+        node, app = applications(story)[0]
+        actions = (*STOPS_NODE, "disconnect")
+        since = self.clocks.earliest(story.submitted)
+        return self._struck((f"{node}/{app}", node, "*"), actions, since)
+
+    def _struck(self, scopes: Iterable[str], actions: Sequence[str], since: int) -> bool:
+        return any(
+            fault.action in actions and until + RECOVERY_NS >= since
+            for scope in scopes
+            for fault, (_, until) in self._faults.get(scope, ())
+        )
 
     def _disk_losses(self, node: str) -> list[Interval]:
         faults = (*self._faults.get(node, ()), *self._faults.get("*", ()))

@@ -10,7 +10,8 @@ from entlink.audit.stories import Story, Told
 THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""
 SEEMS_LOST_NS = 2_800 * MS
-"""A node cannot tell a client that is frozen for 3 s, less the time to redial, from a lost one."""
+"""A disconnected client seems lost when frozen for 3 s, less the time to redial."""
+SEEMS_LOST_CONNECTED_NS = 59 * SECOND
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -113,7 +114,9 @@ def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> b
     if disruptions.killed(applications(story)[0], story.submitted, until):
         return True
     freezes = disruptions.freezes(story.requester, story.submitted, until)
-    return freezes.length_within(story.submitted, until) >= SEEMS_LOST_NS
+    longest_ns = max((end - start for start, end in freezes), default=0)
+    cut_off = disruptions.requester_cut_off(story)
+    return longest_ns >= (SEEMS_LOST_NS if cut_off else SEEMS_LOST_CONNECTED_NS)
 
 
 def _check_handovers(story: Story, disruptions: Disruptions, findings: Findings) -> None:
@@ -173,13 +176,13 @@ def _check_fulfilment(
 def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
     """Whether both ends did get every pair, before the nodes lost the record of that.
 
-    A new client is then told that the pairs which its predecessor had are lost. Measured pairs
-    had to be saved, so there only the loss of both disks explains it.
+    A new client is then told that the pairs which its predecessor had are lost. For stored pairs
+    both nodes must have restarted. Measured ones had to be saved, so both disks must be lost.
     """
     assert story.terms is not None
     handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
-    explained = story.terms.mode == "keep" or disruptions.history_lost(story)
-    return len(handed) >= story.terms.pairs and explained
+    forgot = disruptions.both_restarted if story.terms.mode == "keep" else disruptions.history_lost
+    return len(handed) >= story.terms.pairs and forgot(story)
 
 
 def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) -> bool:
