@@ -196,7 +196,7 @@ class Node:
         for link in self._links:
             if link.end.book.open:
                 link.keep_house(retention_ns, now)
-                if link.end.replica.touched or link.end.replica.unsynced:
+                if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:
                     self._links.stirred[link] = None
         self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
 

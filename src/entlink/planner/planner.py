@@ -19,7 +19,7 @@ from entlink.planner.placement import Placer, charge
 from entlink.planner.state import LinkState
 
 DOOMED_CHANCE = 0.005
-"""Half of the 1% below which the contract lets an order be failed early."""
+"""Half of the 1% below which an order may be failed early."""
 MAX_REBUFF_NS = 40 * MS
 
 

@@ -5,7 +5,13 @@ from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines
 from entlink.node.history.order import Order
-from entlink.node.limits import LINGER_NS, MAX_RECORDED_LOST_RUNS, VERDICT_GRACE_NS, WINDOW
+from entlink.node.limits import (
+    HOUSEKEEPING_NS,
+    LINGER_NS,
+    MAX_RECORDED_LOST_RUNS,
+    VERDICT_GRACE_NS,
+    WINDOW,
+)
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
@@ -125,11 +131,18 @@ class Progress:
         for order in list(end.book.open.values()):
             record = order.record
             unknowable = record.ended and (record.failure is None or record.doubted)
-            if order.side == REQUESTER and unknowable and record.verdict is None:
-                away_ns = now - max(order.left_at, self.caught_up_at)
-                gone = not self._readers.has_holder(order) and away_ns > VERDICT_GRACE_NS
-                if deadlines.overdue_ns(order, now) > (0 if gone else 2 * LINGER_NS):
-                    end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
+            if order.side != REQUESTER or record.verdict or not (unknowable and order.timed_for):
+                continue
+            lost_at = now - deadlines.overdue_ns(order, now)
+            if self._readers.has_holder(order):
+                lost_at += 2 * LINGER_NS
+            else:
+                lost_at = max(lost_at, max(order.left_at, self.caught_up_at) + VERDICT_GRACE_NS)
+            if lost_at <= now:
+                end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
+            elif lost_at < now + HOUSEKEEPING_NS:
+                soonest = end.alarms.get(self.note_missing_verdicts, lost_at)
+                end.alarms[self.note_missing_verdicts] = min(soonest, lost_at)
 
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
