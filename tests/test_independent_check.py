@@ -9,7 +9,7 @@ NEED_A_QUIET_MACHINE = ("3.2 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
 
 
 def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
-    run.whole_network(tmp_path, seed=1, seconds=6, fault_gap_s=0.7, link_count=1)
+    run.whole_network(tmp_path, seed=1, seconds=6, fault_gap_s=0.7, link_count=1, calm_s=5)
     records = files.read([tmp_path])
 
     findings = judge(records)

@@ -27,7 +27,9 @@ def whole_network(
     fault_gap_s: float,
     datagram_faults: bool = False,
     link_count: int | None = None,
+    calm_s: float = 0,
 ) -> None:
+    """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
     firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
     network.create(out / "network", ALL_APPS, link_count)
@@ -39,11 +41,12 @@ def whole_network(
             process.start()
         network.wait_until_listening(layout)
         probes.run(layout, record, slow=seconds >= LONG_RUN_S)
-        until = now() + round(seconds * SECOND)
+        faults_until = now() + round(seconds * SECOND)
+        until = faults_until + round(calm_s * SECOND)
         apps = _start_applications(layout, list(layout.nodes), out, seed, until)
         if fault_gap_s:
             faults = Faults(layout, service | apps, firewall, record, Random(seed), out / "disks")
-            asyncio.run(faults.run(until, fault_gap_s))
+            asyncio.run(faults.run(faults_until, fault_gap_s))
         _wait_for(apps, until, record)
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
