@@ -116,7 +116,11 @@ than its retention time told the other to forget it, which ended a running key o
 removes a link and puts it back. And after a new calibration of 0.8, a measured order with a minimum
 of 0.9 went on to be fulfilled.
 
-Seed 65573 is not about the hold. Its syncs take 1 to 8 ms, but a node with no recent decisions
+A run of 9,000 seeds then found one more (4661 at a904fa2). The node gives the verdict for an order
+that it refuses after admitting it, and a kill and a lost disk could take that verdict, which left
+`unconfirmed`. The refusal now waits until both disks have it.
+
+Seed 65573 comes from slow disks. Its syncs take 1 to 8 ms, but a node with no recent decisions
 assumes a hand-over of 1.5 ms, where the truth was about 10. The same three orders, over 100 seeds:
 
 | Syncs | Decisions before | Admitted | Failed | Predicted |

@@ -9,6 +9,8 @@ from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
+from entlink.virtual.process import Step
+from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, recorded, run_to_end
 
 
@@ -71,3 +73,19 @@ def test_a_new_calibration_fails_the_orders_that_it_cannot_meet():
         worse = replace(end, calibration=replace(end.calibration, fidelity=0.8))
         reconfigure(node, replace(node.config, links=(worse,)))
     assert run_to_end(cluster, order) == ["failed: fidelity_unreachable"]
+
+
+def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
+    cluster = Cluster([link()])
+    cluster.inject("kill", "b", for_s=0.05)
+    cluster.inject("kill_app", "b", for_s=5)
+    cluster.inject("kill", "a", for_s=0.05, step=Step.SYNCED)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run(0.3)
+    cluster.app("a").cancel(order)
+    cluster.run_until(lambda: order.is_over)
+    assert order.declined.reason == "cancelled"
+    cluster.inject("wipe", "b", for_s=0.05)
+    cluster.inject("kill", "a", for_s=0.05)
+    cluster.run(8)
+    assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "failed"

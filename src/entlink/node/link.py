@@ -144,7 +144,7 @@ class Link:
         for fact in replica.newly_safe():
             if isinstance(fact, records.Decided):
                 self.progress.recorded(fact)
-                if self.lead and (order := end.book.open.get(fact.name)):
+                if (self.lead or fact.hurry) and (order := end.book.open.get(fact.name)):
                     replica.touched[order] = None
             elif isinstance(fact, records.Epoch):
                 self._epoch_is_safe(fact, now)

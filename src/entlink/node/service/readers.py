@@ -102,10 +102,7 @@ class Readers:
             return False
         if record.receiver_bases is None:
             if record.failure and replica.is_safe(order):
-                self._tally.refuse(connection, record.ticket, refusal(record.failure), now)
-                # A refused client gives no verdict, and can never say `fulfilled`.
-                replica.publish(Decided(order.name, Verdict("failed", record.failure)), Pace.TWICE)
-                self._unlink(order.name)
+                self._refuse(order, connection, record.failure, now)
             return False
         if order.side == REQUESTER:
             self._tally.counters["acknowledged"] += 1
@@ -119,6 +116,16 @@ class Readers:
                 connection.ping()
         reader.announced = True
         return True
+
+    def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
+        """A refused client gives no verdict, so both disks must have one before it is told."""
+        replica, verdict = self._end.replica, order.record.verdict
+        if verdict is None or verdict.state == "unconfirmed":
+            replica.publish(Decided(order.name, Verdict("failed", reason), hurry=True), Pace.TWICE)
+        recorded = replica.in_step and order.name not in replica.unsafe_verdicts
+        if recorded or order.name not in self._end.book.open:
+            self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
+            self._unlink(order.name)
 
     def _send_pairs(self, order: Order, reader: _Reader, now: int) -> bool:
         """Returns whether all that are safe have now been sent."""
