@@ -34,6 +34,7 @@ ORDERS = [
     Order(0, "key", "a", "b", "measure", 1_000_000, 0.9, 1e8, False, 0),
     Order(0, "hopeless", "d", "c", "keep", 9, 0.9, 200, True, 5),
 ]
+HOSTS = ["127.0.0.1", "127.0.0.2"]
 REQUIRED_FIGURES = (
     "violations", "pairs_delivered", "pairs_one_sided", "heralds_per_s", "handover_p50_ms",
     "handover_p99_ms", "service_cores", "service_memory_mb", "startup_s",
@@ -91,39 +92,61 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
     assert not list(out.glob("running-*"))
 
 
-def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
-    hosts = ["127.0.0.1", "127.0.0.2"]
-    scenario, kits, shares = tmp_path / "in", tmp_path / "kits", tmp_path / "shares"
-    write_scenario(Scenario(LINKS, ORDERS), scenario)
-    prepare = "multihost", "prepare", scenario, "--hosts", ",".join(hosts), "--out", kits
-    assert entlink(*prepare, "--drain", 0.5, "--retention", 90) == 0
-    assert load_network(Kit(kits / hosts[0]).layout).retention_s == 90
-    assert not (kits / hosts[0] / "network/secrets/b.json").exists()
+def play_on_two_hosts(folder, victim, sign, meanwhile, drain_s):
+    """Kill a host once its history holds `sign`, call `meanwhile`, and start the host again."""
+    kits, shares = folder / "kits", folder / "shares"
+    write_scenario(Scenario(LINKS, ORDERS), folder / "in")
+    prepare = "multihost", "prepare", folder / "in", "--hosts", ",".join(HOSTS), "--out", kits
+    assert entlink(*prepare, "--drain", drain_s, "--retention", 90) == 0
+    started, latest = [], {}
 
     def start(host):
         command = "multihost", "run", kits / host, "--out", shares / host, "--wait", "60"
-        running.append(subprocess.Popen([sys.executable, "-m", "entlink", *command]))
-        return running[-1]
+        latest[host] = subprocess.Popen([sys.executable, "-m", "entlink", *command])
+        started.append(latest[host])
 
-    def has_played():
-        parts = (shares / hosts[0]).glob("history/*.jsonl")
-        return any(b'"outcome"' in part.read_bytes() for part in parts)
-
-    running = []
     try:
-        victim, survivor = map(start, hosts)
-        while not has_played():
-            assert victim.poll() is None
+        for host in HOSTS:
+            start(host)
+        while not any(sign in p.read_bytes() for p in (shares / victim).glob("history/*.jsonl")):
+            assert latest[victim].poll() is None
             time.sleep(0.02)
-        victim.kill()
-        victim.wait()
-        shutil.copytree(shares / hosts[0], tmp_path / "unfinished")
-        assert (start(hosts[0]).wait(), survivor.wait()) == (0, 0)
+        latest[victim].kill()
+        latest[victim].wait()
+        meanwhile()
+        start(victim)
+        assert [process.wait() for process in latest.values()] == [0, 0]
     finally:
-        for process in running:
+        for process in started:
             process.kill()
             process.wait()
 
+
+def test_the_applications_of_an_empty_replacement_count_as_successors(tmp_path):
+    victim, shares = HOSTS[1], tmp_path / "shares"
+
+    def replace():
+        (shares / victim).rename(shares / "lost")
+        for name in ("data", "nature", "truth"):
+            (tmp_path / "kits" / victim / "network" / name).rename(tmp_path / name)
+
+    play_on_two_hosts(tmp_path, victim, b'"cursor"', replace, drain_s=6)
+
+    assert entlink("multihost", "merge", tmp_path / "in", shares, "--out", tmp_path / "out") == 0
+    assert "b" in {resumed.node for resumed in history(tmp_path / "out", records.Resumed)}
+
+
+def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
+    scenario, shares = tmp_path / "in", tmp_path / "shares"
+
+    def keep_a_copy():
+        shutil.copytree(shares / HOSTS[0], tmp_path / "unfinished")
+
+    play_on_two_hosts(tmp_path, HOSTS[0], b'"outcome"', keep_a_copy, drain_s=0.5)
+
+    layout = Kit(tmp_path / "kits" / HOSTS[0]).layout
+    assert load_network(layout).retention_s == 90
+    assert not layout.secrets("b").exists()
     assert entlink("multihost", "merge", scenario, shares, "--out", tmp_path / "whole") == 0
     rows, figures = outputs(tmp_path / "whole")
     assert len(rows) == len(ORDERS)
@@ -134,7 +157,7 @@ def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
 
     # Had it never come back, its simulators' truth would be missing.
     merge = "multihost", "merge", scenario, tmp_path / "unfinished"
-    assert entlink(*merge, shares / hosts[1], "--out", tmp_path / "part") == 0
+    assert entlink(*merge, shares / HOSTS[1], "--out", tmp_path / "part") == 0
     assert outputs(tmp_path / "part")[1]["unverified"]["pairs_without_truth"] > 0
     assert entlink(*merge, shares, "--out", tmp_path / "twice") == 2
     assert "copies of one host's output" in capsys.readouterr().err

@@ -149,7 +149,9 @@ class _Generator:
         for seat in assignment.seats:
             credential = Credential.load(assignment.layout.credential(*seat))
             application = self._applications[seat] = _Application(self, credential, recorder)
-            application.player.start(legacy.cursors.get(seat))
+            # A machine that replaces a lost one has no legacy, and learns only from `Begin`
+            # that it is not the first.
+            application.player.start(legacy.cursors.get(seat, ()))
             application.connection.flush_soon()
         self._not_yet_accepting = [each.player for each in self._applications.values()]
 
@@ -157,6 +159,8 @@ class _Generator:
         due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)
         self._due = [each for each in due if each[0] >= command.skip_before_ns][::-1]
         self._begun = True
+        for application in self._applications.values():
+            application.player.has_predecessor = command.skip_before_ns > command.start_ns
         self._set_timer(linux.now_ns())
 
     def cancel_open(self) -> None:

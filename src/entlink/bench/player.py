@@ -36,6 +36,8 @@ class Player:
         tally: Counter[str] | None = None,
     ) -> None:
         self.accepting = False
+        self.has_predecessor = False
+        """If so, an incoming order may be one that a lost client had begun."""
         self.wake_at = NEVER
         self.tally: Counter[str] = Counter() if tally is None else tally
         """The orders placed here: `open`, or their outcome. Players may share one."""
@@ -46,7 +48,6 @@ class Player:
         self._drifts = true_time is not None
         self._true_time = true_time or int
         self._accept_ref = 0
-        self._has_predecessor = False
         self._open: dict[str, LiveOrder] = {}
         self._streams: dict[str, LiveOrder] = {}
         self._holds: list[tuple[int, str, list[str]]] = []
@@ -58,7 +59,7 @@ class Player:
     def start(self, cursors: Iterable[Cursor] | None = None) -> None:
         """Accept orders. A client that replaces a lost one passes its `cursors`, even if empty."""
         now = self._clock()
-        self._has_predecessor = cursors is not None
+        self.has_predecessor = cursors is not None
         self._record(records.Started(self._true_time(now), self._node, self._app))
         for cursor in cursors or ():
             order = self._streams[cursor.order] = self._session.resume(cursor, now)
@@ -116,7 +117,7 @@ class Player:
             case events.OrderIncoming():
                 self._follow(order)
                 self._record(records.Incoming(*about, _asked(order.terms)))
-                if self._has_predecessor:
+                if self.has_predecessor:
                     self._record(records.Resumed(*about, event.position))
             case events.OrderEnded():
                 state, reason = event.outcome.state, event.outcome.reason

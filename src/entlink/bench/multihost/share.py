@@ -25,6 +25,8 @@ from entlink.simulator.clock import Host
 
 MAX_DATAGRAM_BYTES = 1500
 READY_POLL_S = 0.5
+REJOIN_S = 10
+"""A host that joins late waits this long at most for its applications."""
 
 
 class State(files.Versioned):
@@ -104,10 +106,17 @@ def _open_state(share: Share, manifest: Manifest) -> State:
 
 
 def _await_start(stage: Stage, beacon: Beacon, deadline_s: float) -> tuple[int, float | None]:
-    """Time zero, and when this host's links came into service, unless it joins late."""
-    ready_s, trouble = None, ""
-    while (start_ns := beacon.start_ns) is None:
-        if time.monotonic() > deadline_s:
+    """Time zero, and when this host's links came into service, if they have.
+
+    A host that joins late knows time zero at once. It still waits for its applications, or the
+    orders due meanwhile would all be submitted late, and seem to have met a slow service.
+    """
+    ready_s, trouble, rejoin_by_s = None, "", time.monotonic() + REJOIN_S
+    while True:
+        start_ns, now_s = beacon.start_ns, time.monotonic()
+        if start_ns is not None and (stage.accepting or now_s > rejoin_by_s):
+            return start_ns, ready_s
+        if start_ns is None and now_s > deadline_s:
             others = f"; not ready or not heard: {', '.join(beacon.awaited)}" * bool(beacon.awaited)
             raise BenchError(f"the hosts agreed on no start in time{others}{trouble}")
         if ready_s is None:
@@ -118,7 +127,6 @@ def _await_start(stage: Stage, beacon: Beacon, deadline_s: float) -> tuple[int, 
                 trouble = f"; here, {error}"
         beacon.ready = stage.accepting and ready_s is not None
         time.sleep(POLL_S)
-    return start_ns, ready_s
 
 
 @contextmanager
