@@ -77,6 +77,7 @@ class LinkModel:
         self._streams: dict[Job, tuple[int, int, int, int]] = {}  # until, first, weight, batch
         self._made: Counter[Job] = Counter()
         self._batches: Counter[Job] = Counter()
+        self._opened: dict[Job, int] = {}  # when each one's open batch got its first pair
         # The lead.
         self._requests: dict[Job, Request] = {}
         self._halves: list[int] = []
@@ -133,6 +134,7 @@ class LinkModel:
         if self._made[job] in (until, first_until) or self._batches[job] == 2048:
             self._close_batch(job)
         elif self._batches[job] == 1:
+            self._opened[job] = self._now
             self._at(self._now + batch_ns, self._batch_is_old, job, self._made[job])
 
     def _batch_is_old(self, job: Job, first: int) -> None:
@@ -158,6 +160,9 @@ class LinkModel:
 
     def _replan(self, keep_until: int, streams: dict[Job, tuple[int, int, int, int]]) -> None:
         self._keep_until, self._streams = keep_until, streams
+        for job, (_, _, _, batch_ns) in streams.items():
+            if self._batches[job] and self._opened[job] + batch_ns <= self._now:
+                self._close_batch(job)
 
     def _rearm(self, report_at: int, within_ns: int) -> None:
         self._report_at, self._within_ns = report_at, within_ns

@@ -121,6 +121,12 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
     assert share_fulfilled(requests, "modest") > 0.7
 
 
+def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
+    requests = traffic(60, modest=(SENSING, 2)) + motley(Random(1), 60)
+    play(requests, 61, hardware(20, 20, 61))
+    assert share_fulfilled(requests, "modest") > 0.85
+
+
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
     requests = traffic(40, modest=(SENSING, 2), flood=(SENSING, 50))
     play(requests, 41, hardware(20, 20, 55))

@@ -85,7 +85,10 @@ class Admission:
 
     def entry(self, job: Job) -> Entry:
         life_ns = self._state.calibration.life_ns(job.terms.min_fidelity)
-        return Entry(job, life_ns, job.terms.mode == "keep", job.remaining, allowance=MIN_ALLOWANCE)
+        stored = job.terms.mode == "keep"
+        return Entry(
+            job, life_ns, stored, job.remaining, allowance=MIN_ALLOWANCE, moved_at=self._now
+        )
 
     def job(self, terms: Terms, flow: str = "", weight: float = 1.0) -> Job:
         """An order with these terms, as it would arrive now."""
@@ -125,6 +128,9 @@ class Admission:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence, greedy=standing.must_yield)
         chance = _chance(self._forecast, entry, placement.outlook)
+        if standing.modest and chance < terms.confidence:  # it need not be refused for others' sake
+            entry.reserve_ns = 0.0
+            chance = _chance(self._forecast, entry, placement.outlook)
         # If a warm memory has most of its pairs, nothing is gained by refusing it.
         in_the_way = yields or placement.outlook.finish.mean > work_ns / 3
         reason = None
@@ -137,6 +143,8 @@ class Admission:
                 reason = Reason.HOPELESS
             else:
                 reason = Reason.OVERLOADED
+        elif not entry.stored and not self._placer.affords_trickle(entry, placement):
+            reason = Reason.OVERLOADED
         elif (
             self._overbooks(entry, work_ns)
             or self._hoards(entry, standing)
@@ -188,7 +196,8 @@ class Admission:
     def _holds_back_keys(self, entry: Entry, standing: Standing) -> bool:
         """Whether measured orders are owed the time that it would take beyond its share."""
         pacer = self._state.pacer
-        over_share = standing.greedy or standing.ahead
+        blameless = standing.modest and standing.contended
+        over_share = standing.greedy or (standing.ahead and not blameless)
         return over_share and pacer.competes(entry) and pacer.behind(self._now)
 
     def _overbooks(self, entry: Entry, work_ns: float) -> bool:

@@ -24,6 +24,12 @@ class Entry:
     """Risk that others may add by going ahead of it. Its stated chance allows for that too."""
     turn_until: int = NEVER
     """A measured order goes before stored ones until it has only this many pairs left."""
+    moved_at: int = 0
+    """When a measured order last got a pair, or had no room for one."""
+    last_remaining: int = 0
+    """How many pairs it lacked then; 0 if it had no room."""
+    starved: bool = False
+    """Whether that is so long ago that its next pair goes before all else."""
     churns: bool = False
     """Whether halves are likely to expire before its set is complete."""
 

@@ -14,6 +14,8 @@ TOLERANCE_NS = 0.4 * SECOND
 CLEARLY_MORE = 1.7
 CONTENDED = 1.3
 """Below this demand, room left for a rare flow would often go unused."""
+LEAST_SERVED = 0.5
+"""A flow leaves no room for another until it has had this part of what the other has."""
 FLOOD = 4
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
@@ -46,12 +48,17 @@ class Standing:
     """The fraction of the link that its weight entitles it to."""
     greedy: bool
     """It asks for more than that, and than the others leave over."""
+    modest: bool
+    """It asks for no more than its share, and this order is a small part of that."""
     contended: bool
     """All flows together ask for clearly more than the link has."""
     ahead: bool
     """It asks for more than its share and has had more, or else asks for many times more."""
     underserved: list[tuple[Flow, float]]
-    """Flows that have had clearly less, and the fraction owed to each; the most urgent first."""
+    """Flows that have had clearly less, or keep to their share of a contended link.
+
+    With each comes the fraction owed to it. The most urgent is first.
+    """
 
     @property
     def must_yield(self) -> bool:
@@ -66,6 +73,11 @@ def _left_over(weight: float, asks: list[tuple[float, float]], capacity: float) 
             break
         capacity, weights = capacity - demand, weights - other
     return capacity * weight / weights
+
+
+def _exceeds(demand: float, part: float, cost_ns: float) -> bool:
+    """Whether a demand is clearly above `part`. A few orders close together are luck, not greed."""
+    return demand > part + math.sqrt(2 * part * min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS)
 
 
 class Flows:
@@ -90,24 +102,32 @@ class Flows:
         demand = own.demand * demand_fade if own else 0.0
         total = booked + demand + sum(flow.demand for flow in others) * demand_fade
         usage_ns = (own.usage_ns * usage_fade if own else 0.0) + cost_ns
-        underserved = []
+        share, contended, underserved = weight / weights, total > CONTENDED, []
+        within_share = not _exceeds(demand, share, cost_ns)
         for flow in others:
+            its_demand, its_share = flow.demand * demand_fade, flow.weight / weights
             mine, its = usage_ns / weight, flow.usage_ns * usage_fade / flow.weight
             tolerance = TOLERANCE_NS / min(weight, flow.weight)
-            if demand / weight < CLEARLY_MORE * flow.demand * demand_fade / flow.weight:
+            if alike := demand / weight < CLEARLY_MORE * its_demand / flow.weight:
                 # Flows that ask alike drift apart by chance, which is no reason to refuse one.
                 tolerance += 3 * math.sqrt(min(cost_ns, flow.work_ns) * its / flow.weight)
-            if mine - its > tolerance:
-                underserved.append((flow, min(flow.demand * demand_fade, flow.weight / weights)))
+            protected = (
+                contended
+                and (within_share or not alike)
+                and mine > LEAST_SERVED * its
+                and not _exceeds(its_demand, its_share, flow.work_ns)
+            )
+            if protected or mine - its > tolerance:
+                underserved.append((flow, min(its_demand, its_share)))
         underserved.sort(key=lambda pair: pair[0].terms.deadline_ms / pair[0].work_ns)
-        share = weight / weights
         asks = [(flow.demand * demand_fade, flow.weight) for flow in others]
         fair = max(share, _left_over(weight, asks, 1 - booked))
-        # A few orders close together are luck, not greed.
-        noise = math.sqrt(2 * fair * min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS)
+        modest = within_share and cost_ns < share * DEMAND_WINDOW_NS
         used_ns = usage_ns + sum(flow.usage_ns for flow in others) * usage_fade
         ahead = demand > (share if usage_ns > share * used_ns else FLOOD * share)
-        return Standing(share, demand > fair + noise, total > CONTENDED, ahead, underserved)
+        return Standing(
+            share, _exceeds(demand, fair, cost_ns), modest, contended, ahead, underserved
+        )
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool

@@ -14,6 +14,7 @@ from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
 from entlink.planner.physics import Source
+from entlink.planner.trickle import interruptions_ns
 
 BASE_MISS = 0.0005
 """The chance allowed to every order for a message or a process that is unusually late."""
@@ -111,6 +112,11 @@ class Forecast:
                 following = step.next[entry] = self._step(step, entry)
             step = following
             outlooks.append(step.outlook)
+        interruptions = interruptions_ns(queue, self.source.full_rate, self.view.now)
+        for index, lost_ns in enumerate(interruptions):
+            if lost_ns:
+                finish, due_ns, queued = outlooks[index]
+                outlooks[index] = Outlook(finish, due_ns - lost_ns, queued)
         return outlooks
 
     def _step(self, last: "_Step", entry: Entry) -> "_Step":

@@ -109,6 +109,8 @@ class Pacer:
                 batch = batch_ns(job, now)
                 if job.remaining == entry.first_remaining and not self.is_short(job):
                     batch = min(batch, FIRST_BATCH_NS)  # show that it runs
+                if entry.starved:  # the short batch brings any pair that it has already
+                    first, batch = max(first, 1), MIN_BATCH_NS
                 shares.append(Share(job, self._weights[job], first, batch))
         return shares
 

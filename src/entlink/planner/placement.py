@@ -85,6 +85,19 @@ class Placer:
             )
         return Placement(index, outlooks[index], tolls, wanted), blocked
 
+    def affords_trickle(self, entry: Entry, placement: Placement) -> bool:
+        """Whether those in front of a new measured order can spare its least pairs, as tolls."""
+        queue, index = self._queue, placement.position
+        walk = self._forecast.walk
+        pairs = zip(walk(queue), walk([*queue[:index], entry, *queue[index:]]), strict=False)
+        for other, (before, after) in zip(queue[:index], pairs, strict=False):
+            if (delay_ns := before.due_ns - after.due_ns) > 0:
+                harm = after.risk() - before.risk() if delay_ns > other.reserve_ns else 0.0
+                if harm > other.allowance:
+                    return False
+                placement.tolls.append(Toll(other, delay_ns, harm))
+        return True
+
     def _from(self, index: int, entry: Entry, greedy: bool) -> Placement:
         placement, blocked = self.at(index, entry, greedy)
         if blocked == index:

@@ -17,6 +17,7 @@ from entlink.planner.offers import Refusals
 from entlink.planner.pacing import batch_ns
 from entlink.planner.placement import Placer, charge
 from entlink.planner.state import LinkState
+from entlink.planner.trickle import mark_starved
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which an order may be failed early."""
@@ -86,11 +87,12 @@ class Planner:
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
         decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
         self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
+        starves_at = mark_starved(queue, state.source.full_rate, now)
         if measuring:
             if now >= state.pacer.turn_at:
                 self._grant_turn(view)
             decision.shares = state.pacer.shares(active, head, now)
-            decision.wake_at = min(decision.wake_at, state.pacer.turn_at)
+            decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
         return decision
 
     def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
