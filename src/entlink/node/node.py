@@ -59,6 +59,7 @@ class Node:
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._tidying = False  # the next sync is one that nobody is waiting for
         self._timers_at = now
+        self._sync_began_at = 0
         self._synced: dict[Link, None] = {}  # since they last settled
         self._unsynced: dict[Link, None] = {}
         self._links.configure(config, now)
@@ -95,6 +96,9 @@ class Node:
         """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now
         links, log, clients = self._links, self._log, self._clients
+        if self._sync_began_at:
+            links.strain.syncs.add(now, now - self._sync_began_at)
+            self._sync_began_at = 0
         if now >= self._timers_at:
             self._run_timers(now)
         output, settled = Output([], [], []), dict[Link, None]()
@@ -125,7 +129,7 @@ class Node:
     def sync(self) -> None:
         """The one call that waits for the disk."""
         log, now = self._log, self._now
-        had_trouble = log.trouble
+        had_trouble, self._sync_began_at = log.trouble, 0 if self._tidying else now
         self._links.stirred.update(self._unsynced)
         if log.sync(now):
             for link in self._unsynced:

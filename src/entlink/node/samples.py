@@ -24,5 +24,5 @@ class Samples:
             self._summary = None
         if self._summary is None and len(samples) >= self._least:
             times = sorted([took_ns for _, took_ns in samples])
-            self._summary = times[(len(times) - 1) // 2], times[-2]
+            self._summary = times[(len(times) - 1) // 2], times[max(len(times) - 2, 0)]
         return self._summary

@@ -45,6 +45,8 @@ class Strain:
         """How long the latest took to become safe."""
         self.overhead = Samples(64, 20 * SECOND)
         """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
+        self.syncs = Samples(5, 60 * SECOND, least=1)
+        """How long the latest took: the only guide before there have been any decisions."""
         self._random = random
         self._turns: dict[str, int] = {}  # each link's latest
         self._booked_until = 0

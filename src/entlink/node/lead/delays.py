@@ -11,7 +11,7 @@ _TO_APPLICATION_NS = 400 * US
 _MARGIN_NS = MS
 _FAULT_NS = 15 * MS
 """A longer sample shows a fault on its link, and says nothing of the others."""
-_UNKNOWN_OVERHEAD_NS = (700 * US, 1500 * US)
+_LEAST_OVERHEAD_NS = (700 * US, 1500 * US)
 _IN_TURN_SCALE = 0.7
 """How long two syncs at once take, as a share of two in turn."""
 
@@ -37,8 +37,18 @@ class Delays:
 
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
         """The usual hand-over time, and nearly the slowest."""
-        node_usual, node_slow = self._strain.overhead.summary(now) or _UNKNOWN_OVERHEAD_NS
+        node_usual, node_slow = self._strain.overhead.summary(now) or self._from_syncs(now)
         usual, slow = self._link.summary(now) or (node_usual, node_slow)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
         slow = max(slow, node_slow, usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
+
+    def _from_syncs(self, now: int) -> tuple[int, int]:
+        """A guess at the overhead, taking the follower's disk to be like this one.
+
+        A commit waits for the slower of two syncs, and often for one that is already under way.
+        """
+        sync_ns, _ = self._strain.syncs.summary(now) or (0, 0)
+        sync_ns = min(sync_ns, _FAULT_NS)
+        usual_ns, slow_ns = _LEAST_OVERHEAD_NS
+        return max(usual_ns, 3 * sync_ns // 2), max(slow_ns, 3 * sync_ns)
