@@ -112,7 +112,7 @@ def create_keep(
     min_fidelity: float,
     deadline_ms: float,
     together: bool = False,
-    hold_ms: float = 0,
+    hold_ms: float = 50,
     confidence: float = 0.95,
     id: str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
