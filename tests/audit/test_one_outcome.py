@@ -203,6 +203,24 @@ def test_a_receiver_learns_the_outcome_unless_it_is_cut_off(run):
     assert run.found() == {"receiver_outcomes_outstanding?"}
 
 
+@pytest.mark.parametrize(
+    ("requester_killed", "calm_s", "found"),
+    [
+        (True, 3.999, "receiver_outcomes_outstanding?"),
+        (True, 4.001, "receiver_not_told"),
+        (False, 2.999, "receiver_outcomes_outstanding?"),
+        (False, 3.001, "receiver_not_told"),
+    ],
+)
+def test_a_restarted_node_may_wait_for_a_killed_requester(run, requester_killed, calm_s, found):
+    run.sensing_order()
+    run.drop(r.Outcome, "b")
+    if requester_killed:
+        run.history.append(r.Killed(DEADLINE, "a", "x"))
+    run.fault("kill", "a", DEADLINE / SECOND, END / SECOND - calm_s)
+    assert run.found() == {found}
+
+
 def test_only_the_loss_of_both_disks_erases_an_order(run):
     run.failed_order(reason="history_lost")
     run.fault("wipe", "a", 1.05, 1.1)

@@ -96,11 +96,15 @@ class Disruptions:
         start = self.ended - SETTLE_NS
         if self.clocks.latest(since) > start:
             return True
-        if self._on_link(story.link, only_blocking=True).touch(start, self.ended):
+        if self.blocked_in_last(SETTLE_NS, story):
             return True
         # Brief stalls are common, and hold nothing up for long.
         idle_ns = sum(spells.length_within(start, self.ended) for spells in self._idleness(story))
         return idle_ns > SETTLE_NS // 3
+
+    def blocked_in_last(self, span_ns: int, story: Story) -> bool:
+        """Whether a fault stopped the link's messages this close to the run's end."""
+        return self._on_link(story.link, only_blocking=True).touch(self.ended - span_ns, self.ended)
 
     def history_lost(self, story: Story) -> bool:
         """Whether, since the order, one end lost its disk before the other had caught up."""

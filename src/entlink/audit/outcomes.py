@@ -12,6 +12,10 @@ THAW_NS = 5 * MS
 SEEMS_LOST_NS = 2_800 * MS
 """A disconnected client seems lost when frozen for 3 s, less the time to redial."""
 SEEMS_LOST_CONNECTED_NS = 59 * SECOND
+HOLDER_GRACE_NS = 3 * SECOND
+"""How long a node that has caught up waits for a holder before it says `unconfirmed`."""
+RESTART_NS = 1 * SECOND
+"""The time that a node gets to start and catch up after a fault."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -224,8 +228,10 @@ def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Findi
     if disruptions.killed(who, story.submitted):
         return
     # A lost client may not have passed its verdict on; then the deadline ends the order.
-    due = story.deadline if disruptions.killed(requester, story.submitted) else story.open_until
-    if disruptions.unsettled(story, due) or disruptions.history_lost(story):
+    holder_lost = disruptions.killed(requester, story.submitted)
+    due = story.deadline if holder_lost else story.open_until
+    still_awaited = holder_lost and disruptions.blocked_in_last(RESTART_NS + HOLDER_GRACE_NS, story)
+    if still_awaited or disruptions.unsettled(story, due) or disruptions.history_lost(story):
         findings.doubt(Doubt.RECEIVER_OUTCOME)
     else:
         findings.violation(Kind.RECEIVER_NOT_TOLD, "the receiver learnt no outcome", story.name)
