@@ -14,6 +14,7 @@ from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.intake import Intake
 from entlink.node.lead.lead import Lead
+from entlink.node.lead.overstays import OVERSTAY_NS
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
 from entlink.node.service import handover
@@ -249,8 +250,9 @@ class Link:
 
     def _pass_on_freed(self, now: int) -> None:
         for hold in self.end.memory.freed:
+            terms = hold.order.record.ticket.terms
             if self.lead:
                 self.lead.freed(hold.stamp, now, here=True)
-            elif hold.order.record.ticket.terms.hold_ms > _SHORT_HOLD_MS:
+            elif terms.hold_ms > _SHORT_HOLD_MS or now - hold.since > terms.hold_ns + OVERSTAY_NS:
                 self.end.peer.send(peer.Freed(hold.stamp), Pace.TWICE)
         self.end.memory.freed.clear()

@@ -164,7 +164,7 @@ class Admission:
         terms, qubits = entry.job.terms, self._state.source.qubits
         if not entry.stored:
             return 0.0
-        return terms.hold_ns * min(2 * terms.pairs / qubits, 1.0)
+        return entry.job.hold_ns * min(2 * terms.pairs / qubits, 1.0)
 
     def _linger_ns(self, entry: Entry) -> int:
         """How long its pairs may wait to share a commit, at little cost in qubits or in life."""
@@ -213,13 +213,13 @@ class Admission:
         """Whether its hold would leave an underserved flow too few qubits."""
         if not entry.stored:
             return False
-        hold_ns = entry.job.terms.hold_ns
+        hold_ns = entry.job.hold_ns
         flows = [f for f, _ in standing.underserved if hold_ns > f.terms.deadline_ns / 4]
         for probe in self._probes(flows):
             brief_ns = probe.job.terms.deadline_ns / 4
             taken = sum(n for until, n in self._forecast.view.held if until - self._now > brief_ns)
             for other in (*self._state.queue, entry):
-                if other.stored and other.job.terms.hold_ns > brief_ns:
+                if other.stored and other.job.hold_ns > brief_ns:
                     taken += other.job.remaining
             if taken >= self._state.source.qubits:
                 return True

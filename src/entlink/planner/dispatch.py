@@ -110,7 +110,7 @@ class Dispatcher:
         """Whether it may take leftovers out of turn: the qubits must be back before they matter."""
         source, job = self._source, entry.job
         needed = job.remaining + (self.head.job.remaining if self.head else 0)
-        away_ns = job.terms.hold_ns + self._view.handover_ns
+        away_ns = job.hold_ns + self._view.handover_ns
         return 2 * needed <= source.qubits and away_ns * source.emitter_rate < LEFTOVER_COST
 
     def _oldest_usable(self, life_ns: int) -> int:

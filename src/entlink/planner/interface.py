@@ -9,7 +9,7 @@ from entlink.model.time import NEVER
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """An order as a policy sees it. The lead keeps the last four fields up to date."""
+    """An order as a policy sees it. The lead keeps `remaining` to `newest` up to date."""
 
     name: str
     flow: str
@@ -26,6 +26,12 @@ class Job:
     """Whether both ends have it on disk. Until then it can be attempted for, but not assigned."""
     newest: int = 0
     """The last half that it was assigned. Pair IDs increase, so it can take only later ones."""
+    overstay_ns: int = 0
+    """How much longer than their terms say its flow's orders have lately kept their qubits."""
+
+    @property
+    def hold_ns(self) -> int:
+        return self.terms.hold_ns + self.overstay_ns
 
 
 @dataclass(slots=True)

@@ -40,6 +40,7 @@ class Hold:
     """T, on this node's clock."""
     reclaim_at: int
     reclaim: Ring
+    since: int
 
 
 @dataclass(slots=True, eq=False)
@@ -93,7 +94,9 @@ class Memory:
         reclaim_at = untouchable_until + order.record.ticket.terms.hold_ns
         halves = dict(zip(pairs, commit.attempts, strict=True))
         reclaim = partial(self._reclaim, halves)
-        hold = Hold(order, commit.stamp, commit.end, halves, untouchable_until, reclaim_at, reclaim)
+        hold = Hold(
+            order, commit.stamp, commit.end, halves, untouchable_until, reclaim_at, reclaim, now
+        )
         self._alarms[reclaim] = reclaim_at
         self.holds[commit.stamp] = hold
         self._by_pair.update(dict.fromkeys(pairs, hold))

@@ -128,7 +128,9 @@ class Lead:
 
     def freed(self, stamp: int, now: int, *, here: bool) -> None:
         if queue := self.queue:
-            queue.stale |= queue.occupancy.freed(stamp, self._end.clock.at_least(now), here=here)
+            link_now = self._end.clock.at_least(now)
+            queue.overstays.freed(stamp, link_now)
+            queue.stale |= queue.occupancy.freed(stamp, link_now, here=here)
 
     def review(self, order: Order, now: int, *, attended_here: bool) -> None:
         if not self.epochs.active:

@@ -15,6 +15,7 @@ from entlink.node.lead.attempts import Attempts
 from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
+from entlink.node.lead.overstays import Overstays
 from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
 from entlink.planner.interface import Decision, Job, Policy, View
 from entlink.wire.channel import Pace
@@ -32,6 +33,7 @@ class Queue:
     ) -> None:
         self.attempts = Attempts(end, epoch)
         self.occupancy = Occupancy()
+        self.overstays = Overstays()
         self.delays = delays
         self.stale = False
         """Something has changed since the policy last decided."""
@@ -54,10 +56,11 @@ class Queue:
     def answer(self, request: Request, now: int) -> Quote:
         """Quote the request or, if it has a holder, try to admit it."""
         ticket = request.ticket
-        job = _job(ticket, request.deadline)
+        job, view = _job(ticket, request.deadline), self._view(now)
+        job.overstay_ns = self.overstays.expected_ns(job.flow, view.now)
         if request.holder is None:
-            return self._policy.quote(job, self._view(now))
-        quote = self._policy.admit(job, self._view(now))
+            return self._policy.quote(job, view)
+        quote = self._policy.admit(job, view)
         self.stale = True  # even a refusal says something about demand
         if quote.reason is None:
             stamp = self._epochs.stamp()
@@ -181,7 +184,9 @@ class Queue:
         heralds = self.attempts.take(halves)
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
-        self.occupancy.committed(stamp, len(halves), view.now + view.handover_ns + terms.hold_ns)
+        released_at = view.now + view.handover_ns + terms.hold_ns
+        self.overstays.committed(stamp, job.flow, released_at)
+        self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns)
 
     def _commit(
         self, order: Order, seqs: list[int], bells: bytes, attempts: list[int], limit: int, now: int
