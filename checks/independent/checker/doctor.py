@@ -4,7 +4,7 @@ import pickle
 from collections.abc import Callable, Iterable, Iterator
 
 from .files import Records
-from .history import SECOND, History, Order
+from .history import MS, SECOND, History, Order
 from .verdict import judge
 
 FORGERIES: dict[str, tuple[str, Callable]] = {}
@@ -147,6 +147,30 @@ def a_leaked_qubit(f: Forger):
     for entry in f.records.truth:
         if entry["type"] == "halves_ended" and born in entry["born"]:
             entry["born"].remove(born)
+
+
+def _reclaim(f: Forger, after_hold: int) -> None:
+    """Of an order that met no fault, which would excuse it."""
+    faults = f.history.faults_during
+    order = next(
+        o
+        for o in f.orders()
+        if not faults(o.link, o.client.clock, o.submit["t"], o.deadline + 3 * SECOND)
+    )
+    due = next(iter(order.requester.got.values()))["delivered"] + order.terms["hold_ms"] * MS
+    half = {"link": order.link, "node": order.client.node, "born": [f.birth(order)["t"]]}
+    ending = {"type": "halves_ended", "by_application": False, "t": due + after_hold}
+    f.records.truth.insert(0, ending | half)
+
+
+@forgery("2.7")
+def a_qubit_reclaimed_within_its_hold(f: Forger):
+    _reclaim(f, -MS)
+
+
+@forgery("2.8")
+def a_qubit_reclaimed_late(f: Forger):
+    _reclaim(f, 2 * SECOND)
 
 
 @forgery("3.1")

@@ -8,6 +8,8 @@ from .history import MS, History, Order
 from .truth import Truth, chance_of_agreeing, fidelity
 
 ROUNDING = 1e-9
+LATEST_T = 200 * MS  # after the commit, and so after the delivery
+RECLAIM_SLACK = 1000 * MS  # for a busy machine
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -17,6 +19,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         if order.terms["mode"] == "keep":
             _stored(order, calibration, truth, findings)
             _held_as_agreed(order, history, findings)
+            _reclaimed_on_time(order, history, truth, findings)
             samples = _stored_samples(order, calibration, truth)
         else:
             samples = _measured_samples(order, calibration)
@@ -79,6 +82,25 @@ def _held_as_agreed(order: Order, history: History, findings: Findings) -> None:
                     excused = not history.faults_known or any(f["target"] == node for f in faults)
                     evidence = order.id, node, pair_id
                     findings.expect("2.5 held as agreed", bit is not None, evidence, excused)
+
+
+def _reclaimed_on_time(order: Order, history: History, truth: Truth, findings: Findings) -> None:
+    """By the truth, the service takes a qubit back after its hold, and not long after."""
+    for node, end, _ in order.ends:
+        for pair_id, pair in end.got.items():
+            true, clock = truth.pairs.get(pair_id), pair["client"].clock
+            if not true or true.clock != clock or not (ending := truth.ending(pair_id, node)):
+                continue
+            (ended, by_app), delivered = ending, pair["delivered"]
+            due = delivered + order.terms["hold_ms"] * MS
+            faults = history.faults_during(order.link, clock, delivered, ended)
+            evidence = order.id, node, pair_id, f"{(ended - due) / MS:.2f} ms after its hold"
+            if not by_app:
+                excused = not history.faults_known or any(f["target"] == node for f in faults)
+                findings.expect("2.7 not reclaimed early", ended >= due, evidence, excused)
+            excused = not history.faults_known or any("app" not in f for f in faults)
+            holds = ended <= due + LATEST_T + RECLAIM_SLACK
+            findings.expect("2.8 reclaimed soon", holds, evidence, excused)
 
 
 def _measured_samples(order: Order, calibration: dict):
