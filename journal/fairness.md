@@ -26,8 +26,52 @@ would still get in. That probe goes through the ordinary admission code, so it w
 The crowd of mixed shapes and the marginal link showed only on real processes, under the workload
 in `checks/independent`. I had believed that on a marginal link one must choose between the modest
 flow and a full link. The warm memory gives most of both, because it gathers the flood's pairs with
-no order in the queue. With the crowd and the marginal link together the modest flow still gets
-only 76%, against 91% alone.
+no order in the queue.
+
+## The crowd on a marginal link
+
+With both together, real processes fulfilled 73% and 76% of the modest flow's orders in two runs of
+60 s. The log of its refusals showed that the flood was the lesser cause. Small flows' holds and
+measured orders stood in its way, because room was left only for flows that had had *less*, and the
+modest flow had had more than they. So I put that check's workload through the link model (16 seeds
+of 60 s, 2.5 ms hand-overs), where it gets 90.7% alone.
+
+| Rule | Modest orders fulfilled | Kept? |
+|---|---|---|
+| Before | 81.9% | |
+| A flow within its share is not refused for reserves or for keys | 82.1% | yes; it adds 1 point to the rule below |
+| And flows over their share yield, though within their max-min part | 83.2% | no |
+| And those leave room for every flow within its share | 84.2% | no |
+| Instead, *every* flow leaves room for every flow within its share | 88.0% | yes |
+| With a stricter probe for floods, and the yielding above | 88.6% | no, within the noise |
+| Large measured orders also excused their reserves | 81.1% | no |
+
+The link delivered 156 pairs a second against 157. Small flows with long holds pay: those two kinds
+fell from 53% and 58% fulfilled to 52% and 55%. The first version had three faults. It cost 0.003 of
+capacity in `overload`, whose two ends protected each other, so flows that ask alike and exceed their
+share are exempt. It shut a hoarder out for good, so a flow yields only once it has had half as much
+as the other. It left one key order in 1,000 off pace, so keys still hold back a modest flow on an
+uncontended link. The result is 88.2% in the model, and 85% and 86% on real processes with seed 13
+(60 s and 100 s), but 78% with seed 14, which I have not diagnosed. In the model, over half of the
+refusals left are for the flow's own earlier order.
+
+## Taking pairs late
+
+An application that takes its pairs just before T holds qubits whatever its `hold_ms`. Beside one,
+46 of 173 sensing orders were admitted and 20 failed, against 0.7 predicted. The lead now adds a
+flow's recent overstay to its holds, and the hoarding rule does the rest: 163 admitted, none failed.
+My first version took the median of the lead's own releases. It missed an application that was late
+only at the follower (40 of 59 failed) or one time in ten (12 of 97). So the follower reports late
+releases, and the second longest of 16 counts: 1 of 166, and 1 of 165.
+
+## Standing still
+
+Shares by deadline left a measured order with a far deadline silent for up to 25 s, since a turn
+needs every stored order's consent. Now one pair goes first after 4 s, without asking, and the
+forecast takes such pairs off every order's time. In `checks/independent`, silences over 7 s fell
+from 18 and 12 in two runs to none. In `tidewater-serial` the longest fell from between 5.5 and
+7.3 s to about 4 s. The price shows beside a flood of short measured orders, each owed its pair:
+the modest flow gets 93% where it got 96%.
 
 ## Bookings
 
@@ -39,8 +83,8 @@ are on pace, and 99.3% of the possible stored orders are fulfilled.
 
 ## Hoarding
 
-The rule is harsh: beside a sensing application, one that holds 8 of 20 qubits for 100 ms gets one
-order a second, though the link is mostly idle. Twelve qubits cannot gather 8 pairs in time, so any
+The rule is harsh: beside a sensing application, one that holds 8 of 20 qubits for 100 ms gets under
+one order a second, though the link is mostly idle. Twelve qubits cannot gather 8 pairs in time, so any
 more would come straight out of the other's orders.
 
 ## The cost of saying no

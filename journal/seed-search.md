@@ -100,7 +100,7 @@ The breaches below have scripts in `tests/virtual/test_beyond_the_search.py`, wh
 | Check | Verdict |
 |---|---|
 | Qubits never released count as a fault | **It hid a breach.** They were kept until T, up to 200 ms, while the forecast used `hold_ms`. Beside such an application, 27 of 49 sensing orders failed where 1.0 was predicted. A hold now runs from when both ends have the pair: 0 of 131 fail. The check is restored. |
-| Pairs taken late count as a fault | **It hides a breach, still open.** Beside an application that always takes its pairs just before T, 22 of 37 failed against 0.5. The halves cannot be freed sooner, so the planner would have to learn each application's delay. |
+| Pairs taken late count as a fault | **It hid a breach.** Beside an application that always takes its pairs just before T, 22 of 37 failed against 0.5. The halves cannot be freed sooner, so the lead now learns each application's delay ([fairness.md](fairness.md)). The search still excuses it, for the first times. |
 | Retention outlasts every fault | **It hid a breach.** The lead forgot a verdict that the follower never got, and the receiver heard `unconfirmed`, or nothing. The lead now files only a verdict that both disks have, for no more syncs and at most 2% more datagrams. Outages of nodes and networks are drawn past retention again. An absent application remains a true limit of bounded storage. |
 | No wrong wall clock while both ends restart | **A shortfall, still open** (93140). The order fails early and nothing false is said, but a running holder does know its deadline. `resume` could carry it, if the lead waited for the holder before failing the order. |
 | `unconfirmed` for a requester frozen 3 s | Justified, but too wide: it added up short stalls, and needed no broken connection. Narrowed. |
