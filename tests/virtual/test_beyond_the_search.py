@@ -89,3 +89,14 @@ def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     cluster.inject("kill", "a", for_s=0.05)
     cluster.run(8)
     assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "failed"
+
+
+@pytest.mark.parametrize("step", [Step.DECIDED, Step.SENDING, Step.SYNCED])
+def test_a_node_that_wakes_from_a_long_pause_does_not_take_its_client_for_lost(step):
+    cluster = Cluster([link()])
+    order = cluster.app("b").order("a", SENSING)
+    cluster.run_until(lambda: cluster.nodes["b"].syncs and order.chance)
+    cluster.inject("pause", "b", for_s=70, step=step)
+    cluster.run(80)
+    assert [told.state for told in recorded(cluster, records.Outcome, "a", order)] == ["failed"]
+    audited(cluster)

@@ -205,8 +205,8 @@ class Link:
         end.replica.touched.update(dict.fromkeys(orders))
         end.to_lead += [peer.Cancel(o.name, o.cancelled) for o in orders if o.cancelled]
         if new_session:
-            if not self.progress.caught_up_at:
-                self.progress.caught_up_at, self.just_caught_up = now, True
+            if not self.progress.listening_since:
+                self.progress.listening_since, self.just_caught_up = now, True
             self.readers.report_attendance(orders)
             self.placing.ask_again()
         self.progress.ask_again(new_session=new_session)

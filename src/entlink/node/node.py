@@ -194,10 +194,13 @@ class Node:
         link.deaf_until = self._log.retry_at
 
     def _keep_house(self, now: int) -> None:
+        was_paused = now - self._housekeeping_at > HOUSEKEEPING_NS // 4
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         retention_ns = int(self._clients.config.retention_s * SECOND)
         for link in self._links:
+            if was_paused and link.progress.listening_since:  # verdicts may be waiting, unread
+                link.progress.listening_since = now
             if link.end.book.open:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:

@@ -26,7 +26,8 @@ _MAX_PAIR_ID_LENGTH = 200
 
 class Progress:
     def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
-        self.caught_up_at = 0
+        self.listening_since = 0
+        """When this end caught up, or last woke from a pause."""
         self.claims: dict[str, tuple[Connection, client.Resume]] = {}
         """By order, the resumptions that are yet to be answered."""
         self._end = end
@@ -137,7 +138,8 @@ class Progress:
             if self._readers.has_holder(order):
                 lost_at += 2 * LINGER_NS
             else:
-                lost_at = max(lost_at, max(order.left_at, self.caught_up_at) + VERDICT_GRACE_NS)
+                lost_at = max(lost_at, order.left_at + VERDICT_GRACE_NS)
+            lost_at = max(lost_at, self.listening_since + VERDICT_GRACE_NS)
             if lost_at <= now:
                 end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
             elif lost_at < now + HOUSEKEEPING_NS:
