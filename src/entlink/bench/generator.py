@@ -33,6 +33,7 @@ STALL_NS = 1 * MS
 WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
 PROGRESS_EVERY_S = 0.1
+MAX_NAMED = 3
 LATENESS_STEP_NS = 50 * US
 YOUNG_COLLECTIONS_ONLY = (250, 1, 1 << 30)
 """A full garbage collection would stop every application here for many milliseconds."""
@@ -60,6 +61,8 @@ Command = Begin | Literal["cancel", "stop"]
 
 class Progress(Struct):
     accepting: bool = False
+    awaited: list[Seat] = []
+    """A few of the applications that do not accept orders yet."""
     unsubmitted: int = 1
     tally: dict[str, int] = {}
     release_late: dict[int, int] = {}
@@ -153,7 +156,7 @@ class _Generator:
             # that it is not the first.
             application.player.start(legacy.cursors.get(seat, ()))
             application.connection.flush_soon()
-        self._not_yet_accepting = [each.player for each in self._applications.values()]
+        self._not_yet_accepting = list(self._applications)
 
     def begin(self, command: Begin) -> None:
         due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)
@@ -171,9 +174,14 @@ class _Generator:
                 application.connection.flush()
 
     def progress(self, *, last: bool = False) -> Progress:
-        self._not_yet_accepting = [p for p in self._not_yet_accepting if not p.accepting]
+        self._not_yet_accepting = [
+            seat
+            for seat in self._not_yet_accepting
+            if not self._applications[seat].player.accepting
+        ]
         return Progress(
             accepting=not self._not_yet_accepting,
+            awaited=self._not_yet_accepting[:MAX_NAMED],
             unsubmitted=len(self._due if self._begun else self._orders),
             tally=dict(self.tally),
             release_late=dict(self._release_late) if last else {},

@@ -137,11 +137,16 @@ class Stage:
     def accepting(self) -> bool:
         return all(progress.accepting for progress in self._pool.poll())
 
+    @property
+    def awaited(self) -> str:
+        """Some of the applications that keep `accepting` false."""
+        return ", ".join("/".join(seat) for each in self._pool.poll() for seat in each.awaited)
+
     def wait_accepting(self, timeout_s: float) -> None:
         deadline_s = time.monotonic() + timeout_s
         while not self.accepting:
             if time.monotonic() > deadline_s:
-                raise BenchError(f"some applications were not accepting after {timeout_s:g} s")
+                raise BenchError(f"not accepting orders after {timeout_s:g} s: {self.awaited}")
             time.sleep(POLL_S)
 
     def play(self, start_ns: int, drain_s: float, say: Say, *, alone: bool) -> Usage:

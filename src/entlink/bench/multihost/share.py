@@ -25,6 +25,8 @@ from entlink.simulator.clock import Host
 
 MAX_DATAGRAM_BYTES = 1500
 READY_POLL_S = 0.5
+PATIENCE_S = 15
+"""How often to say what the start is waiting for."""
 REJOIN_S = 10
 """A host that joins late waits this long at most for its applications."""
 
@@ -84,7 +86,7 @@ def run_share(kit: Kit, share: Share, wait_s: float, say: Say) -> None:
         open_stage(scenario, kit.layout, plan.settings, share.history, clock, state.host) as stage,
     ):
         say(f"{state.host} is up; waiting for time zero")
-        start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s)
+        start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s, say)
         state.starts_ns[clock] = start_ns
         files.write_private(share.state, state)
         say(f"the scenario's clock reads {(now_ns() - start_ns) / SECOND:.1f} s")
@@ -105,28 +107,44 @@ def _open_state(share: Share, manifest: Manifest) -> State:
     return state
 
 
-def _await_start(stage: Stage, beacon: Beacon, deadline_s: float) -> tuple[int, float | None]:
+def _await_start(
+    stage: Stage, beacon: Beacon, deadline_s: float, say: Say
+) -> tuple[int, float | None]:
     """Time zero, and when this host's links came into service, if they have.
 
     A host that joins late knows time zero at once. It still waits for its applications, or the
     orders due meanwhile would all be submitted late, and seem to have met a slow service.
     """
-    ready_s, trouble, rejoin_by_s = None, "", time.monotonic() + REJOIN_S
+    began_s = told_s = time.monotonic()
+    ready_s, trouble = None, ""
     while True:
         start_ns, now_s = beacon.start_ns, time.monotonic()
-        if start_ns is not None and (stage.accepting or now_s > rejoin_by_s):
+        if start_ns is not None and (stage.accepting or now_s > began_s + REJOIN_S):
             return start_ns, ready_s
         if start_ns is None and now_s > deadline_s:
-            others = f"; not ready or not heard: {', '.join(beacon.awaited)}" * bool(beacon.awaited)
-            raise BenchError(f"the hosts agreed on no start in time{others}{trouble}")
+            raise BenchError(
+                f"the hosts agreed on no start in time{_obstacles(stage, beacon, trouble)}"
+            )
+        if now_s > told_s + PATIENCE_S:
+            told_s = now_s
+            say(f"still waiting{_obstacles(stage, beacon, trouble)}")
         if ready_s is None:
             try:
                 stage.supervisor.wait_ready(READY_POLL_S)
                 ready_s, trouble = time.monotonic(), ""
             except NotReady as error:
-                trouble = f"; here, {error}"
+                trouble = str(error)
         beacon.ready = stage.accepting and ready_s is not None
         time.sleep(POLL_S)
+
+
+def _obstacles(stage: Stage, beacon: Beacon, trouble: str) -> str:
+    causes = {
+        "not ready or not heard: ": ", ".join(beacon.awaited),
+        "here, ": trouble,
+        "here, not accepting orders: ": stage.awaited,
+    }
+    return "".join(f"; {label}{names}" for label, names in causes.items() if names)
 
 
 @contextmanager
