@@ -1,0 +1,72 @@
+# The independent check
+
+The audit was written beside the service and could share its blind spots. So
+[checks/independent](../checks/independent) was written from the documents alone, and runs real
+processes. All runs below were on a shared 32-core machine.
+
+## The release run, at 14742a9
+
+**Both runs broke promises.** Promises 1 and 4, fidelity, and the rules on access and input held.
+Promise 5 did not, and one outcome was late. The two ran side by side for 150 s each, once. The load
+average was 10 at the start and 37 in the middle, so the machine was short of CPU. These runs cannot
+separate that from the service's own faults, and were not repeated on a quiet machine.
+
+| | Seed 2101 | Seed 2102, `--datagram-faults --fault-gap 3` |
+|---|---|---|
+| Faults | 134 | 66, and 1% loss |
+| Orders, and those fulfilled | 27,072; 5,614 | 20,332; 5,278 |
+| Pairs | 214,844 | 270,608 |
+| 3.2, outcomes after the deadline | **1** of 8,982; 18 undecided | 0 of 6,541; 5 undecided |
+| 5.2 on d:e, calm failures against those allowed for | **34** of 316, 11.3 | **51** of 349, 12.3 |
+| 5.2 on b:c | 29 of 954, 11.3 | **37** of 1,154, 14.2 |
+| 5.4, measured orders ended too soon | **3** of 782 | 0 of 868 |
+| 5.5, calm modest orders fulfilled, of which 85% must be | **29 of 111** | **84 of 207** |
+
+Bold figures broke their check. No other check was broken.
+
+- **5.5, fairness.** Nearly all of the rest were refused as `overloaded`. It eased in the last 30 s
+  (9 of 15, and 24 of 31), but never reached 85%. Earlier rounds broke this check too, and 26% and
+  41% are far below the 78% to 86% that the manual gave at this commit for a busy machine.
+- **5.2, chances.** Most failures were `handover_missed`: 33 and 43 on d:e, whose pairs live for a few
+  milliseconds. Failures there were 3 and 4 times those allowed for; the manual said up to twice as
+  many missed hand-overs. Five of the six links were over their allowance in each run.
+- **3.2, the deadline.** A 30 ms order's failure was recorded 2.6 µs after its deadline. The client's
+  3 ms margin was used up, and the recorder saw no stall of its process then.
+- **5.4.** A new client had taken these three orders over, and gave up 126 to 127 ms before the
+  deadline, where the check allows 120. Their node was dead until well after the deadline, so none
+  could have been fulfilled. The check was left as it is.
+
+`doctor` did not finish on these records in the 20 s that were left for it, and gave no result. On
+the records of a short run just before that commit, it caught all 29 forgeries.
+
+Later commits, from ab910c5 on, have not had a long run of this check.
+
+## Earlier rounds
+
+| Round | Found | What came of it |
+|---|---|---|
+| No faults, 15 s | One hopeless order made a node spin for good, in the search for a quantile; 2 of 5 nodes hung. The manual lacked the truth's fields and the client's events. | Fixed, and written. |
+| No faults, load average 28 | 8 of 39 time-outs of 30 ms orders came 0.2 ms late. On d:e 14 of 142 calm orders failed, with 2.4 allowed for. The modest application was refused 16 times in 24. An admissible order was called `hopeless`. | The margin's floor went from 1 ms to 3 ms. |
+| About 500 faults (seeds 5 and 6), and 1% loss alone | Promises 1 to 4 held. Chances were overstated about twice, and 3 to 6 times on d:e. The modest application was refused 43% to 85% of the time. Measured orders were served at the last moment. About 100 orders a run were refused as `link_down` under loss alone. | The planner learns from missed hand-overs, paces measured orders, and says `hopeless` only at a link's best delays. |
+| Seed 13 at 3e8bba3: 240 s, 74 faults, 1% loss | Chances fitted on all six links, and no `hopeless` was false. 156 of 319 calm modest orders were not fulfilled. 13 silences of over 7 s were undecided. | More protection for modest flows, and a pair every 4 s for each measured order. The release run had no such silence. |
+| One link, with every process on one core, 25 s | Processes took seconds to start, which broke 5.7 three times. A `fidelity_unreachable` refusal had no counter-offer (6.2). Three `cancel`s that crossed their orders' refusals were answered `invalid`, which the manual does not mention (0.3). | Open. |
+
+The check was wrong once: it counted `hopeless` as false for orders that only spare pairs could fill.
+The worst figures for chances came from three runs at once, and were discarded.
+
+## Two changed tests
+
+A failed fault test may be replaced only if it was itself wrong, by one as strict.
+
+**The calm spell in the short run (3e80107): accepted, with a reservation.** The old test demanded a
+fulfilled order from a link that was whole for under a second, which nothing promises. The faults,
+their seed and the checks are the same. It is looser in two ways: news has 5 s longer to arrive by the
+run's end, and the calm spell alone can satisfy the demand that some work was done. In two runs on one
+core no order was acknowledged until the faults had ended. So a pass says little about orders that a
+fault interrupts; that rests on the long runs and the seed search.
+
+**The audit's wait for a receiver's outcome (93a4484): the audit was wrong.** A node says `unconfirmed`
+3 s after it has caught up (3.02 to 3.06 s after its restart in 12 virtual runs), and the audit allowed
+3 s from the end of the fault. It now allows 4 s, only if the requester was killed, and is tested 1 ms
+to each side of both limits. The run that failed, in which the node was silent for 4.5 s, still fails
+the audit: that was the node's fault, mended in c867aae.
