@@ -86,6 +86,7 @@ class Node:
                     self._desk.handle(sender, request, now)
             except DiskError as error:
                 self._log.report(error, now)
+                self._note_deafness(now)
                 sender.reject(client.Error("busy", str(error)))
 
     def client_closed(self, connection: int, now: int) -> None:
@@ -194,18 +195,23 @@ class Node:
         link.deaf_until = self._log.retry_at
 
     def _keep_house(self, now: int) -> None:
-        was_paused = now - self._housekeeping_at > HOUSEKEEPING_NS // 4
+        if now - self._housekeeping_at > HOUSEKEEPING_NS // 4:  # it was paused
+            self._note_deafness(now)
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         retention_ns = int(self._clients.config.retention_s * SECOND)
         for link in self._links:
-            if was_paused and link.progress.listening_since:  # verdicts may be waiting, unread
-                link.progress.listening_since = now
             if link.end.book.open:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:
                     self._links.stirred[link] = None
         self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
+
+    def _note_deafness(self, now: int) -> None:
+        """Clients may have verdicts that this node could not hear, so none counts as lost yet."""
+        for link in self._links:
+            if link.progress.listening_since:
+                link.progress.listening_since = now
 
     def _hang_up(self, connection: Connection, now: int) -> None:
         self._clients.forget(connection)

@@ -27,7 +27,7 @@ _MAX_PAIR_ID_LENGTH = 200
 class Progress:
     def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
         self.listening_since = 0
-        """When this end caught up, or last woke from a pause."""
+        """When this end caught up, or was last unable to hear its clients."""
         self.claims: dict[str, tuple[Connection, client.Resume]] = {}
         """By order, the resumptions that are yet to be answered."""
         self._end = end
