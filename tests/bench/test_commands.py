@@ -151,6 +151,7 @@ def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
     rows, figures = outputs(tmp_path / "whole")
     assert len(rows) == len(ORDERS)
     assert figures["hosts"] == 2
+    assert figures["answer_p50_ms"] > 0 and not any(row["submit_ms"] for row in rows)
     assert figures["clock_error_ms"] > 0
     assert "pairs_without_truth" not in figures["unverified"]
     assert {killed.node for killed in history(tmp_path / "whole", records.Killed)} == {"a", "c"}

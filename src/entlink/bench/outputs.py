@@ -67,7 +67,7 @@ class Outputs:
         gc.disable()  # Millions of objects, none of them garbage.
         try:
             report = audit_folder(self.folder, scenario)
-            results = collect_results(scenario, report)
+            results = collect_results(scenario, report, one_clock=len(usages) == 1)
             figures = compute_figures(scenario, results, report, settings, usages, virtual=virtual)
         except RecordError as error:
             raise BenchError(f"the records cannot be audited: {error}") from error

@@ -46,10 +46,12 @@ class Result(Struct, gc=False):
         return self.pairs * self.order.deadline_ms >= self.order.pairs * self.outcome_ms
 
 
-def collect_results(scenario: Scenario, report: Report) -> list[Result]:
+def collect_results(scenario: Scenario, report: Report, *, one_clock: bool = True) -> list[Result]:
+    """Hosts keep the scenario's time on their own clocks, which drift apart by milliseconds in
+    a long run. Without `one_clock`, times therefore run from the submission."""
     facts = {each.row: each for each in report.orders}
     return [
-        _result(order, facts.get(row), report.started + round(order.at_s * SECOND))
+        _result(order, facts.get(row), report.started if one_clock else None)
         for row, order in enumerate(scenario.orders)
     ]
 
@@ -62,9 +64,10 @@ def write_results(results: Iterable[Result], path: Path) -> None:
         out.writerows([getattr(result, column) for column in COLUMNS] for result in results)
 
 
-def _result(order: Order, facts: OrderFacts | None, due: int) -> Result:
+def _result(order: Order, facts: OrderFacts | None, started: int | None) -> Result:
     if facts is None:
         return Result(order, "unanswered", "application_down")
+    due = facts.submitted if started is None else started + round(order.at_s * SECOND)
 
     def since_due_ms(at: int | None) -> float | None:
         return None if at is None else round((at - due) / MS, 3)
@@ -77,7 +80,7 @@ def _result(order: Order, facts: OrderFacts | None, due: int) -> Result:
         since_due_ms(facts.answered),
         since_due_ms(facts.answered if facts.outcome == "refused" else facts.ended),
         facts.pairs,
-        since_due_ms(facts.submitted),
+        None if started is None else since_due_ms(facts.submitted),
         None if facts.handover_ns is None else round(facts.handover_ns / MS, 3),
         bool(facts.counter_offers),
     )
