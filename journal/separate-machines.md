@@ -1,0 +1,126 @@
+# The metro on separate machines
+
+Until these runs, every "host" had been a loopback address. Four questions were open: whether the
+promises hold under real partitions and power cuts, what a real round trip costs, whether ten times
+the load and ten times the nodes work, and whether the deployment page is right.
+
+**Set-up.** Virtual machines of 8 AMD EPYC cores, Python 3.11.7, MTU 1,500, TLS on. Their network
+is tunnelled: the tunnels use the machines' own cores, speeds vary between runs and between machines,
+and the median round trip was never below 2.2 ms, so the 1 ms that I wanted could not be had. Every
+figure is from a single run. Each machine ran a frozen install of the commit named.
+
+```sh
+entlink scenario tidewater metro --seconds 60 --seed 31
+rm metro/faults.csv                      # where the network itself loses 1%
+entlink multihost prepare metro --hosts A,B,... --out kits --seed 31
+entlink multihost run kits/A --out A     # on each host
+entlink multihost merge metro A B ... --out run
+```
+
+Times are median / p99 in ms. "Possible" is the share of possible stored orders fulfilled.
+
+## 400 nodes on eight machines, no faults
+
+c89bf6e, 60 s, 29,987 orders; one machine had 4 cores. In the last two runs, wall clocks were set
+from 9 s slow to 12 s fast. No run had a violation.
+
+| Round trip | Loss | Possible | Kept | Answer | Hand-over | Cores | Clock error | Bounds undecided |
+|---|---|---|---|---|---|---|---|---|
+| 2.9 / 9.0 | none | 89.4% | 99.29% | 6.9 / 18.1 | 5.0 / 14.6 | 8.8 | 4.6 ms | 1,681 |
+| 2.7 / 9.0 | 1% | 88.8% | 99.33% | 6.6 / 19.1 | 4.7 / 15.1 | 8.6 | 4.3 ms | 2,016 |
+| 5.7 / 9.4 | 1% | 86.0% | 99.43% | 9.2 / 14.7 | 7.5 / 11.9 | 8.0 | 6.7 ms | 1,636 |
+
+Loss costs little, and delay a lot. Nearly all that is missing is sensing orders, refused at a stated
+chance of about 0.9. In the second run, links within one machine fulfilled 97% of them, and links
+between machines 74%. Links led from the slowest machine (hand-over 9.3 ms) fulfilled 41%. The 97%
+target is for one machine, and is not met here.
+
+## The same under faults
+
+Seed 32, 1% real loss, wall clocks apart, and one stepped by 30 s. A power cut killed everything on a
+machine and dropped the unsynced writes of its nodes' disks. The records and the simulator's files
+were on a volume that kept them, so that the audit could judge as much as possible.
+
+**The first run failed its audit** (c89bf6e, 120 s): 7 `out_of_order`, all on the machine that was
+emptied. Its new applications had no cursor, so they were rightly told again of a batch that their
+predecessors had got. The recorder did not say that they were successors, so the audit saw one client
+go back. That run also showed 696 outcomes late while the load generator was frozen, because it played
+before its applications had connected. b7a4e99 mends both.
+
+**The second run** (5e92212, 240 s, 120,130 orders) had **no violation**, kept 99.11%, and leaked no
+qubit. Outages were timed by separate datagrams, 20 ms apart.
+
+| Fault | Last `link_down` after its end | First order fulfilled |
+|---|---|---|
+| 4 machines cut from 4, for 5 s | 0.16 s | 0.02 s |
+| The same in one direction | 0.25 s | 0.01 s |
+| Power cut on one | 1.8 s | 4.5 s |
+| One cut off, and then a power cut | 2.2 s | 4.0 s |
+| Power cut on seven at once | 3.9 s | 5.2 s |
+| One emptied of all its files | 1.7 s | 4.3 s |
+| One destroyed; a new machine 43 s later, with only its kit | 3.7 s | 6.9 s |
+
+The last five run from the start of `multihost run`, which reads the scenario and then starts and
+connects some 900 applications. `entlink up` alone, with no load, had a machine's 50 nodes serving
+1.1 s after a power cut, and 1.0 s after losing their disks (7f0ed06).
+
+| Unverified | Count | Why |
+|---|---|---|
+| `pairs_without_truth` | 263,799 | Two machines' truth was lost, of 1.7 million pairs delivered |
+| `pair_reports_outstanding` | 120,804 | The destroyed machine's history was lost |
+| `orders_with_lost_records` | 9,212 | The same |
+| `orders_not_submitted` | 15,502 | The same, and applications that were down |
+| `claimed_bounds_undecided` | 3,904 | Clock error |
+| Voids and outcomes outstanding | 128 | Killed applications |
+
+The widest clock interval was 91 ms, in a run where one host went unheard for 46 s. 30 orders, counted
+at each end, were open at the end; 15 key orders had lost their requester with the emptied machines.
+
+Before any machines were available I rehearsed on loopback addresses, with 80 nodes (b77a735). The
+first rehearsal reported `chances_overstated` and `standstill`. My firewall rule had also cut
+applications from their own nodes, which no probe sees. With the rule mended there was no violation.
+
+## The independent check
+
+b7a4e99, 110 s, five nodes on five machines, and the applications of two nodes on two more, with 1%
+real loss. There were three partitions between nodes (two one-way), one between applications and
+their node, five power cuts (one with an emptied disk), a pause and a clock step. No promise was
+broken, in 137,636 pairs and 4,255 fulfilled orders. 27,986 fidelity checks were undecided, since that
+checker compares times only on one clock.
+
+## Ten times the load, and ten times the nodes
+
+30 s, seed 51, `--drain 3`, the scenario's own 1% loss; `--generators 3` with `--load 10`. Median round
+trips were 2.4 to 3.2 ms. No run had a violation. CPU is the service's, for each order placed.
+
+| Run | Machines | Commit | Stored/s | Possible | Kept | Answer | Hand-over | Cores | CPU, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| plain | 20 | b7a4e99 | 433 | 93.1% | 99.25% | 7.4 / 13.1 | 5.2 / 9.9 | 8.1 | 16.2 |
+| `--load 10` | 20 | b7a4e99 | 3,200 | 68.2% | 99.39% | 6.4 / 17.6 | 5.2 / 15.8 | 50.8 | 10.1 |
+| `--scale 10` | 20 | b7a4e99 | 3,504 | 74.7% | 96.70% | 9.4 / 41.2 | 7.0 / 29.6 | 74.6 | 14.9 |
+| plain | 31 | 5e92212 | 435 | 93.4% | 99.28% | 7.9 / 12.7 | 5.5 / 9.2 | 8.6 | 17.2 |
+| `--load 10` | 31 | 5e92212 | 3,357 | 71.5% | 99.46% | 6.2 / 12.5 | 4.8 / 10.7 | 54.1 | 10.8 |
+| `--scale 10` | 31 | 5e92212 | 4,207 | 89.7% | 99.29% | 6.7 / 14.5 | 4.8 / 10.8 | 72.0 | 14.4 |
+| `--scale 10` | 31 | 7f0ed06 | 4,206 | 89.6% | 99.28% | 6.9 / 13.9 | 5.0 / 10.6 | 74.5 | 14.9 |
+
+- **4,000 nodes meet their target**: an order costs 14% less CPU than with 400. They were ready in
+  7.5 s, in 67 GB. Twenty machines were too few: the generator stalled 99,300 times.
+- **`--load 10` misses two of its three targets**: 3,357 a second against 3,600, and a hand-over p99 of
+  10.7 ms against 10. It used 54 of 248 cores, and the generator and simulator were on time. Of 33,565
+  refused sensing orders, 16,470 had a stated chance that rounds to 1, and the run had 18,333
+  `over_share` refusals. The rules for sharing a link are where I would look next.
+- The first two `--scale 10` runs waited about 3 minutes and over 30 s for time zero. I suspected a lost
+  wake-up in a node. In the second, one generator process was not accepting, and had used far more CPU
+  than its neighbours. It dialled some 800 TLS connections at once, and the client's 3 s time-out
+  includes its own handshake work, so they can all time out together and begin again. With dials paced
+  (7f0ed06), the next run started at once. The client library itself has no defence against this.
+
+## Following the deployment page
+
+Three machines, b7a4e99, Debian's Python. systemd was not these machines' init, so it ran as process 1
+of namespaces of its own, with only the journal and our units. All three units worked unchanged:
+start, reload with a new link, `entlink restart`, drain and restart, a SIGKILL, and an emptied folder.
+An order from a fourth machine was then fulfilled. Starting at boot and the copy over `ssh` were not
+tried; `rsync` ran locally.
+
+The page had not put `entlink` on the path, named its prerequisites, or said that `drain` needs `--dir`.

@@ -1,0 +1,71 @@
+# Thirty minutes at full load
+
+Does anything grow with time? With retention at 60 s, everything should level off within minutes.
+
+```sh
+entlink scenario tidewater soak --seconds 1800
+entlink bench soak --out run --retention 60      # report.json has a row for each minute
+```
+
+**Latency and CPU are flat. Disk levels off, at 0.87 MB a node. Memory has not levelled off after 30
+minutes**: it still rises by about 7 kB a node a minute, and ever more slowly. No run had a violation.
+
+All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
+"Fulfilled" is of all orders, hopeless ones too. Logs and the simulators' files stayed at 87 MB.
+
+## One machine
+
+f333eca, on a 32-core virtual machine that was busy with other work. 898,127 orders; 96.2% of the
+possible stored ones fulfilled, 99.41% kept, and all 50 key orders fulfilled.
+
+| Minute | Fulfilled | Answer | Hand-over | Cores | Nodes' memory | Largest node | Stations' memory | Nodes' disks |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 94.3% | 3.6 / 10.5 | 2.2 / 6.5 | 5.2 | 3,616 | 10.7 | 250 | 134 |
+| 3 | 94.6% | 3.7 / 7.1 | 2.4 / 5.0 | 5.5 | 3,664 | 11.1 | 253 | 260 |
+| 5 | 94.9% | 3.9 / 7.8 | 2.5 / 5.4 | 5.8 | 3,687 | 11.3 | 254 | 302 |
+| 10 | 94.2% | 3.9 / 15.0 | 2.5 / 7.3 | 5.8 | 3,719 | 11.6 | 255 | 333 |
+| 15 | 94.5% | 4.2 / 7.4 | 2.7 / 5.1 | 6.2 | 3,739 | 11.9 | 255 | 343 |
+| 20 | 94.4% | 4.0 / 9.0 | 2.5 / 5.1 | 5.9 | 3,755 | 12.0 | 255 | 346 |
+| 25 | 94.9% | 3.8 / 5.8 | 2.4 / 4.1 | 5.6 | 3,771 | 12.2 | 255 | 347 |
+| 30 | 94.4% | 4.1 / 7.9 | 2.6 / 5.2 | 6.1 | 3,784 | 12.3 | 255 | 348 |
+
+The worst minute was number 7, with a hand-over p99 of 15.4 ms.
+
+## Three machines
+
+c89bf6e, seed 12, with `entlink multihost`, on 8-core virtual machines with a tunnelled network whose
+speed varies (median round trip 2.2 ms). 900,495 orders; 92.5% of the possible stored ones fulfilled,
+99.15% kept, and all 50 key orders fulfilled. 44,585 claimed bounds and one fidelity were undecided,
+with clocks related to within 3.5 ms. Merging and auditing took 164 s.
+
+| Minute | Fulfilled | Answer | Hand-over | Cores | Nodes' memory | Largest node | Stations' memory | Nodes' disks |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 89.7% | 6.9 / 15.1 | 5.0 / 11.8 | 8.1 | 4,107 | 12.7 | 268 | 132 |
+| 3 | 80.6% | 8.7 / 23.2 | 6.8 / 18.8 | 9.2 | 4,177 | 13.0 | 271 | 251 |
+| 5 | 92.1% | 6.2 / 11.5 | 4.5 / 8.9 | 7.4 | 4,209 | 13.2 | 273 | 298 |
+| 10 | 90.6% | 6.6 / 14.5 | 4.7 / 10.9 | 7.8 | 4,252 | 13.7 | 274 | 333 |
+| 15 | 92.3% | 5.6 / 12.7 | 4.0 / 10.0 | 6.8 | 4,281 | 13.9 | 274 | 345 |
+| 20 | 92.7% | 6.1 / 10.4 | 4.3 / 8.1 | 7.1 | 4,303 | 14.0 | 274 | 348 |
+| 25 | 93.2% | 5.4 / 9.6 | 3.8 / 7.4 | 6.4 | 4,322 | 14.1 | 274 | 349 |
+| 30 | 92.9% | 5.2 / 9.8 | 3.7 / 7.4 | 6.0 | 4,337 | 14.2 | 274 | 351 |
+
+The worst minute was number 3, with a hand-over p99 of 18.8 ms.
+
+The first report of this run had the median answer falling to 0.2 ms. Each host kept the schedule on
+its own clock, and those drifted milliseconds apart. Since 75840e5 such runs time each order from its
+submission; the table is from the same records, merged again.
+
+## Why memory still rises
+
+A 60-node soak (`--scale 0.15`, b77a735) showed it first: 573 MB at minute 10, 581 at 20 and 586 at 30.
+
+- I guessed that forked nodes were slowly copying shared pages. They were not: in the running soak,
+  shared pages stayed put while private anonymous memory grew.
+- With `tracemalloc` on a virtual cluster of four nodes, objects decoded from clients and peers piled
+  up steadily over 40 minutes, and I took that for a leak.
+- Walking the heap found most of them in `Tally.refusals`, which keeps each link end's last 256
+  refusals with their counter-offers. That is bounded, but a link end sees fewer than one refusal a
+  minute on average, so it takes hours to fill.
+
+The rise on one machine fell from 3.6 MB a minute in minutes 10 to 20 to 2.9 in the next ten, which fits
+bounded tables filling. I have not shown that they explain all of it: that needs a run of many hours.
