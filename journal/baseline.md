@@ -1,0 +1,31 @@
+# The baseline
+
+Commit **522fb56** is the first that ran the whole metro, on 400 node processes at 1% loss, with every part
+in place. Later versions are measured against it. It has one known fault: some hopeless orders hang the
+planner (mended in f6b2e4e). That did not happen in the runs below.
+
+Three alternating runs of 20 s each, on a 32-core AMD EPYC virtual machine that ran nothing else. No run had
+a violation.
+
+| `tidewater`, seed 601 | 522fb56 | 5e92212 |
+|---|---|---|
+| Heralds a second | 10,588, 10,565, 10,587 | 10,493, 10,462, 10,462 |
+| Cores | 8.72, 9.46, 9.33 | 5.59, 6.13, 5.78 |
+| Hand-over p99, ms | 7.3, 7.6, 7.7 | 6.0, 6.9, 6.2 |
+| Answer p50, ms | 4.7, 4.9, 5.0 | 5.2, 5.7, 5.4 |
+| Answer p99, ms | 10.6, 9.0, 9.0 | 8.8, 9.7, 9.2 |
+| Possible stored orders fulfilled | 95.2%, 94.9%, 94.8% | 94.7%, 94.0%, 94.4% |
+| Kept | 99.3%, 99.1%, 98.9% | 99.3%, 99.3%, 99.5% |
+| One-sided pairs | 104, 193, 172 | 48, 34, 19 |
+
+| `overload`, seed 602 | 522fb56 | 5e92212 |
+|---|---|---|
+| Share of capacity | 0.918, 0.917, 0.911 | 0.917, 0.916, 0.919 |
+| Kept | 98.9%, 99.1%, 98.9% | 98.7%, 98.9%, 98.9% |
+| Wait p99, ms | 180, 179, 180 | 185, 179, 178 |
+| Cores | 3.38, 3.88, 3.73 | 2.58, 2.91, 2.83 |
+
+CPU fell by 38%, and one-sided pairs by about four fifths. The main number did not move: we had expected
+half a millisecond less hand-over to add 0.004, which is within the spread of these runs. Two things got
+worse. Answers take 0.5 ms longer, as an admission is now synced before it is sent. And the metro fulfils
+0.6 points fewer orders, probably because nodes now allow for the hand-over times that they really see.
