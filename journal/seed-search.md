@@ -73,6 +73,18 @@ handed over a pair below its fidelity, or gave an order two outcomes.
 
 Seeds 100,000 to 124,999 then ran at 14560e4, with all but the last fix, and none failed.
 
+Two more runs of 100,000 fresh seeds came before the release:
+
+| Commit, first seed | Failed | Cause |
+|---|---|---|
+| 14742a9, 2,000,000 | 3 | `unconfirmed` from a node that had been paused, or was turning clients away over a corrupt archive; mended in ab910c5 and 0308326 |
+| | 1 | **open**, 2032281: `unconfirmed` for a client that was paused for 36 s across its node's restart, which the node cannot tell from a lost one |
+| | 2 | **open**: a station reboots with a wrong wall clock while an end restarts, and a measured order fails early |
+| c9673b3, 3,000,000 | 2 | **open**, 3025857 and 3056487: the wrong wall clock again |
+
+A cure for the clock needs the holder to restate its deadline when it resumes, the cursor to carry it for a
+take-over, and the lead to wait for either before it fails an order that it read from disk.
+
 ## Where a check gave way
 
 Each of these became a limit in `docs/guarantees.md`, or an excuse in `docs/audit.md`. The next
@@ -129,7 +141,7 @@ assumes a hand-over of 1.5 ms, where the truth was about 10. The same three orde
 | 1 to 8 ms | none | 289 | 165 | 1.0 |
 | 1 to 8 ms | 8 orders | 118 | 4 | 0.8 |
 
-It is still open. The node would have to time its own syncs, and tell its peer.
+The node now times its own syncs, which cures most of it ([strain.md](strain.md)).
 
 ## Replaying the metro
 
