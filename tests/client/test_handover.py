@@ -6,9 +6,9 @@ import pytest
 
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
-from entlink.client.runs import uncovered, union
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Bell, X, Z, werner_fidelity
+from entlink.model.runs import uncovered, union
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import (

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
 from entlink.bench.recording import read_part
-from entlink.client.runs import union
 from entlink.client.stream import Cursor
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
+from entlink.model.runs import union
 
 Seat = tuple[str, str]
 """A node, and an application there."""

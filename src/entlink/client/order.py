@@ -11,9 +11,9 @@ from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Outcome, OutcomeState
 from entlink.client.outbox import Outbox
-from entlink.client.runs import Runs, uncovered, union
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
 

@@ -16,9 +16,9 @@ import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import MeasuredBlock, StoredBlock, StoredPair
 from entlink.client.errors import InvalidRequest, Refused, Unanswered
-from entlink.client.runs import Runs, uncovered
 from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
 from entlink.model.physics import Basis
+from entlink.model.runs import Runs, uncovered
 
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""

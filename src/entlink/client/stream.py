@@ -9,10 +9,10 @@ from msgspec import Struct
 
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.errors import ProtocolError
-from entlink.client.runs import Runs, union
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis, werner_fidelity
+from entlink.model.runs import Runs, union
 from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.wire import client_messages as wire
 

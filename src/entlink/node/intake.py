@@ -39,8 +39,8 @@ class Intake:
             self.take(message, now)
         elif self._lead:
             self._lead.receive(message, now)
-        elif self._end.replica.in_step:  # otherwise it is asked again, once in step
-            self._end.peer.send(message)
+        else:
+            self._forward(message)
 
     def take(self, request: Request, now: int) -> None:
         """An order waits for its turn at this node. A quote does not."""
@@ -58,13 +58,16 @@ class Intake:
         if session != end.peer.session:
             return  # it is asked again, once in step
         if self._lead is None:
-            if end.replica.in_step:
-                end.peer.send(request)
+            self._forward(request)
             return
         reason = self._readiness.trouble(now) or self._receiving.objection(request)
         quote = refusal(reason) if reason else self._lead.answer(request, now)
         if quote.reason or request.holder is None:  # an admitted order's record is its answer
             self._reply(request, quote, now)
+
+    def _forward(self, message: ToLead) -> None:
+        if self._end.replica.in_step:  # otherwise it is asked again, once in step
+            self._end.peer.send(message)
 
     def _reply(self, request: Request, quote: Quote, now: int) -> None:
         name = request.ticket.name

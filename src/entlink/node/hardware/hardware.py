@@ -33,9 +33,8 @@ def is_silent(channel: Channel, now: int) -> bool:
     """Whether it has no session, or has owed an answer for too long."""
     if not channel.session:
         return True
-    if now - channel.silent_since <= SILENCE_NS:
-        return False
-    return channel.waiting_ns(now) > max(SILENCE_NS, 4 * channel.rtt_ns)
+    waited_ns = channel.waiting_ns(now)
+    return waited_ns > SILENCE_NS and waited_ns > 4 * channel.rtt_ns
 
 
 class Hardware:

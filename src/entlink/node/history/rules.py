@@ -3,12 +3,10 @@
 Everything here is a pure function of its arguments, and applying a fact twice changes nothing.
 """
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
-from entlink.model.orders import Lost
 from entlink.model.physics import Basis
+from entlink.model.runs import union
 from entlink.wire.records import (
     RECEIVER,
     Accepted,
@@ -83,16 +81,10 @@ def acknowledged(record: Record) -> int:
 def missing(record: Record) -> int:
     """How many more pairs must be committed for both applications to get the full number."""
     requester, receiver = record.cursors
-    void = _covered(requester.lost + receiver.lost) if requester.lost or receiver.lost else 0
-    return record.ticket.terms.pairs - record.committed + void
-
-
-def _covered(runs: Iterable[Lost]) -> int:
-    total = reach = 0
-    for run in sorted(runs):
-        total += max(0, run.end - max(reach, run.position))
-        reach = max(reach, run.end)
-    return total
+    uncommitted = record.ticket.terms.pairs - record.committed
+    if not requester.lost and not receiver.lost:
+        return uncommitted
+    return uncommitted + sum(run.count for run in union(requester.lost, receiver.lost))
 
 
 def _trim(record: Record) -> None:
