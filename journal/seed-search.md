@@ -81,6 +81,7 @@ Two more runs of 100,000 fresh seeds came before the release:
 | | 1 | **open**, 2032281: `unconfirmed` for a client that was paused for 36 s across its node's restart, which the node cannot tell from a lost one |
 | | 2 | **open**: a station reboots with a wrong wall clock while an end restarts, and a measured order fails early |
 | c9673b3, 3,000,000 | 2 | **open**, 3025857 and 3056487: the wrong wall clock again |
+| b7848c3, 5,000,000 (20,000 seeds) | 1 | **open**, 5015264: on a 1-qubit link, an application leaves a pair of a one-by-one order unreleased. Its node reclaims it only on hearing the other end's acknowledgement, which waits for a later datagram, here about 100 ms. 3 of 5 orders failed, where their chances predicted 0.005 |
 
 A cure for the clock needs the holder to restate its deadline when it resumes, the cursor to carry it for a
 take-over, and the lead to wait for either before it fails an order that it read from disk.
