@@ -17,6 +17,7 @@ from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.history.replica import Replica
 from entlink.node.strain import Strain, is_hurried
+from entlink.node.turns import Turns
 from entlink.wire.channel import Channel, peer_channel_name
 from entlink.wire.datagram import Route
 from entlink.wire.peer_messages import Cancel, PeerMessage, ToLead
@@ -33,6 +34,7 @@ class End:
         log: Log,
         link_of_order: dict[str, str],
         strain: Strain,
+        turns: Turns,
         random_bytes: Callable[[int], bytes],
         now: int,
     ) -> None:
@@ -48,6 +50,7 @@ class End:
             random_bytes=random_bytes,
         )
         self.strain = strain
+        self.turns = turns
         self.alarms = Alarms()
         self.book = Book(self.link, node, log.ledger, link_of_order)
         self.replica = Replica(self.book, self.peer, log)
@@ -73,7 +76,7 @@ class End:
         if not is_hurried(terms, self.config.calibration):
             return now
         latest = now + int(min(terms.deadline_ns, SECOND) * patience)
-        return self.strain.book_turn(self.link, latest, now)
+        return self.turns.book_turn(self.link, latest, now)
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

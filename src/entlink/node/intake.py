@@ -11,7 +11,7 @@ from entlink.node.refusals import refusal
 from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
-from entlink.node.strain import PATIENCE
+from entlink.node.turns import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
 

@@ -10,6 +10,7 @@ from entlink.node.history.log import Log
 from entlink.node.link import Link
 from entlink.node.service.clients import Clients
 from entlink.node.strain import Strain
+from entlink.node.turns import Turns
 from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 from entlink.wire.records import Entry
@@ -22,6 +23,7 @@ class Links:
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
         self.strain = Strain(Random(random_bytes(8)))
+        self.turns = Turns()
         self.draining = False
         self._by_name: dict[str, Link] = {}
         self._link_of_order: dict[str, str] = {}
@@ -85,7 +87,14 @@ class Links:
 
     def _add(self, node: str, config: LinkEnd, now: int) -> Link:
         end = End(
-            node, config, self._log, self._link_of_order, self.strain, self._random_bytes, now
+            node,
+            config,
+            self._log,
+            self._link_of_order,
+            self.strain,
+            self.turns,
+            self._random_bytes,
+            now,
         )
         link = self._by_name[end.link] = Link(end, self._clients, self._log, self._random_bytes)
         self.by_channel.update({channel.id: (link, channel) for channel in link.channels})

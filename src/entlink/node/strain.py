@@ -2,7 +2,6 @@
 
 A node that is short of CPU, or is waiting on its disk, wakes late. Every hand-over then takes
 longer than the chances allowed for, so it turns orders away at random until it is punctual again.
-A burst on a hub's links would make it late only once admitted, so they take turns.
 """
 
 from random import Random
@@ -12,18 +11,10 @@ from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 from entlink.node.samples import Samples
 
-PATIENCE = 0.4
-"""The share of its deadline, or of a second if that is less, that an order can wait for a turn."""
-
 _PUNCTUAL_NS = MS // 2
 _SWAMPED_NS = 3 * MS // 2
 """As the usual wait for the CPU rises from one to the other, so does the share refused, to all."""
 _PATIENT_NS = SECOND
-_LINKS_AT_ONCE = 16
-_TURN_NS = 4 * MS
-"""Past that many, a node starts on one more link this often: about what an order costs it."""
-_TURN_LASTS_NS = 80 * MS
-"""For this long, a link's further orders share the turn of its first."""
 _WAITS_A_DECISION = 8
 """About how often a decision waits, at either end, before it is safe."""
 
@@ -48,19 +39,6 @@ class Strain:
         self.syncs = Samples(5, 60 * SECOND, least=1)
         """How long the latest took: the only guide before there have been any decisions."""
         self._random = random
-        self._turns: dict[str, int] = {}  # each link's latest
-        self._booked_until = 0
-
-    def book_turn(self, link: str, latest: int, now: int) -> int | None:
-        """When the node can start on a hurried order; None if that would be after `latest`."""
-        at = self._turns.get(link)
-        if at is not None and at + _TURN_LASTS_NS > now:
-            return max(at, now) if at <= latest else None
-        at = max(now, self._booked_until - _LINKS_AT_ONCE * _TURN_NS)
-        if at > latest:
-            return None
-        self._turns[link], self._booked_until = at, max(self._booked_until, now) + _TURN_NS
-        return at
 
     def sheds(self, now: int) -> bool:
         """Whether the lead should refuse a hurried order, because the node is already late."""

@@ -7,7 +7,7 @@ from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.service.clients import Clients
 from entlink.node.service.readers import Readers
-from entlink.node.strain import PATIENCE
+from entlink.node.turns import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted
