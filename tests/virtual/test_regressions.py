@@ -5,6 +5,7 @@ import pytest
 from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
 from tests.support.virtual import (
@@ -224,3 +225,13 @@ def test_a_lost_arm_that_stops_storing_does_not_starve_a_measured_order():
         cluster.run_until(lambda stored=stored: stored.chance)
         cluster.inject("loss", "b>*", for_s=0.1, value=0.5)
         assert run_to_end(cluster, measured, within_s=4) == ["fulfilled"]
+
+
+@ENDS
+@pytest.mark.parametrize("forgetful", "ab")
+def test_a_qubit_that_is_never_released_soon_serves_the_next_pair(requester, receiver, forgetful):
+    cluster = Cluster([link(qubits=1, success_prob=2e-3, decay_ms=1e9)])
+    cluster.app(forgetful).habits = Habits(hoard=1)
+    order = cluster.app(requester).order(receiver, Terms("keep", 8, 0.9, 400, hold_ms=5))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)

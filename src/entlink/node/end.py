@@ -57,7 +57,9 @@ class End:
         self.hardware = Hardware(self.link, node, config, random_bytes, now)
         self.clock = self.hardware.clock
         first_operation = int.from_bytes(random_bytes(7))  # clear of an earlier process's numbers
-        self.memory = Memory(self.link, self.hardware, self.alarms, first_operation)
+        self.memory = Memory(
+            self.link, self.hardware, self.alarms, self.peer.probe, first_operation
+        )
         self.readout = Readout(self.hardware.device, self.replica)
         self.to_lead: list[ToLead] = []
         """Requests from this end. The link passes them on, within the process if it leads."""

@@ -19,6 +19,8 @@ from entlink.wire.records import Commit
 _NO_HALF = -1
 _LAST_REQUEST_NS = 2 * MS
 """For a request that an application makes at the very end of its hold."""
+_OVERDUE_NS = 10 * MS
+"""Longer than a hand-over and a release usually add to a hold."""
 _MAX_PENDING_OPERATIONS = 32
 """The device remembers the results of at least this many, whatever their size."""
 _REMEMBERED_OPERATIONS = 1024
@@ -54,7 +56,14 @@ class _Operation:
 
 
 class Memory:
-    def __init__(self, link: str, hardware: Hardware, alarms: Alarms, first_operation: int) -> None:
+    def __init__(
+        self,
+        link: str,
+        hardware: Hardware,
+        alarms: Alarms,
+        probe_peer: Callable[[], None],
+        first_operation: int,
+    ) -> None:
         self.holds: dict[int, Hold] = {}
         """By commit stamp."""
         self.freed: list[Hold] = []
@@ -62,6 +71,7 @@ class Memory:
         self._link = link
         self._hardware = hardware
         self._alarms = alarms
+        self._probe_peer = probe_peer
         self._device = hardware.device
         self._by_pair: dict[str, Hold] = {}
         self._released: deque[tuple[int, list[int]]] = deque()  # (when, halves), until T is past
@@ -91,13 +101,14 @@ class Memory:
             untouchable_until = min(untouchable_until, clock.local_after(commit.limit))
         prefix = pair_prefix(self._link, commit.epoch, commit.nonce)
         pairs = [pair_id(prefix, seq) for seq in commit.seqs]
-        reclaim_at = untouchable_until + order.record.ticket.terms.hold_ns
+        hold_ns = order.record.ticket.terms.hold_ns
+        reclaim_at = untouchable_until + hold_ns
         halves = dict(zip(pairs, commit.attempts, strict=True))
-        reclaim = partial(self._reclaim, halves)
+        reclaim = partial(self._reclaim, commit.stamp)
         hold = Hold(
             order, commit.stamp, commit.end, halves, untouchable_until, reclaim_at, reclaim, now
         )
-        self._alarms[reclaim] = reclaim_at
+        self._alarms[reclaim] = min(reclaim_at, now + hold_ns + _OVERDUE_NS)
         self.holds[commit.stamp] = hold
         self._by_pair.update(dict.fromkeys(pairs, hold))
 
@@ -174,8 +185,15 @@ class Memory:
         hold = self._by_pair.get(pair)
         return hold.halves[pair] if hold and hold.order.app == app else _NO_HALF
 
-    def _reclaim(self, halves: dict[str, int], now: int) -> None:
-        self.drop(self._forget(list(halves)))
+    def _reclaim(self, stamp: int, now: int) -> None:
+        """Until its time, an overdue hold may be waiting for an acknowledgement sent lazily."""
+        hold = self.holds[stamp]
+        if now >= hold.reclaim_at:
+            self.drop(self._forget(list(hold.halves)))
+            return
+        self._probe_peer()
+        overdue_ns = now - hold.since - hold.order.record.ticket.terms.hold_ns
+        self._alarms[hold.reclaim] = min(hold.reclaim_at, now + max(overdue_ns, _OVERDUE_NS))
 
     def _forget(self, pairs: Iterable[str], app: str | None = None) -> list[int]:
         """Stop holding these pairs, or with `app`, those of them that are that application's."""
