@@ -31,9 +31,12 @@ from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
+from entlink.wire.records import Marks
 
 _STARTING_NS = SECOND // 2
 """Timers that are late this soon after the start are no sign of strain."""
+_NOTHING = Marks(0, 0, 0)
+"""An entry of no link, for a sync to write when it is only to be timed."""
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 
@@ -64,6 +67,7 @@ class Node:
         self._unsynced: dict[Link, None] = {}
         self._links.configure(config, now)
         self._links.recover()
+        self._follow_disk()
 
     def datagram_received(self, data: bytes, now: int) -> None:
         if found := self._links.by_channel.get(data[CHANNEL_ID]):
@@ -98,8 +102,7 @@ class Node:
         self._now = now
         links, log, clients = self._links, self._log, self._clients
         if self._sync_began_at:
-            links.strain.syncs.add(now, now - self._sync_began_at)
-            self._sync_began_at = 0
+            self._time_sync(now)
         if now >= self._timers_at:
             self._run_timers(now)
         output, settled = Output([], [], []), dict[Link, None]()
@@ -130,15 +133,18 @@ class Node:
     def sync(self) -> None:
         """The one call that waits for the disk."""
         log, now = self._log, self._now
-        had_trouble, self._sync_began_at = log.trouble, 0 if self._tidying else now
+        had_trouble = log.trouble
         self._links.stirred.update(self._unsynced)
+        has_work = log.unsynced
         if log.sync(now):
+            self._sync_began_at = now if has_work else 0
             for link in self._unsynced:
                 link.end.replica.synced_here()
             self._synced.update(self._unsynced)
             self._unsynced.clear()
             if self._tidying and log.wants_checkpoint(now):
                 log.checkpoint(self._links.snapshot(), now)
+                self._sync_began_at = 0
         if log.trouble != had_trouble:
             self._links.stir_all()
         self._tidying = False
@@ -154,6 +160,21 @@ class Node:
 
     def link_states(self) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, self._now) for link in self._links}
+
+    def _time_sync(self, now: int) -> None:
+        disk, was_trial = self._links.strain.disk, self._links.strain.disk.wants_trial
+        disk.add(now - self._sync_began_at)
+        self._sync_began_at = 0
+        if was_trial:
+            self._follow_disk()
+
+    def _follow_disk(self) -> None:
+        disk = self._links.strain.disk
+        if not disk.wants_trial:
+            if disk.revise_report():
+                self._links.stir_all()
+        elif not self._log.trouble:
+            self._log.append("", _NOTHING, urgent=True)
 
     def _run_timers(self, now: int) -> None:
         links = self._links
@@ -205,6 +226,8 @@ class Node:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:
                     self._links.stirred[link] = None
+        self._links.strain.disk.review()
+        self._follow_disk()
         self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
 
     def _note_deafness(self, now: int) -> None:

@@ -70,7 +70,7 @@ class Readiness:
         generation, trouble = end.hardware.generation, self._own_trouble(now)
         if reported is None or (reported.hardware, reported.trouble) != (generation, trouble):
             moved = deadlines.corrections(end.book.open.values(), end.clock)
-            self.reported = Condition(generation, trouble, moved)
+            self.reported = Condition(generation, trouble, moved, end.strain.disk.reported_ns)
             end.peer.send(self.reported)
 
     def _respect_handovers(self, now: int) -> None:

@@ -9,6 +9,7 @@ from random import Random
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
+from entlink.node.disk_speed import DiskSpeed
 from entlink.node.samples import Samples
 
 _PUNCTUAL_NS = MS // 2
@@ -36,8 +37,7 @@ class Strain:
         """How long the latest took to become safe."""
         self.overhead = Samples(64, 20 * SECOND)
         """What syncs and wake-ups usually add to a round trip. A quiet link has no other guide."""
-        self.syncs = Samples(5, 60 * SECOND, least=1)
-        """How long the latest took: the only guide before there have been any decisions."""
+        self.disk = DiskSpeed()
         self._random = random
 
     def sheds(self, now: int) -> bool:

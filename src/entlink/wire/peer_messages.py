@@ -77,6 +77,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=45):
     trouble: Reason | None
     deadlines: dict[str, int] = {}
     """Corrections, if the link's clock has jumped."""
+    sync_ns: int = 0
+    """How long the follower's syncs take, if they are slow."""
 
 
 # From the lead

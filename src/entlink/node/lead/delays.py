@@ -3,6 +3,7 @@
 from collections import deque
 
 from entlink.model.time import MS, SECOND, US
+from entlink.node.lead.epochs import Epochs
 from entlink.node.samples import Samples
 from entlink.node.strain import Strain
 
@@ -17,7 +18,8 @@ _IN_TURN_SCALE = 0.7
 
 
 class Delays:
-    def __init__(self, strain: Strain) -> None:
+    def __init__(self, strain: Strain, epochs: Epochs) -> None:
+        self._epochs = epochs
         self._strain = strain
         self._link = Samples(32, 3 * SECOND // 4)
         self._started: deque[tuple[int, int, float]] = deque()  # (stamp, when, scale)
@@ -37,18 +39,17 @@ class Delays:
 
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
         """The usual hand-over time, and nearly the slowest."""
-        node_usual, node_slow = self._strain.overhead.summary(now) or self._from_syncs(now)
-        usual, slow = self._link.summary(now) or (node_usual, node_slow)
+        node = self._strain.overhead.summary(now)
+        usual, slow = self._link.summary(now) or self._guess(node)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
-        slow = max(slow, node_slow, usual + rtt_ns // 2)
+        slow = max(slow, (node or self._guess(None))[1], usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
 
-    def _from_syncs(self, now: int) -> tuple[int, int]:
-        """A guess at the overhead, taking the follower's disk to be like this one.
+    def _guess(self, node: tuple[int, int] | None) -> tuple[int, int]:
+        """The overhead on a quiet link, from that on the node's others and from the two disks.
 
         A commit waits for the slower of two syncs, and often for one that is already under way.
         """
-        sync_ns, _ = self._strain.syncs.summary(now) or (0, 0)
-        sync_ns = min(sync_ns, _FAULT_NS)
-        usual_ns, slow_ns = _LEAST_OVERHEAD_NS
-        return max(usual_ns, 3 * sync_ns // 2), max(slow_ns, 3 * sync_ns)
+        sync_ns = max(self._epochs.follower.sync_ns, 0 if node else self._strain.disk.sync_ns)
+        usual_ns, slow_ns = node or _LEAST_OVERHEAD_NS
+        return max(usual_ns, 2 * sync_ns), max(slow_ns, 4 * sync_ns)

@@ -79,7 +79,7 @@ class Lead:
             if order and not order.record.ended and order.record.deadline != deadline:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain))
+        self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain, self.epochs))
 
     def answer(self, request: Request, now: int) -> Quote:
         """Admit an order, or quote it, or say why not."""
