@@ -34,8 +34,6 @@ WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
 PROGRESS_EVERY_S = 0.1
 MAX_NAMED = 3
-DIALS_AT_ONCE, DIAL_PAUSE_S = 16, 0.005
-"""Hundreds of TLS handshakes at once would all outlast the client's time-out, again and again."""
 LATENESS_STEP_NS = 50 * US
 YOUNG_COLLECTIONS_ONLY = (250, 1, 1 << 30)
 """A full garbage collection would stop every application here for many milliseconds."""
@@ -86,7 +84,7 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
 
 async def _serve(assignment: Assignment, pipe: Pipe, recorder: Recorder) -> None:
     generator = _Generator(assignment, recorder)
-    await generator.connect(assignment)
+    generator.connect(assignment)
     commands: asyncio.Queue[Command] = asyncio.Queue()
     loop = asyncio.get_running_loop()
     loop.add_reader(pipe.fileno(), lambda: commands.put_nowait(pipe.recv()))
@@ -149,21 +147,19 @@ class _Generator:
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats
 
-    async def connect(self, assignment: Assignment) -> None:
+    def connect(self, assignment: Assignment) -> None:
         recorder = self._recorder
         legacy = read_legacy(assignment.earlier_parts, assignment.seats)
         if legacy.obituaries:
             for record in (*legacy.obituaries, Header(VERSION, assignment.clock)):
                 recorder.write(record)
-        for count, seat in enumerate(assignment.seats, 1):
+        for seat in assignment.seats:
             credential = Credential.load(assignment.layout.credential(*seat))
             application = self._applications[seat] = _Application(self, credential, recorder)
             # A machine that replaces a lost one has no legacy, and learns only from `Begin`
             # that it is not the first.
             application.player.start(legacy.cursors.get(seat, ()))
             application.connection.flush_soon()
-            if count % DIALS_AT_ONCE == 0:
-                await asyncio.sleep(DIAL_PAUSE_S)
 
     def begin(self, command: Begin) -> None:
         due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)

@@ -1,12 +1,14 @@
 """Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
 
 import asyncio
+import functools
 import ipaddress
 import secrets
 import socket
 import ssl
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext, suppress
+from weakref import WeakValueDictionary
 
 from entlink.client.clock import now_ns
 from entlink.client.credential import Credential, CredentialSource
@@ -17,6 +19,8 @@ from entlink.model.time import NEVER, SECOND
 
 REDIAL_S = 0.1
 DIAL_TIMEOUT_S = 3.0
+DIALS_PER_TURN = 16
+"""Of one event loop. Hundreds of TLS handshakes at once would all time out together, for ever."""
 LINGER_S = 1.0
 """How long `close` waits for verdicts to be recorded."""
 MAX_SLEEP_S = 1.0
@@ -24,6 +28,8 @@ MAX_SLEEP_S = 1.0
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
 SILENT_HOST_S = 5
 """After this long the kernel probes a remote node, whose machine may be gone."""
+
+_dial_queues = WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore]()
 
 
 class Connection(asyncio.Protocol):
@@ -44,7 +50,7 @@ class Connection(asyncio.Protocol):
         self.session = Session(credential, secrets.token_hex(8))
         self._on_event = on_event
         self._lock = lock or nullcontext()
-        self._tls = _tls_context(credential)
+        self._tls = _tls_context(credential.ca)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -53,11 +59,14 @@ class Connection(asyncio.Protocol):
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
         self._lost = asyncio.Event()
+        self._dial_queue = _dial_queues.setdefault(self._loop, asyncio.Semaphore(DIALS_PER_TURN))
+        self._has_dialled = asyncio.Event()
         self._dialler = self._loop.create_task(self._keep_connected())
 
     async def ready(self, timeout_s: float = 5) -> None:
-        """Wait until the node has accepted the credential."""
+        """Wait until the node has accepted the credential. The time runs from the first dial."""
         session, who = self.session, self.session.credential
+        await self._has_dialled.wait()
         if not await self._until(lambda: session.connected or session.closed, timeout_s):
             raise NodeUnreachable(
                 f"cannot reach node {who.node} at {who.host}:{who.port}: {self._trouble}"
@@ -74,6 +83,7 @@ class Connection(asyncio.Protocol):
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
         finally:
             self._dialler.cancel()
+            self._has_dialled.set()
             transport = self._transport
             if transport:
                 transport.close()
@@ -146,6 +156,9 @@ class Connection(asyncio.Protocol):
 
     async def _keep_connected(self) -> None:
         while not self.session.rejection:
+            async with self._dial_queue:  # not held while dialling: a silent node delays no other
+                await asyncio.sleep(0)
+            self._has_dialled.set()
             who = self.session.credential
             next_dial = self._loop.time() + REDIAL_S
             try:
@@ -167,7 +180,7 @@ class Connection(asyncio.Protocol):
         with suppress(CredentialError):
             old, new = self.session.credential, Credential.load(self._source)
             if new != old and (new.node, new.app) == (old.node, old.app):
-                self._tls = _tls_context(new)
+                self._tls = _tls_context(new.ca)
                 self.session.credential = new
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
@@ -193,12 +206,13 @@ class Connection(asyncio.Protocol):
         self.flush()
 
 
-def _tls_context(credential: Credential) -> ssl.SSLContext | None:
-    if credential.ca is None:
+@functools.lru_cache(maxsize=64)
+def _tls_context(ca: str | None) -> ssl.SSLContext | None:
+    if ca is None:
         return None
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
-        context.load_verify_locations(cadata=credential.ca)
+        context.load_verify_locations(cadata=ca)
     except (ssl.SSLError, ValueError, TypeError) as error:
         raise CredentialError(f"the credential's `ca` is not a certificate: {error}") from None
     return context
