@@ -61,7 +61,7 @@ the records of a short run just before that commit, it caught all 29 forgeries.
 | No faults, load average 28 | 8 of 39 time-outs of 30 ms orders came 0.2 ms late. On d:e 14 of 142 calm orders failed, with 2.4 allowed for. The modest application was refused 16 times in 24. An admissible order was called `hopeless`. | The margin's floor went from 1 ms to 3 ms. |
 | About 500 faults (seeds 5 and 6), and 1% loss alone | Promises 1 to 4 held. Chances were overstated about twice, and 3 to 6 times on d:e. The modest application was refused 43% to 85% of the time. Measured orders were served at the last moment. About 100 orders a run were refused as `link_down` under loss alone. | The planner learns from missed hand-overs, paces measured orders, and says `hopeless` only at a link's best delays. |
 | Seed 13 at 3e8bba3: 240 s, 74 faults, 1% loss | Chances fitted on all six links, and no `hopeless` was false. 156 of 319 calm modest orders were not fulfilled. 13 silences of over 7 s were undecided. | More protection for modest flows, and a pair every 4 s for each measured order. Later runs had no such silence. |
-| One link, with every process on one core, 25 s | Processes took seconds to start, which broke 5.7 three times. A `fidelity_unreachable` refusal had no counter-offer (6.2). Three `cancel`s that crossed their orders' refusals were answered `invalid`, which the manual does not mention (0.3). | Open. |
+| One link, with every process on one core, 25 s | Processes took seconds to start, which broke 5.7 three times. A `fidelity_unreachable` refusal had no counter-offer (6.2). Three `cancel`s that crossed their orders' refusals were answered `invalid`, which the manual does not mention (0.3). | The `cancel`s are now answered `ok`. The rest is open. |
 
 The check was wrong once: it counted `hopeless` as false for orders that only spare pairs could fill.
 The worst figures for chances came from three runs at once, and were discarded.

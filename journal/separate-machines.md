@@ -113,7 +113,8 @@ trips were 2.4 to 3.2 ms. No run had a violation. CPU is the service's, for each
   wake-up in a node. In the second, one generator process was not accepting, and had used far more CPU
   than its neighbours. It dialled some 800 TLS connections at once, and the client's 3 s time-out
   includes its own handshake work, so they can all time out together and begin again. With dials paced
-  (7f0ed06), the next run started at once. The client library itself has no defence against this.
+  (7f0ed06), the next run started at once. The client library has since taken that job over:
+  an event loop starts 16 dials a turn. Of 4,000 clients at once, none connected before, and now all do.
 
 ## Following the deployment page
 

@@ -78,8 +78,11 @@ def test_questions_refusals_and_caller_errors_are_told_apart(cluster, alice, bob
         ({"receiver": "alice"}, "not_accepting"),
     ]:
         with pytest.raises(entlink.Refused) as refusal:
-            alice.create_keep(**{"peer": "b", "receiver": "bob"} | KEEP | changes)
+            alice.create_keep(**{"peer": "b", "receiver": "bob"} | KEEP | changes, id=reason)
         assert refusal.value.reason == reason
+        alice.cancel(reason)
+    with pytest.raises(entlink.InvalidRequest, match="no such order"):
+        alice.cancel("b/bob/nothing")
     with pytest.raises(entlink.InvalidRequest, match="call `accept` first"):
         alice.receive()
     with pytest.raises(TimeoutError):

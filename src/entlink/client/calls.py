@@ -316,7 +316,10 @@ def look_up(client: BaseClient, /, order: str) -> Steps[wire.Status]:
 
 
 def cancel(client: BaseClient, /, order: str) -> Steps[None]:
-    """Cancel an order by its name or ID, whichever client holds it."""
+    """Cancel an order by its name or ID, whichever client holds it.
+
+    Nothing happens if it has ended, or is this application's own and was refused or never placed.
+    """
     yield from _ask(client, wire.Cancel, wire.Ok, order=client.session.name_of(order))
 
 

@@ -3,14 +3,14 @@
 import math
 from collections.abc import Iterable
 
-from entlink.model.names import link_name, link_of, order_name
+from entlink.model.names import flow_of, link_name, link_of, order_name
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.node.desk import reports
 from entlink.node.desk.console import Console
 from entlink.node.desk.look_up import look_up
 from entlink.node.desk.ordering import Ordering
-from entlink.node.desk.parking import FollowUp, Parking, must_wait
+from entlink.node.desk.parking import Parking, must_wait
 from entlink.node.history.order import Order
 from entlink.node.link import Link
 from entlink.node.links import Links
@@ -18,6 +18,8 @@ from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.wire import client_messages as client
 from entlink.wire.records import REQUESTER
+
+_AboutPairs = client.Ack | client.Resume | client.Verdict
 
 
 class Desk:
@@ -35,8 +37,10 @@ class Desk:
                 self.hang_up(replaced, now)
             return
         match request:
-            case client.Ack() | client.Verdict() | client.Resume() | client.Cancel():
+            case client.Ack() | client.Verdict() | client.Resume():
                 self._follow_up(connection, request, now)
+            case client.Cancel():
+                self._cancel(connection, request)
             case client.Release(pairs=pairs):
                 for name, group in _by_link(pairs).items():
                     if link := self._links.use(name):
@@ -84,21 +88,18 @@ class Desk:
         else:
             self._ordering.place(name, link, connection, request, now)
 
-    def _follow_up(self, connection: Connection, request: FollowUp, now: int) -> None:
+    def _follow_up(self, connection: Connection, request: _AboutPairs, now: int) -> None:
         name = request.order
-        if isinstance(request, client.Resume | client.Verdict):
-            link = self._links.use(link_name(self._node, request.peer))
+        if isinstance(request, client.Ack):
+            link = self._link_of(name)
         else:
-            parked = self.parking.orders.get(name)
-            link = parked.link if parked else self._links.of_order(name)
-            if link is None and isinstance(request, client.Cancel):
-                link = next((each for each in self._links if name in each.placing.asked), None)
+            link = self._links.use(link_name(self._node, request.peer))
         if link and must_wait(link, name):
             self.parking.park(name, link, connection, request)
             return
 
         order = link.end.book.find(name) if link else None
-        if link is None or order is None or not self._may(connection, order, request):
+        if link is None or order is None or not _may(connection, order, request):
             _answer_unknown(connection, request)
             return
         match request:
@@ -108,17 +109,43 @@ class Desk:
                 link.progress.decide(order, connection, request, now)
             case client.Resume():
                 link.progress.resume(order, connection, request, now)
-            case client.Cancel():
-                link.end.cancel(order, Reason.CANCELLED)
-                connection.send(client.Ok(request.ref))
 
-    def _may(self, connection: Connection, order: Order, request: FollowUp) -> bool:
-        own = order.app == connection.app
-        if isinstance(request, client.Cancel):
-            return own or self._clients.is_operator(connection)
-        if isinstance(request, client.Verdict):
-            return own and order.side == REQUESTER and order.record.holder == connection.client
-        return own
+    def _cancel(self, connection: Connection, request: client.Cancel) -> None:
+        """`ok` says that the order will not go on, which is also true of one that was refused."""
+        name, ref = request.order, request.ref
+        operator = self._clients.is_operator(connection)
+        own = flow_of(name) == f"{self._node}/{connection.app}"
+        link = self._link_of(name)
+        if link is None and (own or operator):
+            link = self._link_asked_for(name)
+        if link and must_wait(link, name):
+            asked = link.placing.asked.get(name)
+            if asked and asked.connection is None and (own or operator):
+                connection.send(client.Ok(ref))  # refused, and cancelled if it turns out admitted
+            else:
+                self.parking.park(name, link, connection, request)
+            return
+
+        order = link.end.book.find(name) if link else None
+        if link and order and (operator or order.app == connection.app):
+            link.end.cancel(order, Reason.CANCELLED)
+            connection.send(client.Ok(ref))
+        elif not own and not (operator and link):
+            connection.send(client.Error("invalid", "there is no such order here", ref))
+        elif link or all(each.end.replica.caught_up for each in self._links):
+            connection.send(client.Ok(ref))
+        else:
+            connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
+
+    def _link_of(self, name: str) -> Link | None:
+        parked = self.parking.orders.get(name)
+        return parked.link if parked else self._links.of_order(name)
+
+    def _link_asked_for(self, name: str) -> Link | None:
+        """The link that has yet to answer this order, or else one that has refused it."""
+        links = [link for link in self._links if name in link.placing.asked]
+        links += [link for link in self._links if name in link.tally.refusals]
+        return links[0] if links else None
 
     def _pong(self, connection: Connection) -> None:
         """Hand-overs may have been waiting for it, but only if it was asked for."""
@@ -178,12 +205,17 @@ def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | No
     return False
 
 
-def _answer_unknown(connection: Connection, request: FollowUp) -> None:
+def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
+    own = order.app == connection.app
+    if isinstance(request, client.Verdict):
+        return own and order.side == REQUESTER and order.record.holder == connection.client
+    return own
+
+
+def _answer_unknown(connection: Connection, request: _AboutPairs) -> None:
     """Another application's order gets the same answers as one that does not exist."""
     match request:
         case client.Resume():
             connection.send(client.Status(request.order, "unknown"))
         case client.Verdict():
             connection.send(client.Recorded(request.order))
-        case client.Cancel():
-            connection.send(client.Error("invalid", "there is no such order here", request.ref))

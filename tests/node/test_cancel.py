@@ -1,0 +1,57 @@
+"""Cancelling an order that was never admitted."""
+
+import pytest
+
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import key, link
+
+PEER = {"a": "b", "b": "a"}
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()], ("raw", "other"), seed=1)
+
+
+def order(client, peer, **changes):
+    fields = {"peer": peer, "receiver": "raw", "submitted": client.cluster.loop.now}
+    return client.line("order", id="o", terms=terms(**changes), **fields)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("reason", ["fidelity_unreachable", "no_such_link"])
+def test_a_cancel_that_crosses_the_refusal_succeeds(cluster, node, reason):
+    client = RawClient(cluster, node, "raw")
+    hopeless = order(client, "z" if reason == "no_such_link" else PEER[node], min_fidelity=0.999)
+    client.write(hopeless + client.line("cancel", ref=1, order=f"{node}/raw/o"))
+    cluster.run(0.1)
+    refused, answer = client.events[-2:]
+    assert (refused["quote"]["reason"], answer) == (reason, {"type": "ok", "ref": 1})
+
+
+def test_a_cancel_after_a_refusal_does_not_wait_for_a_silent_lead(cluster):
+    client = RawClient(cluster, "b", "raw")
+    cluster.inject("pause", "a", for_s=60)
+    assert client.answer_to(order(client, "a"))["quote"]["reason"] == "link_down"
+    assert client.answer_to(client.line("cancel", ref=1, order="b/raw/o"))["type"] == "ok"
+
+
+def test_only_those_who_may_see_a_refusal_learn_of_it_by_cancelling(cluster):
+    client = RawClient(cluster, "a", "raw")
+    assert client.answer_to(order(client, "b", min_fidelity=0.999))["type"] == "refused"
+    assert cluster.app("a", "other").ask(wire.Cancel, order="a/raw/o").code == "invalid"
+    assert isinstance(cluster.operator("a").ask(wire.Cancel, order="a/raw/o"), wire.Ok)
+    assert cluster.operator("a").ask(wire.Cancel, order="a/raw/mistyped").code == "invalid"
+
+
+def test_a_node_that_has_lost_its_disk_does_not_claim_to_have_cancelled(cluster):
+    running = cluster.app("a", "raw").order("b", key(4000))
+    cluster.run_until(lambda: running.chance)
+    cluster.inject("pause", "b", for_s=3)
+    cluster.inject("kill_app", "a/raw", for_s=60)
+    cluster.inject("wipe", "a", for_s=0.1)
+    cluster.run(1)
+    client = RawClient(cluster, "a", "raw")
+    assert client.answer_to(client.line("cancel", ref=1, order=running.name))["code"] == "busy"
