@@ -204,20 +204,24 @@ def test_a_receiver_learns_the_outcome_unless_it_is_cut_off(run):
 
 
 @pytest.mark.parametrize(
-    ("requester_killed", "calm_s", "found"),
+    ("requester_killed", "node", "calm_s", "found"),
     [
-        (True, 3.999, "receiver_outcomes_outstanding?"),
-        (True, 4.001, "receiver_not_told"),
-        (False, 2.999, "receiver_outcomes_outstanding?"),
-        (False, 3.001, "receiver_not_told"),
+        (True, "a", 60.999, "receiver_outcomes_outstanding?"),
+        (True, "a", 61.001, "receiver_not_told"),
+        (True, "b", 3.999, "receiver_outcomes_outstanding?"),
+        (True, "b", 4.001, "receiver_not_told"),
+        (False, "a", 2.999, "receiver_outcomes_outstanding?"),
+        (False, "a", 3.001, "receiver_not_told"),
     ],
 )
-def test_a_restarted_node_may_wait_for_a_killed_requester(run, requester_killed, calm_s, found):
+def test_a_restarted_node_may_wait_for_a_killed_requester(
+    run, requester_killed, node, calm_s, found
+):
     run.sensing_order()
     run.drop(r.Outcome, "b")
     if requester_killed:
         run.history.append(r.Killed(DEADLINE, "a", "x"))
-    run.fault("kill", "a", DEADLINE / SECOND, END / SECOND - calm_s)
+    run.fault("kill", node, DEADLINE / SECOND, END / SECOND - calm_s)
     assert run.found() == {found}
 
 
@@ -295,6 +299,15 @@ def test_a_requester_that_is_frozen_and_cut_off_seems_lost(
         run.fault("disconnect", "a/x", 1.1, 1.1)
     run.history.append(r.LookedUp(6 * SECOND, "b", "x", name, 6 * SECOND, "unconfirmed"))
     assert run.found() == (set() if seems_lost else {"needless_unconfirmed"})
+
+
+@pytest.mark.parametrize(("frozen_s", "found"), [(58, {"needless_unconfirmed"}), (60, set())])
+def test_a_requester_that_is_frozen_across_a_restart_is_only_silent(run, frozen_s, found):
+    name = run.sensing_order()
+    run.history.append(r.Frozen(SECOND + 52 * MS, "a", "x", (1 + frozen_s) * SECOND))
+    run.fault("kill", "a", 1.1, 1.2)
+    run.history.append(r.LookedUp(62 * SECOND, "b", "x", name, 62 * SECOND, "unconfirmed"))
+    assert run.found() == found
 
 
 def test_an_order_may_be_forgotten_once_anyone_has_heard_that_it_ended(run):

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.wire import handshake
 from entlink.wire.channel import MAX_BACKLOG_BYTES, Pace, channel_id
 from entlink.wire.stream import WINDOW_DATAGRAMS
 from tests.support.channels import Network, Note
@@ -34,6 +35,27 @@ def test_the_clock_is_known_as_soon_as_there_is_a_session():
         assert network.run(SECOND, until=lambda end=end: end.channel.session) < MS
         assert end.channel.clock.at_most(end.now) - end.channel.clock.at_least(end.now) < MS
         assert channel_id(end.sent[0]) == network.other(end).channel.id
+
+
+def test_a_listener_names_its_clock():
+    network = Network()
+    network.listener.channel.name_own_clock(7)
+    assert network.connect().dialer.channel.clock.name == 7
+
+
+def test_a_dialer_of_the_first_release_gets_an_offer_of_the_length_that_it_knows():
+    def longest_greeting(name, knock_answers):
+        network = Network()
+        network.listener.channel.name_own_clock(name)
+        dialer = network.dialer.channel._handshake
+        greeting = dialer._greeting
+        dialer._greeting = lambda secret, _, *rest: greeting(secret, knock_answers, *rest)
+        network.run(SECOND, until=lambda: network.dialer.channel.session)
+        return max(map(len, network.listener.sent))
+
+    unnamed = longest_greeting(0, bytes(16))
+    assert longest_greeting(7, bytes(16)) == unnamed
+    assert longest_greeting(7, handshake._ASKS_CLOCK_NAME) > unnamed
 
 
 def test_urgent_messages_share_a_doubled_datagram_and_get_one_acknowledgement(network):

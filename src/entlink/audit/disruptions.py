@@ -123,11 +123,15 @@ class Disruptions:
         return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
 
     def requester_cut_off(self, story: Story) -> bool:
-        """Whether, since the order, a fault may have broken the requester's connection."""
+        """Whether, since the order, its node may have seen the requester's connection break."""
         node, app = applications(story)[0]
-        actions = (*STOPS_NODE, "disconnect")
         since = self.clocks.earliest(story.submitted)
-        return self._struck((f"{node}/{app}", node, "*"), actions, since)
+        return self._struck((f"{node}/{app}", node, "*"), ("disconnect",), since)
+
+    def requesters_node_restarted(self, story: Story) -> bool:
+        """Whether, since the order, it may have missed or forgotten the loss of its client."""
+        since = self.clocks.earliest(story.submitted)
+        return self._struck((story.requester.node, "*"), STOPS_NODE, since)
 
     def _struck(self, scopes: Iterable[str], actions: Sequence[str], since: int) -> bool:
         return any(

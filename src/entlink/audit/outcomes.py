@@ -13,7 +13,9 @@ SEEMS_LOST_NS = 2_800 * MS
 """A disconnected client seems lost when frozen for 3 s, less the time to redial."""
 SEEMS_LOST_CONNECTED_NS = 59 * SECOND
 HOLDER_GRACE_NS = 3 * SECOND
-"""How long a node that has caught up waits for a holder before it says `unconfirmed`."""
+"""How long a node waits for a holder that has hung up, before it says `unconfirmed`."""
+SILENT_HOLDER_NS = 60 * SECOND
+"""How long it waits, from the deadline or its own restart, for one that it did not see go."""
 RESTART_NS = 1 * SECOND
 """The time that a node gets to start and catch up after a fault."""
 RECORDING_LAG_NS = 2 * SECOND
@@ -230,7 +232,10 @@ def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Findi
     # A lost client may not have passed its verdict on; then the deadline ends the order.
     holder_lost = disruptions.killed(requester, story.submitted)
     due = story.deadline if holder_lost else story.open_until
-    still_awaited = holder_lost and disruptions.blocked_in_last(RESTART_NS + HOLDER_GRACE_NS, story)
+    grace_ns = HOLDER_GRACE_NS
+    if holder_lost and disruptions.requesters_node_restarted(story):
+        due, grace_ns = due + SILENT_HOLDER_NS, SILENT_HOLDER_NS
+    still_awaited = holder_lost and disruptions.blocked_in_last(RESTART_NS + grace_ns, story)
     if still_awaited or disruptions.unsettled(story, due) or disruptions.history_lost(story):
         findings.doubt(Doubt.RECEIVER_OUTCOME)
     else:

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from pathlib import Path
 
 if sys.platform == "linux":
 
@@ -16,3 +17,14 @@ elif sys.platform == "darwin":
 
 else:
     now_ns = time.monotonic_ns
+
+
+def clock_name() -> str:
+    """The same in two processes only if their readings compare. Empty if that cannot be told."""
+    try:
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        offsets = Path("/proc/self/timens_offsets")  # a container may shift its clock
+        shift = offsets.read_text().split()[-2:] if offsets.exists() else []
+    except OSError:
+        return ""
+    return "/".join([boot, *shift])

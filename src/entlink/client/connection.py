@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext, suppress
 from weakref import WeakValueDictionary
 
-from entlink.client.clock import now_ns
+from entlink.client.clock import clock_name, now_ns
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
@@ -47,7 +47,7 @@ class Connection(asyncio.Protocol):
         self._source = credential
         if not isinstance(credential, Credential):
             credential = Credential.load(credential)
-        self.session = Session(credential, secrets.token_hex(8))
+        self.session = Session(credential, secrets.token_hex(8), clock_name())
         self._on_event = on_event
         self._lock = lock or nullcontext()
         self._tls = _tls_context(credential.ca)

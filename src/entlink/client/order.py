@@ -27,13 +27,16 @@ class Order:
     """Applications read its attributes. They act on it through the session."""
 
     __slots__ = (
-        "_complete_through", "_deadline", "_ending", "_fail_at", "_out", "_release_by", "_request",
-        "_resumed_at", "_sent", "_unread", "acked_at", "cancelling", "chance", "context",
-        "declined", "detached", "holding", "is_requester", "name", "outcome", "peer", "resuming",
-        "scheduled_at", "stream", "submitted_ns", "unrecorded", "void",
+        "_clock", "_complete_through", "_deadline", "_ending", "_fail_at", "_known_deadline",
+        "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "acked_at",
+        "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
+        "name", "outcome", "peer", "resuming", "scheduled_at", "stream", "submitted_ns",
+        "unrecorded", "void",
     )  # fmt: skip
 
-    def __init__(self, name: str, peer: str, is_requester: bool, out: Outbox) -> None:
+    def __init__(
+        self, name: str, peer: str, is_requester: bool, out: Outbox, clock: str = ""
+    ) -> None:
         self.name = name
         self.peer = peer
         self.is_requester = is_requester
@@ -61,6 +64,8 @@ class Order:
         self._release_by = 0  # when the application should have released what it last took
         self._unread: list[Block] = []  # reported as lost, and not yet taken
         self._deadline = self._fail_at = NEVER
+        self._clock = clock
+        self._known_deadline: int | None = None  # also before and after it holds the order
         self._resumed_at = -NEVER
         self._complete_through: int | None = None  # as the node's `complete` says
         self._ending: wire.Status | None = None  # waits for the last pairs
@@ -77,7 +82,8 @@ class Order:
     @property
     def cursor(self) -> Cursor:
         """The place after everything that has been reported."""
-        return Cursor(self.name, self.peer, self.stream.reported, self.stream.lost)
+        stream, deadline = self.stream, self._known_deadline
+        return Cursor(self.name, self.peer, stream.reported, stream.lost, deadline, self._clock)
 
     @property
     def wake_at(self) -> int:
@@ -112,6 +118,8 @@ class Order:
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.resuming = True
         self.stream.skip_to(cursor.through, cursor.lost)
+        if self.is_requester and self._clock and cursor.clock == self._clock:
+            self._known_deadline = cursor.deadline
         self.repeat(now)
 
     def repeat(self, now: int) -> None:
@@ -133,6 +141,7 @@ class Order:
                 stream.saved_lost,
                 send_from=stream.seen,
                 take_over=self.resuming and self.is_requester,
+                deadline=self._known_deadline,
                 now=now,
             )
         )
@@ -301,7 +310,7 @@ class Order:
         self.stream.skip_to(status.acknowledged[0 if self.is_requester else 1], status.lost)
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
-            self._hold_until(self._resumed_at + int(remaining_ns))
+            self._hold_until(self._known_deadline or self._resumed_at + int(remaining_ns))
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
 
     # Pairs
@@ -355,7 +364,7 @@ class Order:
 
     def _hold_until(self, deadline: int) -> None:
         self.holding = True
-        self._deadline = deadline
+        self._deadline = self._known_deadline = deadline
         self._fail_at = deadline - self.terms.verdict_margin_ns
 
     def _time_out(self, now: int) -> None:

@@ -57,12 +57,16 @@ def error_for(error: wire.Error) -> EntlinkError:
 class Session:
     """One client of one application, across any number of connections to its node."""
 
-    def __init__(self, credential: Credential, client_id: str) -> None:
-        """`client_id` is random: by it the node knows this client when it reconnects."""
+    def __init__(self, credential: Credential, client_id: str, clock: str = "") -> None:
+        """`client_id` is random: by it the node knows this client when it reconnects.
+
+        `clock` names the host's clock, so that a later client can tell that it has the same one.
+        """
         self.credential = credential
         self.client_id = client_id
         self.closed = False
         self.rejection: EntlinkError | None = None
+        self._clock = clock
         self._out = Outbox()
         self._reader = LineReader()
         self._orders = OrderBook()
@@ -174,7 +178,8 @@ class Session:
     def resume(self, cursor: Cursor, now: int) -> Order:
         """Carry on with a measured order where an earlier client, now gone, left off."""
         self.ensure_open()
-        check(wire.Resume(cursor.order, cursor.peer, cursor.through, cursor.lost, now=now))
+        place = cursor.order, cursor.peer, cursor.through, cursor.lost
+        check(wire.Resume(*place, deadline=cursor.deadline, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
         order = self._open(cursor.order, cursor.peer)
@@ -332,7 +337,7 @@ class Session:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
         own = name.startswith(self.name_of(""))
-        order = Order(name, peer, own, self._out)
+        order = Order(name, peer, own, self._out, self._clock)
         self._orders.add(order)
         return order
 

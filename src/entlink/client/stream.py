@@ -33,6 +33,10 @@ class Cursor(Struct, frozen=True):
     peer: wire.Name
     through: wire.Count = 0
     lost: tuple[Lost, ...] = ()
+    deadline: wire.Count | None = None
+    """The requester's, as a reading of `clock`."""
+    clock: str = ""
+    """Names one boot of one machine."""
 
 
 class PairStream:

@@ -12,7 +12,10 @@ ANSWER_PATIENCE_NS = SECOND
 """An order that the other end has not stored by then, or by 3/4 of its time, is refused."""
 
 VERDICT_GRACE_NS = 3 * SECOND
-"""Past its deadline, an order whose holder has been away this long is `unconfirmed`."""
+"""Past its deadline, an order whose holder hung up this long ago is `unconfirmed`."""
+
+SILENT_HOLDER_NS = 60 * SECOND
+"""So is one whose holder, which may only be paused, has said nothing for this long since."""
 
 RECONNECT_GRACE_NS = SECOND // 2
 """After this, an order whose receiving client has gone passes to another of that application."""

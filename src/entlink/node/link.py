@@ -28,6 +28,7 @@ from entlink.node.watch import SLOW_ROUND_TRIP_NS, Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Channel, Pace
+from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram
 from entlink.wire.device_messages import Done, Outcomes
 from entlink.wire.station_messages import Arm, Light, Measured, Stored
@@ -139,6 +140,15 @@ class Link:
             self.lead.file_lingering(retention_ns, now)
             self.lead.reconsider_epoch()
 
+    def restate(self, order: Order, deadline: int, client_clock: RemoteClock, now: int) -> None:
+        """The holder has said when its deadline is, which the lead may be waiting to hear."""
+        if not deadlines.restate(order, deadline, client_clock, now):
+            return
+        if self.lead:
+            self.lead.retime(deadlines.corrections([order], self.end.clock))
+        elif deadlines.is_outdated(order, self.end.clock):
+            self.readiness.reported = None  # the next report has the correction
+
     def take_safe_facts(self, now: int) -> None:
         """Act on the facts that have just reached both disks."""
         end, replica = self.end, self.end.replica
@@ -202,6 +212,8 @@ class Link:
             self.lead.epoch_is_safe(epoch)
         end.replica.in_step = True
         orders = end.book.open.values()
+        for order in orders:
+            deadlines.note(order, end.clock, now)
         end.replica.touched.update(dict.fromkeys(orders))
         end.to_lead += [peer.Cancel(o.name, o.cancelled) for o in orders if o.cancelled]
         if new_session:
@@ -227,7 +239,7 @@ class Link:
         """Bring every part up to date with the order's record."""
         end, record, watch = self.end, order.record, self.watch
         if order.timed_for != record.deadline:
-            deadlines.note(order, end.clock)
+            deadlines.note(order, end.clock, now)
         if self.placing.asked:
             self.placing.review(order, now)
         if record.receiver_bases is None:

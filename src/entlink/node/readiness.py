@@ -70,7 +70,8 @@ class Readiness:
         generation, trouble = end.hardware.generation, self._own_trouble(now)
         if reported is None or (reported.hardware, reported.trouble) != (generation, trouble):
             moved = deadlines.corrections(end.book.open.values(), end.clock)
-            self.reported = Condition(generation, trouble, moved, end.strain.disk.reported_ns)
+            sync_ns = end.strain.disk.reported_ns
+            self.reported = Condition(generation, trouble, moved, sync_ns, end.clock.name)
             end.peer.send(self.reported)
 
     def _respect_handovers(self, now: int) -> None:

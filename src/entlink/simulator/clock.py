@@ -1,6 +1,7 @@
 """The link's clock, which runs on while the process is down and never goes back."""
 
 import time
+from hashlib import sha256
 from pathlib import Path
 from typing import Self
 
@@ -38,6 +39,12 @@ class LinkClock(Struct, frozen=True, array_like=True):
         if previous and (previous.boot_id, previous.drift_ppb) == (unset.boot_id, unset.drift_ppb):
             return previous
         return cls(unset.boot_id, unset.drift_ppb, max(host.wall_ns, not_before) - unset.read(now))
+
+    @property
+    def name(self) -> int:
+        """Differs after every fresh start, which may have jumped. It is never 0."""
+        identity = f"{self.boot_id}/{self.drift_ppb}/{self.offset_ns}"
+        return int.from_bytes(sha256(identity.encode()).digest()[:7]) + 1
 
     def read(self, host_time: int) -> int:
         if not self.drift_ppb:

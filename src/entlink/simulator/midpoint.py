@@ -65,6 +65,8 @@ class Midpoint:
             self._receivers[device.channel.id] = device.receive
             self._receivers[self._station.channels[end].id] = partial(self._station.receive, end)
         self._device_channels = tuple(device.channel for device in self._devices)
+        for channel in (*self._station.channels, *self._device_channels):
+            channel.name_own_clock(self._clock.name)
         self.channel_ids = tuple(self._receivers)
 
     def datagram_received(self, data: bytes, now: int) -> None:

@@ -89,7 +89,7 @@ class ApplicationProcess(Process):
         self.post(self._hang_up, stream)
 
     def _boot(self) -> None:
-        self.session = Session(self.credential, self.rng.randbytes(8).hex())
+        self.session = Session(self.credential, self.rng.randbytes(8).hex(), self.name)
         true_time = self.clock.time_of if self.timing.max_drift_ppm else None
         self.player = QuirkyPlayer(
             self.session, self._record, self.now, true_time, self.habits, self.notebook, self.rng

@@ -211,7 +211,7 @@ class QuirkyPlayer(Player):
         saved = self._notebook.cursors.get(order.name)
         if saved and saved.through < through:
             lost = tuple(run for run in order.cursor.lost if run.position < through)
-            self._notebook.cursors[order.name] = Cursor(order.name, order.peer, through, lost)
+            self._notebook.cursors[order.name] = structs.replace(saved, through=through, lost=lost)
         now = self._clock()
         self._record(records.Cursor(*self._about(order.name, now), through))
         self._session.acknowledge(order, through, now)

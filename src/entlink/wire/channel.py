@@ -88,6 +88,8 @@ class Channel:
 
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
+        self.clock_name = 0
+        """What the other end called its clock when the session began."""
         self.wake_at = 0
         """When to call `transmit` again, or 0 if something has happened since the last call."""
         self.silent_since = NEVER
@@ -113,6 +115,10 @@ class Channel:
     def backlog(self) -> int:
         """Bytes not yet acknowledged."""
         return len(self._current.outbound.buffer) if self._current else 0
+
+    def name_own_clock(self, name: int) -> None:
+        """For a listener whose readings others keep, to tell them when those no longer compare."""
+        self._handshake.clock_name = name
 
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
@@ -193,6 +199,7 @@ class Channel:
         self._greeting, self.wake_at = True, 0
         if agreement:
             self._sessions_begun += 1
+            self.clock_name = agreement.greeting.clock_name
             self._enter(
                 Session(
                     self._prefix,

@@ -107,6 +107,8 @@ class Resume(_Request):
     """The first position that the client has not seen, if that is past `through`."""
     take_over: bool = False
     """Become the holder of a measured order whose requesting client is gone."""
+    deadline: Count | None = None
+    """From a holder, or a new one that knows it. The link may have lost track of the time."""
 
 
 class Verdict(_Request):

@@ -21,6 +21,7 @@ class RemoteClock:
         "_has_ceiling",
         "_has_floor",
         "known",
+        "name",
     )
 
     def __init__(self) -> None:
@@ -29,10 +30,17 @@ class RemoteClock:
         self._has_floor = self._has_ceiling = False
         self.known = False
         """Whether there are samples of both kinds."""
+        self.name = 0
+        """Readings compare only while this stays the same. 0 if the clock has not been named."""
 
-    def clear(self) -> None:
+    def clear(self, name: int = 0) -> None:
         """Forget all samples: the remote machine may have rebooted."""
         self._has_floor = self._has_ceiling = self.known = False
+        self.name = name
+
+    def is_named(self, name: int) -> bool:
+        """Whether a reading of the clock of that name is one of this. Release 0.1 names none."""
+        return name == self.name or not name or not self.name
 
     def sent_at(self, remote: int, local_receipt: int) -> None:
         """A datagram stamped `remote` had arrived here by `local_receipt`."""

@@ -46,6 +46,8 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     ticket: Ticket
     deadline: int
     holder: str | None
+    clock: int = 0
+    """The name of the link's clock, as the sender knew it."""
 
 
 class Cancel(Struct, frozen=True, array_like=True, tag=41):
@@ -76,9 +78,11 @@ class Condition(Struct, frozen=True, array_like=True, tag=45):
     """Grows each time that the station or the device is reached anew; 0 while one is not."""
     trouble: Reason | None
     deadlines: dict[str, int] = {}
-    """Corrections, if the link's clock has jumped."""
+    """On the link's present clock, for the orders that are recorded on an earlier one."""
     sync_ns: int = 0
     """How long the follower's syncs take, if they are slow."""
+    clock: int = 0
+    """The name of the link's clock, as the follower knows it."""
 
 
 # From the lead

@@ -85,6 +85,9 @@ class Record(Struct, array_like=True):
     doubted: bool = False
     """Both ends restarted while it was open, so both disks may be old."""
 
+    clock: int = 0
+    """The name of the clock that `deadline` is on. Only the lead changes it."""
+
 
 class Known(Struct, frozen=True, array_like=True, tag=1):
     """An open order, whole: newly admitted, or as a checkpoint or a catch-up has it."""
@@ -149,11 +152,12 @@ class Decided(Struct, frozen=True, array_like=True, tag=10):
 
 
 class Retimed(Struct, frozen=True, array_like=True, tag=11):
-    """The link's clock has jumped, and this is the order's deadline on it now."""
+    """The link has a new clock, and this is the order's deadline on it."""
 
     name: str
     stamp: int
     deadline: int
+    clock: int = 0
 
 
 Change = Committed | Ended | Held | Retimed | Accepted | Acked | Decided

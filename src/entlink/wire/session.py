@@ -102,9 +102,9 @@ class Session:
         self.wake_at = NEVER
         self.silent_since = NEVER if dials else min(now + keepalive_ns + KEEPALIVE_GRACE_NS, NEVER)
 
-        *_, stamp, echo_stamp, echo_receipt = agreement.greeting
+        *_, stamp, echo_stamp, echo_receipt, clock_name = agreement.greeting
         self.rtt_ns = max(0, now - echo_stamp - (stamp - echo_receipt))
-        clock.clear()
+        clock.clear(clock_name)
         clock.sent_at(stamp, now)
         clock.received_at(echo_stamp, echo_receipt)
 

@@ -74,6 +74,8 @@ class Desk:
         """The orders of a closed connection wait for their clients to come back."""
         for link, order in self._orders_read_by(connection):
             link.readers.detach(order, now)
+            if order.record.holder == connection.client:
+                order.holder_left = not connection.rejected
         self.parking.forget(connection)
 
     def _order(self, connection: Connection, request: client.Order, now: int) -> None:
@@ -108,6 +110,9 @@ class Desk:
             case client.Verdict():
                 link.progress.decide(order, connection, request, now)
             case client.Resume():
+                holds = request.take_over or order.record.holder == connection.client
+                if request.deadline is not None and order.side == REQUESTER and holds:
+                    link.restate(order, request.deadline, connection.clock, now)
                 link.progress.resume(order, connection, request, now)
 
     def _cancel(self, connection: Connection, request: client.Cancel) -> None:

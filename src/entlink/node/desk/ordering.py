@@ -3,6 +3,7 @@
 from entlink.model.names import link_name, order_name
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
+from entlink.node.history import deadlines
 from entlink.node.history.order import Order
 from entlink.node.link import Link
 from entlink.node.links import Links
@@ -31,14 +32,14 @@ class Ordering:
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         used_on = self._links.of_order(name)
         if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
-            _place_again(link, order, connection, ticket, now)
+            _place_again(link, order, connection, ticket, request.submitted, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
         elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
         else:
-            deadline = _deadline(link, connection, request.terms, request.submitted)
-            link.placing.ask(Request(ticket, deadline, connection.client), connection, None, now)
+            asking = _request(link, connection, ticket, request.submitted, connection.client)
+            link.placing.ask(asking, connection, None, now)
 
     def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
@@ -50,8 +51,8 @@ class Ordering:
             self._quotes += 1
             name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
             ticket = self._ticket(name, connection, request.terms, "", ())
-            deadline = _deadline(link, connection, request.terms, request.now)
-            link.placing.ask(Request(ticket, deadline, None), connection, request.ref, now)
+            asking = _request(link, connection, ticket, request.now, None)
+            link.placing.ask(asking, connection, request.ref, now)
 
     def _ticket(
         self,
@@ -66,7 +67,7 @@ class Ordering:
 
 
 def _place_again(
-    link: Link, order: Order, connection: Connection, ticket: Ticket, now: int
+    link: Link, order: Order, connection: Connection, ticket: Ticket, submitted: int, now: int
 ) -> None:
     """The link already has an order of this name."""
     placed = order.record.ticket
@@ -75,10 +76,13 @@ def _place_again(
     elif order.record.holder != connection.client:
         connection.send(status(link.end, order, now))
     else:
+        link.restate(order, submitted + ticket.terms.deadline_ns, connection.clock, now)
         link.placing.reconnect(order, connection)
 
 
-def _deadline(link: Link, connection: Connection, terms: Terms, submitted: int) -> int:
-    """When the client will give up, on the link's clock."""
-    gives_up = submitted + terms.deadline_ns - terms.verdict_margin_ns
-    return link.end.clock.at_least(connection.clock.local_after(gives_up))
+def _request(
+    link: Link, connection: Connection, ticket: Ticket, submitted: int, holder: str | None
+) -> Request:
+    clock, terms = link.end.clock, ticket.terms
+    gives_up = deadlines.gives_up(terms, submitted + terms.deadline_ns, connection.clock)
+    return Request(ticket, clock.at_least(gives_up), holder, clock.name)

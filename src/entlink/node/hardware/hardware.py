@@ -70,6 +70,9 @@ class Hardware:
         self._armed: tuple[int, tuple[Stream, ...]] = (0, ())  # the epoch and its streams
 
     def update_generation(self, now: int) -> None:
+        for channel in (self.station, self.device):
+            if channel.session and channel.clock_name != self.clock.name:
+                channel.reset()  # a late datagram would bring a reading of the earlier clock
         station, device = self.station.session, self.device.session
         ready = station and device and self.clock.known and now >= self.quiet_until
         self.generation = station + device + self._quiet_spells if ready else 0

@@ -1,46 +1,77 @@
 """Deadlines are recorded on the link's clock, so that they outlive the nodes.
 
-That clock can jump, when the station's machine is rebooted or replaced. So a running node also
-keeps each deadline on its own clock, and corrects the record if the two come apart.
+When the station's machine is rebooted or replaced, the link gets a new clock, which is set from
+the wall clock and so may have jumped. Each record names its clock. A deadline on an earlier one is
+corrected by whoever still knows it: an end that has kept running, or the holder. Until then it is
+a guess, for which no order is failed.
 """
 
 from collections.abc import Iterable
 
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.orders import Terms
+from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.node.history.order import Order
 from entlink.wire.clock import RemoteClock
 
-_JUMP_NS = 20 * MS
+
+def note(order: Order, clock: RemoteClock, now: int) -> None:
+    """Bring the order's times up to date with its record, and with the link's clock."""
+    record = order.record
+    if not clock.known:
+        return
+    if clock.is_named(record.clock):
+        order.timed_for = order.due = record.deadline
+        order.expires, order.doubt_ns = clock.local_before(record.deadline), 0
+        return
+    if order.expires is None:
+        latest = _latest(order, now)
+        order.expires = min(clock.local_before(record.deadline), latest - 1)
+        order.doubt_ns = latest - order.expires
+    order.timed_for, order.due = 0, clock.at_most(order.expires + order.doubt_ns)
 
 
-def note(order: Order, clock: RemoteClock) -> None:
-    if order.timed_for != order.record.deadline and clock.known:
-        order.timed_for = order.record.deadline
-        order.expires = clock.local_before(order.record.deadline)
+def restate(order: Order, deadline: int, client_clock: RemoteClock, now: int) -> bool:
+    """A client says when the deadline is, on its own clock. Returns whether that is news."""
+    if order.expires is not None and not order.doubt_ns:
+        return False
+    stated = gives_up(order.record.ticket.terms, deadline, client_clock)
+    order.expires, order.doubt_ns = min(stated, _latest(order, now)), 0
+    return True
+
+
+def gives_up(terms: Terms, deadline: int, client_clock: RemoteClock) -> int:
+    """When a client with this deadline will have declared failure, on this node's clock."""
+    return client_clock.local_after(deadline - terms.verdict_margin_ns)
 
 
 def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
-    """New deadlines for the orders that a jump of the link's clock has moved."""
-    moved = {}
-    for order in orders:
-        record = order.record
-        if order.timed_for == record.deadline and not record.ended and clock.known:
-            earliest, latest = clock.at_least(order.expires), clock.at_most(order.expires)
-            slack_ns = _JUMP_NS + _drift_ns(order)
-            if not earliest - slack_ns <= record.deadline <= latest + slack_ns:
-                moved[order.name] = earliest
-    return moved
+    """The deadlines that this end is sure of, and that are recorded on an earlier clock."""
+    return {
+        order.name: clock.at_least(order.expires)
+        for order in orders
+        if is_outdated(order, clock) and order.expires is not None and not order.doubt_ns
+    }
+
+
+def is_outdated(order: Order, clock: RemoteClock) -> bool:
+    return not (order.record.ended or clock.is_named(order.record.clock))
 
 
 def remaining_ns(order: Order, now: int) -> int:
-    """A lower bound on the time until the holder gives up, on any clock."""
-    return max(0, order.expires - now - _drift_ns(order)) if order.timed_for else 0
+    """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
+    return 0 if order.expires is None else max(0, order.expires - now - _drift_ns(order))
 
 
-def overdue_ns(order: Order, now: int) -> int:
-    """A lower bound on the time since the deadline; negative if it may not have passed."""
-    margin_ns = order.record.ticket.terms.verdict_margin_ns + _drift_ns(order)
-    return now - order.expires - margin_ns if order.timed_for else -1
+def passed_at(order: Order) -> int:
+    """When the deadline has surely passed, unless it is a guess."""
+    if order.expires is None:
+        return NEVER
+    return order.expires + order.record.ticket.terms.verdict_margin_ns + _drift_ns(order)
+
+
+def _latest(order: Order, now: int) -> int:
+    """The order was submitted before now."""
+    return now + order.record.ticket.terms.deadline_ns + _drift_ns(order)
 
 
 def _drift_ns(order: Order) -> int:

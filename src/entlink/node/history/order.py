@@ -9,9 +9,12 @@ class Order:
     __slots__ = (
         "app",
         "cancelled",
+        "doubt_ns",
+        "due",
         "expires",
         "flow",
         "hand_over_by",
+        "holder_left",
         "left_at",
         "name",
         "outcomes",
@@ -38,8 +41,16 @@ class Order:
         """By commit stamp: the local time before which stored pairs may be handed over."""
         self.cancelled: Reason | None = None
         """Why this end has asked the lead to fail the order."""
-        self.expires = self.timed_for = 0
-        """The deadline on this node's clock, and the record's deadline that it was taken from."""
+        self.expires: int | None = None
+        """When the holder gives up, on this node's clock."""
+        self.timed_for = 0
+        """The record's deadline that `expires` was taken from."""
+        self.doubt_ns = 0
+        """If `expires` is only a guess, how much later the truth may be."""
+        self.due = record.deadline
+        """When the lead gives up, on the link's present clock."""
+        self.holder_left = False
+        """Whether this process has had a sign, other than silence, that the holder is gone."""
         self.left_at = 0
         """When a client of this end last stopped reading the order."""
         self.quiet_since: int | None = None

@@ -48,8 +48,8 @@ def apply(record: Record, change: Change) -> None:
             record.revision, record.ended, record.failure = stamp, True, failure
         case Held(_, stamp, holder) if stamp > record.revision:
             record.revision, record.holder = stamp, holder
-        case Retimed(_, stamp, deadline) if stamp > record.revision:
-            record.revision, record.deadline = stamp, deadline
+        case Retimed(_, stamp, deadline, clock) if stamp > record.revision:
+            record.revision, record.deadline, record.clock = stamp, deadline, clock
 
 
 def merge(one: Record, other: Record) -> Record:

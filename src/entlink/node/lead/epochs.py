@@ -50,8 +50,12 @@ class Epochs:
         return True
 
     def is_equipped(self) -> bool:
-        """Whether both ends still have the hardware sessions that the epoch was opened with."""
-        return self._hardware == self._generations() and all(self._hardware)
+        """Whether both ends still have the hardware sessions that the epoch was opened with.
+
+        If they know different clocks, one has yet to notice a reboot, and a new epoch will follow.
+        """
+        same_clock = self._end.clock.is_named(self.follower.clock)
+        return self._hardware == self._generations() and all(self._hardware) and same_clock
 
     def stamp(self) -> int:
         assert self.active

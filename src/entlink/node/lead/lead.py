@@ -73,13 +73,20 @@ class Lead:
             self._unattended = set(end.book.open)
         if not self.epochs.is_equipped():
             return
-        moved = deadlines.corrections(end.book.open.values(), end.clock)
-        for name, deadline in (self.epochs.follower.deadlines | moved).items():
-            order = end.book.open.get(name)
-            if order and not order.record.ended and order.record.deadline != deadline:
-                end.replica.publish(Retimed(name, self.epochs.stamp(), deadline))
         policy = policies.create(self._policy, end.config.calibration, self._random)
         self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain, self.epochs))
+        self.retime(deadlines.corrections(end.book.open.values(), end.clock))
+        self.retime(self.epochs.follower.deadlines)
+
+    def retime(self, corrections: dict[str, int]) -> None:
+        """Move deadlines to the link's present clock. Between epochs, the next one does it."""
+        end = self._end
+        if self.queue is None:
+            return
+        for name, deadline in corrections.items():
+            if (order := end.book.open.get(name)) and deadlines.is_outdated(order, end.clock):
+                end.replica.publish(Retimed(name, self.epochs.stamp(), deadline, end.clock.name))
+                self.queue.unschedule(order)  # its review schedules it anew
 
     def answer(self, request: Request, now: int) -> Quote:
         """Admit an order, or quote it, or say why not."""
@@ -93,7 +100,7 @@ class Lead:
             open_for_flow = book.open_by_flow[flow]
             if len(book.open) >= MAX_OPEN_PER_LINK or open_for_flow >= MAX_OPEN_PER_APPLICATION:
                 return refusal(Reason.TOO_MANY_ORDERS)
-        if self.queue is None:
+        if self.queue is None or not end.clock.is_named(request.clock):
             return refusal(Reason.LINK_DOWN)
         if wait_ns := self._waste.wait_ns(flow, now):
             return Quote(0.0, Reason.OVER_SHARE, wait_ns // MS + 1.0)
@@ -111,6 +118,7 @@ class Lead:
             case Condition():
                 self.epochs.follower = message
                 self.reconsider_epoch()
+                self.retime(message.deadlines)
             case Attendance(names, present):
                 self._note_attendance(names, present=present)
             case Cancel(name, reason) if self.epochs.active and name in end.book.open:

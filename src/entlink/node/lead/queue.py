@@ -65,6 +65,7 @@ class Queue:
         if quote.reason is None:
             stamp = self._epochs.stamp()
             record = Record(ticket, quote.chance, stamp, stamp, request.deadline, request.holder)
+            record.clock = self._end.clock.name
             self._jobs[ticket.name] = job
             self.delays.decided(stamp, now, both_at_once=False)
             self._end.replica.publish(Known(record))
@@ -76,14 +77,14 @@ class Queue:
         if record.ended or order.name not in self._end.book.open:
             self._running.pop(order.name, None)
             self._newest.pop(order.name, None)
-            self._unschedule(order)
+            self.unschedule(order)
             self.attempts.measured.pop(record.opened, None)
             return
         self.stale |= order.name not in self._running
         self._running[order.name] = order
         remaining = rules.missing(record)
         if remaining <= 0 or (order.stored and not attended):
-            self._unschedule(order)
+            self.unschedule(order)
             return
         room = WINDOW[record.ticket.terms.mode] - (record.committed - rules.acknowledged(record))
         credit = min(remaining, max(room, 0)) if attended else 0
@@ -92,7 +93,7 @@ class Queue:
         if not known and self._end.config.calibration.life_ns(record.ticket.terms.min_fidelity) < 0:
             self._fail(order, Reason.FIDELITY_UNREACHABLE)  # the link has been calibrated anew
             return
-        job = known or _job(record.ticket, record.deadline)
+        job = known or _job(record.ticket, order.due)
         if not known or (job.remaining, job.credit, job.ready) != (remaining, credit, ready):
             job.remaining, job.credit, job.ready = remaining, credit, ready
             self.stale = True
@@ -122,10 +123,10 @@ class Queue:
         view = self._view(now)
         wake_at = NEVER
         for order in self._running.values():
-            if order.record.deadline <= view.now:
+            if order.due <= view.now:
                 self._fail(order, Reason.DEADLINE)
             else:
-                wake_at = min(wake_at, order.record.deadline)
+                wake_at = min(wake_at, order.due)
         if self._follower_may_be_gone(now):
             self.stale = True  # its answer will wake this end
         else:
@@ -165,9 +166,9 @@ class Queue:
 
     def _fail(self, order: Order, reason: Reason) -> None:
         self._epochs.end(order, reason)
-        self._unschedule(order)
+        self.unschedule(order)
 
-    def _unschedule(self, order: Order) -> None:
+    def unschedule(self, order: Order) -> None:
         if job := self._jobs.pop(order.name, None):
             self._policy.remove(job)
             # A decision already allows for the orders that it completes.

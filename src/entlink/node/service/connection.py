@@ -28,6 +28,8 @@ class Connection:
         """Since it was last heard from."""
         self.owes_pong = False
         self.closed = False
+        self.rejected = False
+        """Whether it was this node that closed it."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
@@ -46,7 +48,7 @@ class Connection:
     def reject(self, error: Error) -> None:
         """Say why, and close."""
         self.send(error)
-        self.closed = True
+        self.closed = self.rejected = True
 
     def ping(self) -> None:
         if not self.pinged:

@@ -7,8 +7,8 @@ from entlink.node.history import deadlines
 from entlink.node.history.order import Order
 from entlink.node.limits import (
     HOUSEKEEPING_NS,
-    LINGER_NS,
     MAX_RECORDED_LOST_RUNS,
+    SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
     WINDOW,
 )
@@ -59,6 +59,8 @@ class Progress:
             connection.send(client.Status(order.name, "unknown"))
             return
         stranger = order.side == REQUESTER and record.holder != connection.client
+        if order.side == REQUESTER and (request.take_over or not stranger):
+            order.holder_left = stranger  # a take-over is the application's word for that
         if stranger and (order.stored or not request.take_over):
             connection.send(status(self._end, order, now))
             return
@@ -79,7 +81,7 @@ class Progress:
         if request.take_over and order.side == REQUESTER:
             if not (holding or record.ended) or not self._end.replica.is_safe(order):
                 return
-            if holding and not order.timed_for:
+            if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
         del self.claims[order.name]
         if not connection.closed:
@@ -104,8 +106,8 @@ class Progress:
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
-            wait_ns = allowed_ns - (order.expires - now)
-            self._tally.decided(verdict, wait_ns if order.stored and order.timed_for else None)
+            expires = order.expires if order.stored and not order.doubt_ns else None
+            self._tally.decided(verdict, None if expires is None else allowed_ns - (expires - now))
         else:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
@@ -132,19 +134,21 @@ class Progress:
         for order in list(end.book.open.values()):
             record = order.record
             unknowable = record.ended and (record.failure is None or record.doubted)
-            if order.side != REQUESTER or record.verdict or not (unknowable and order.timed_for):
+            if order.side != REQUESTER or record.verdict or not unknowable:
                 continue
-            lost_at = now - deadlines.overdue_ns(order, now)
-            if self._readers.has_holder(order):
-                lost_at += 2 * LINGER_NS
-            else:
-                lost_at = max(lost_at, order.left_at + VERDICT_GRACE_NS)
-            lost_at = max(lost_at, self.listening_since + VERDICT_GRACE_NS)
+            lost_at = self._holder_lost_at(order)
             if lost_at <= now:
                 end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
             elif lost_at < now + HOUSEKEEPING_NS:
                 soonest = end.alarms.get(self.note_missing_verdicts, lost_at)
                 end.alarms[self.note_missing_verdicts] = min(soonest, lost_at)
+
+    def _holder_lost_at(self, order: Order) -> int:
+        """A holder that this process has not seen hang up may only be paused, so it gets longer."""
+        deadline = deadlines.passed_at(order)
+        if order.holder_left and not self._readers.has_holder(order):
+            return max(deadline, max(order.left_at, self.listening_since) + VERDICT_GRACE_NS)
+        return max(deadline + order.doubt_ns, self.listening_since) + SILENT_HOLDER_NS
 
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""

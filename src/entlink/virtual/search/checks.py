@@ -10,7 +10,7 @@ from entlink.client.order import Order
 from entlink.model.names import link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
-from entlink.node.limits import LINGER_NS, VERDICT_GRACE_NS
+from entlink.node.limits import LINGER_NS, SILENT_HOLDER_NS
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.search.case import Case
@@ -63,7 +63,7 @@ def drains(cluster: Cluster, case: Case) -> list[Failure]:
     """In the end no qubit is in use, and both ends can say how each order ended."""
     _wait_for_outcomes(cluster)
     deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
-    limit = max([cluster.loop.now, *deadlines]) + VERDICT_GRACE_NS + LINGER_NS + DRAIN_SLACK_NS
+    limit = max([cluster.loop.now, *deadlines]) + SILENT_HOLDER_NS + LINGER_NS + DRAIN_SLACK_NS
     wait_s = 2.0
     while True:
         cluster.run(wait_s)

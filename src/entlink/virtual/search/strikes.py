@@ -5,8 +5,6 @@ from collections.abc import Sequence
 from random import Random
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from entlink.audit import records
 from entlink.model.time import MS, US
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
@@ -14,7 +12,6 @@ from entlink.scenario import Link
 from entlink.virtual.injector import (
     APPLICATION_ACTIONS,
     NODE_ACTIONS,
-    NODE_KILLS,
     ON_TIME,
     STATION_ACTIONS,
     Moment,
@@ -81,19 +78,7 @@ def draw_strikes(
         until_s = max((strike.fault.at_s for strike in strikes), default=busy_times[-1]) + 0.3
         loss = rng.choice((0.01, 0.01, 0.1, 0.3))
         strikes.append(Strike(Fault(0, "loss", EVERYTHING, round(until_s, 3), loss), ON_TIME))
-    return tuple(_within_known_limits(strike, strikes) for strike in strikes)
-
-
-def _within_known_limits(strike: Strike, strikes: Sequence[Strike]) -> Strike:
-    """If both ends restart too, nobody can tell that a station came back with a wrong wall clock.
-
-    Open orders may then fail early, as docs/guarantees.md says.
-    """
-    fault = strike.fault
-    killed = {other.fault.target for other in strikes if other.fault.action in NODE_KILLS}
-    if fault.action == "power_cut_station" and killed >= set(fault.target.split(":")):
-        return replace(strike, fault=replace(fault, value=0))
-    return strike
+    return tuple(strikes)
 
 
 def _draw_target(rng: Random, action: str, links: Sequence[Link], nodes: Sequence[str]) -> str:

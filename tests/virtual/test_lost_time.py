@@ -1,0 +1,179 @@
+"""Deadlines across a jump of the link's clock, and holders that only seem lost."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.audit import records
+from entlink.model.time import MS, SECOND
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.wire import client_messages as wire
+from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
+
+ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+HOUR_MS = 3_600_000
+
+
+def look_up(cluster, node, order):
+    return cluster.app(node).ask(wire.LookUp, order=order.name)
+
+
+def reboot_everything(cluster, wall_clock_error_ms, for_s=0.5):
+    cluster.inject("power_cut_station", "a:b", for_s=for_s, value=wall_clock_error_ms)
+    for node in "ab":
+        cluster.inject("power_cut", node, for_s=for_s)
+
+
+def assert_remaining(cluster, node, order):
+    """What the node says is true, and short by no more than the margin and the drift."""
+    said_ns = look_up(cluster, node, order).remaining_ms * MS
+    (submitted,) = recorded(cluster, records.Submitted, order=order)
+    assert 0 <= submitted.deadline_at - cluster.loop.now - said_ns + MS < 200 * MS
+
+
+@ENDS
+@pytest.mark.parametrize("error_ms", [HOUR_MS, 50_000, -HOUR_MS])
+def test_a_holder_restates_a_deadline_that_no_node_knows(requester, receiver, error_ms):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, key(4000))
+    cluster.run(0.5)
+    reboot_everything(cluster, error_ms, for_s=5)
+    cluster.run(7)
+    for node in "ab":
+        assert_remaining(cluster, node, order)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+def test_the_lead_waits_for_a_paused_holder_to_restate_its_deadline(requester, receiver):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, key(1000))
+    cluster.run(0.5)
+    cluster.inject("pause_app", requester, for_s=40)
+    reboot_everything(cluster, HOUR_MS)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+def test_a_holder_that_never_restates_keeps_its_order(requester, receiver, monkeypatch):
+    resume = wire.Resume
+    cluster = Cluster([link()])
+    outbox = type(cluster.app(requester).session._out)
+    send = outbox.send
+
+    def as_released(self, request, *more):
+        send(self, replace(request, deadline=None) if type(request) is resume else request, *more)
+
+    monkeypatch.setattr(outbox, "send", as_released)
+    order = cluster.app(requester).order(receiver, key(1000))
+    cluster.run(0.5)
+    reboot_everything(cluster, HOUR_MS)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("error_ms", [HOUR_MS, -HOUR_MS])
+def test_a_cursor_brings_the_deadline_to_a_take_over(requester, receiver, error_ms):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, key(2000, deadline_ms=20_000))
+    cluster.run(0.5)
+    cluster.inject("kill_app", requester, for_s=6)
+    reboot_everything(cluster, error_ms, for_s=5)
+    cluster.run(7)
+    cluster.inject("dark", "a:b", for_s=1)
+    assert_remaining(cluster, requester, order)
+    cluster.run(13)
+    assert [told.state for told in recorded(cluster, records.Outcome)] == ["fulfilled"] * 2
+    audited(cluster)
+
+
+@ENDS
+def test_a_take_over_with_no_deadline_goes_by_the_wall_clock(requester, receiver):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, key(4000))
+    cluster.run(0.5)
+    cluster.inject("kill_app", requester, for_s=6)
+    reboot_everything(cluster, 0, for_s=5)
+    cluster.run(1)
+    cursors = cluster.app(requester).notebook.cursors
+    cursors[order.name] = replace(cursors[order.name], clock="an earlier boot", deadline=1)
+    cluster.run(6)
+    assert_remaining(cluster, requester, order)
+    cluster.run(15)
+    assert [told.state for told in recorded(cluster, records.Outcome)] == ["fulfilled"] * 2
+    audited(cluster)
+
+
+def test_an_order_whose_deadline_nobody_knows_still_ends():
+    cluster = Cluster([link()])
+    cluster.app("a").habits = Habits(resumes=False)
+    order = cluster.app("a").order("b", key(1000, deadline_ms=10_000))
+    cluster.run(0.5)
+    cluster.inject("kill_app", "a", for_s=0)
+    reboot_everything(cluster, HOUR_MS)
+    cluster.run(9)
+    assert look_up(cluster, "b", order).state == "running"
+    cluster.run(65)
+    assert look_up(cluster, "b", order).state == "unconfirmed"
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("unaware", "ab")
+def test_an_end_that_has_not_noticed_the_reboot_moves_no_deadline(requester, receiver, unaware):
+    cluster = Cluster([link()])
+    old = cluster.app(requester).order(receiver, key(4000))
+    cluster.run(0.5)
+    station = cluster.nodes[unaware]
+    heard = station.datagrams_arrived
+    peer_only = next(iter(station.node._links)).end.peer.id
+    station.datagrams_arrived = lambda data: heard([d for d in data if d[1:9] == peer_only])
+    cluster.inject("power_cut_station", "a:b", for_s=0.3, value=HOUR_MS)
+    orders = [old]
+    for _ in range(40):
+        cluster.run(0.02)
+        orders.append(cluster.app(requester).order(receiver, key(20)))
+    del station.datagrams_arrived
+    cluster.run(1)
+    for node in "ab":
+        assert_remaining(cluster, node, old)
+    admitted = [order for order in orders if order.chance is not None]
+    assert set(run_to_end(cluster, *admitted)) == {"fulfilled"}
+
+
+def seal_and_pause(cluster, requester, receiver, pause_s):
+    """The holder has its pair, and is paused before it can hear that the receiver has too."""
+    cluster.inject("pause_app", receiver, for_s=0.05)
+    order = cluster.app(requester).order(receiver, ONE_PAIR)
+    cluster.run_until(lambda: recorded(cluster, records.Stored, requester))
+    cluster.inject("pause_app", requester, for_s=pause_s)
+    cluster.run(0.1)
+    return order
+
+
+@ENDS
+def test_a_holder_that_is_paused_across_its_nodes_restart_is_not_lost(requester, receiver):
+    cluster = Cluster([link()])
+    order = seal_and_pause(cluster, requester, receiver, pause_s=55)
+    cluster.inject("kill", requester, for_s=0.1)
+    cluster.run(54)
+    assert look_up(cluster, receiver, order).state == "running"
+    cluster.run(5)
+    assert [told.state for told in recorded(cluster, records.Outcome)] == ["failed"] * 2
+    audited(cluster)
+
+
+@ENDS
+def test_a_holder_that_is_lost_with_its_node_is_unconfirmed_after_a_minute(requester, receiver):
+    cluster = Cluster([link()])
+    order = seal_and_pause(cluster, requester, receiver, pause_s=0.2)
+    cluster.inject("kill", requester, for_s=0.1)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    killed_at = cluster.loop.now
+    cluster.run_until(lambda: recorded(cluster, records.Outcome, receiver), within_s=70)
+    assert 60 * SECOND < cluster.loop.now - killed_at < 62 * SECOND
+    assert look_up(cluster, receiver, order).state == "unconfirmed"
+    audited(cluster)
