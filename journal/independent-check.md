@@ -50,6 +50,18 @@ Bold figures broke their check. No other check was broken.
   deadline, where the check allows 120. Their node was dead until well after the deadline, so none
   could have been fulfilled. The check was left as it is.
 
+The causes of the last two were found later.
+
+- **3.2.** Asyncio rounds a sleep up to whole milliseconds, and for some lengths from 9 ms on, epoll
+  rounds the result up again. On an idle machine 200 timers were late by 0.8 ms at the median and
+  2.2 ms at most, which left 0.8 ms of the margin; the recorder sees no stall under 2 ms. Stopping
+  short and sleeping again gave 0.65 and 1.3 ms, and the client now does that. The late outcome
+  itself was not reproduced. A longer wait for the CPU still makes one late.
+- **5.4.** `remaining_ms` is early by one margin (50 ms) and by the drift that the clocks could have,
+  about 0.1% of the deadline; the new holder then takes its own margin. That is right for a lower
+  bound, and the manual now gives it. The library no longer needs it on the same machine, as the
+  cursor has the deadline ([lost-time.md](lost-time.md)).
+
 `doctor` did not finish on these records in the 20 s that were left for it, and gave no result. On
 the records of a short run just before that commit, it caught all 29 forgeries.
 

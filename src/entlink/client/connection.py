@@ -196,14 +196,23 @@ class Connection(asyncio.Protocol):
             self._timer.cancel()
         self._timer, self._timer_at = None, wake_at
         if wake_at < NEVER:
-            delay_s = min((wake_at - now_ns()) / SECOND, MAX_SLEEP_S)
-            self._timer = self._loop.call_later(delay_s, self._wake)
+            self._timer = self._loop.call_later(sleep_s(wake_at - now_ns()), self._wake)
 
     def _wake(self) -> None:
         self._timer, self._timer_at = None, NEVER
         with self._lock:
             self.session.advance(now_ns())
         self.flush()
+
+
+def sleep_s(left_ns: int) -> float:
+    """A long sleep stops short, and a short one finishes it.
+
+    From 9 ms on, asyncio can round a sleep up by two milliseconds, which is most of the margin
+    that an outcome has before its deadline.
+    """
+    left_s = left_ns / SECOND
+    return min(left_s - 0.003, MAX_SLEEP_S) if left_s > 0.008 else left_s
 
 
 @functools.lru_cache(maxsize=64)
