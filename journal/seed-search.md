@@ -69,7 +69,7 @@ handed over a pair below its fidelity, or gave an order two outcomes.
 | 2 | chances missed; they pass once taking pairs late counts as a fault (below) |
 | 2 | an end was away for longer than a retention time of 0.2 s (below) |
 | 1 | **open**, 65573: 3 of 6 orders failed on a 4-qubit link with a 50 ms hold, where their chances predicted 0.007; the disks were slow (below) |
-| 1 | **open**, 93140: the lead is killed between admitting an order and telling the follower, and the station reboots with a wrong wall clock, so no running node sees the jump |
+| 1 | 93140: the lead is killed between admitting an order and telling the follower, and the station reboots with a wrong wall clock, so no running node sees the jump |
 
 Seeds 100,000 to 124,999 then ran at 14560e4, with all but the last fix, and none failed.
 
@@ -78,13 +78,12 @@ Two more runs of 100,000 fresh seeds came before the release:
 | Commit, first seed | Failed | Cause |
 |---|---|---|
 | 14742a9, 2,000,000 | 3 | `unconfirmed` from a node that had been paused, or was turning clients away over a corrupt archive; mended in ab910c5 and 0308326 |
-| | 1 | **open**, 2032281: `unconfirmed` for a client that was paused for 36 s across its node's restart, which the node cannot tell from a lost one |
-| | 2 | **open**: a station reboots with a wrong wall clock while an end restarts, and a measured order fails early |
-| c9673b3, 3,000,000 | 2 | **open**, 3025857 and 3056487: the wrong wall clock again |
+| | 1 | 2032281: `unconfirmed` for a client that was paused for 36 s across its node's restart, which the node cannot tell from a lost one |
+| | 2 | a station reboots with a wrong wall clock while an end restarts, and a measured order fails early |
+| c9673b3, 3,000,000 | 2 | 3025857 and 3056487: the wrong wall clock again |
 | b7848c3, 5,000,000 (20,000 seeds) | 1 | **open**, 5015264: on a 1-qubit link, an application leaves a pair of a one-by-one order unreleased. Its node reclaims it only on hearing the other end's acknowledgement, which waits for a later datagram, here about 100 ms. 3 of 5 orders failed, where their chances predicted 0.005 |
 
-A cure for the clock needs the holder to restate its deadline when it resumes, the cursor to carry it for a
-take-over, and the lead to wait for either before it fails an order that it read from disk.
+The wrong wall clock and 2032281 were mended after the release ([lost-time.md](lost-time.md)).
 
 ## Where a check gave way
 
@@ -94,11 +93,12 @@ section says which of them stood.
 - **Both disks lost.** A receiver can only say `unconfirmed`, and a retry is a new order.
 - **A requester frozen for 3 s.** If its connection breaks too, no node can tell it from a lost one.
 - **A wrong wall clock at a station's reboot, while both ends restart.** No clock is left that spans
-  the gap, so orders can fail early. The search does not draw that combination.
+  the gap, so orders can fail early. The search did not draw that combination; it now does.
 - **An end away for longer than the retention time.** The search keeps retention above its faults.
 - **Stored pairs reported `lost` to a receiver's new client** after both nodes lost the record that
   its predecessor had them. The outcome is true, and the audit counts the case as unverified.
-  Curing it takes a sync at both ends before every `complete`.
+  Curing all of it takes a sync before every `complete`. The new client now waits for the verdict
+  instead, which leaves only the case where the holder is lost too.
 - **Qubits kept longer than the order said** count as a fault in the test of chances.
 
 Wrong guesses: the first checker called a sealed order leaked before its holder's grace time was up,
@@ -115,7 +115,7 @@ The breaches below have scripts in `tests/virtual/test_beyond_the_search.py`, wh
 | Qubits never released count as a fault | **It hid a breach.** They were kept until T, up to 200 ms, while the forecast used `hold_ms`. Beside such an application, 27 of 49 sensing orders failed where 1.0 was predicted. A hold now runs from when both ends have the pair: 0 of 131 fail. The check is restored. |
 | Pairs taken late count as a fault | **It hid a breach.** Beside an application that always takes its pairs just before T, 22 of 37 failed against 0.5. The halves cannot be freed sooner, so the lead now learns each application's delay ([fairness.md](fairness.md)). The search still excuses it, for the first times. |
 | Retention outlasts every fault | **It hid a breach.** The lead forgot a verdict that the follower never got, and the receiver heard `unconfirmed`, or nothing. The lead now files only a verdict that both disks have, for no more syncs and at most 2% more datagrams. Outages of nodes and networks are drawn past retention again. An absent application remains a true limit of bounded storage. |
-| No wrong wall clock while both ends restart | **A shortfall, still open** (93140). The order fails early and nothing false is said, but a running holder does know its deadline. `resume` could carry it, if the lead waited for the holder before failing the order. |
+| No wrong wall clock while both ends restart | **A shortfall, since mended** (93140). The order fails early and nothing false is said, but a running holder does know its deadline. `resume` could carry it, if the lead waited for the holder before failing the order. |
 | `unconfirmed` for a requester frozen 3 s | Justified, but too wide: it added up short stalls, and needed no broken connection. Narrowed. |
 | Stored pairs `lost` to a new client | Justified, but too wide: it needed no fault at any node. Both must now have restarted. |
 | Short stalls stay in the test of chances | Mostly stricter, but stalled orders diluted the others' missed hand-overs. The unstalled ones are tested alone too. |

@@ -266,6 +266,8 @@ def test_stored_pairs_that_a_new_client_is_told_are_lost_leave_a_doubt(run):
     for node in "ab":
         assert "false_fulfilment" in run.found()
         run.fault("kill", node, 1.1, 1.2)
+    assert "false_fulfilment" in run.found()
+    run.history.append(r.Killed(4 * SECOND, "a", "x"))
     assert run.found() == {"orders_with_lost_records?", "voids_outstanding?"}
 
 

@@ -100,3 +100,35 @@ def test_a_node_that_wakes_from_a_long_pause_does_not_take_its_client_for_lost(s
     cluster.run(80)
     assert [told.state for told in recorded(cluster, records.Outcome, "a", order)] == ["failed"]
     audited(cluster)
+
+
+@pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+def test_a_new_client_is_not_told_that_pairs_of_a_fulfilled_order_are_lost(requester, receiver):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, ONE_PAIR)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    for node in "ab":  # before either has synced the receiver's acknowledgement
+        cluster.inject("kill", node, for_s=0.1)
+    cluster.inject("kill_app", receiver, for_s=0.1)
+    cluster.inject("pause_app", requester, for_s=2)
+    cluster.run(10)
+    assert recorded(cluster, records.Lost) == []
+    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "fulfilled"
+    assert [each.open_orders for each in cluster.inspect(receiver).links] == [0]
+    audited(cluster)
+
+
+@pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+def test_a_new_client_is_told_of_lost_pairs_once_the_order_has_failed(requester, receiver):
+    cluster = Cluster([link()])
+    cluster.inject("pause_app", receiver, for_s=0.05)
+    order = cluster.app(requester).order(receiver, ONE_PAIR)
+    cluster.run_until(lambda: recorded(cluster, records.Stored))
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.1)
+    cluster.inject("kill_app", receiver, for_s=0.1)
+    cluster.run(10)
+    assert order.outcome.state == "failed"
+    assert len(recorded(cluster, records.Lost, receiver)) == 1
+    assert len(recorded(cluster, records.Void, requester)) == 1
+    audited(cluster)

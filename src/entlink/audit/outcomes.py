@@ -183,12 +183,18 @@ def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
     """Whether both ends did get every pair, before the nodes lost the record of that.
 
     A new client is then told that the pairs which its predecessor had are lost. For stored pairs
-    both nodes must have restarted. Measured ones had to be saved, so both disks must be lost.
+    both nodes must have restarted, and the verdict must be lost too. Measured ones had to be
+    saved, so both disks must be lost.
     """
     assert story.terms is not None
     handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
-    forgot = disruptions.both_restarted if story.terms.mode == "keep" else disruptions.history_lost
-    return len(handed) >= story.terms.pairs and forgot(story)
+    lost_at = max((end.last_lost_at or story.submitted) for end in story.ends)
+    forgot = disruptions.history_lost(story) or (
+        story.terms.mode == "keep"
+        and disruptions.both_restarted(story)
+        and _holder_seemed_lost(story, lost_at, disruptions)
+    )
+    return len(handed) >= story.terms.pairs and forgot
 
 
 def _records_may_be_missing(story: Story, until: int, disruptions: Disruptions) -> bool:

@@ -83,7 +83,7 @@ class Book:
                 self.epoch = max(self.epoch, number)
                 if cold:
                     for order in self.open.values():
-                        order.record.doubted |= not order.record.ended
+                        order.record.doubted |= order.record.failure is None
             case Marks(epoch, filed_through, forgotten_through):
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)

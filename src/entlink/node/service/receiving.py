@@ -10,7 +10,7 @@ from entlink.node.service.readers import Readers
 from entlink.node.turns import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
-from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted
+from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted, Acked, Cursor
 
 _ADMITTED_PATIENCE = 0.1
 """The lead has already stated the chance, so a deadline under a second can spare very little."""
@@ -70,5 +70,20 @@ class Receiving:
             orphan = unfinished and order not in self._readers and order.left_at < left_before
             if record.receiver_bases is None:
                 self._end.replica.touched[order] = None  # its review looks for a receiver
-            elif orphan and (accepting := self._clients.accepting(order.app, order.flow)):
-                self._readers.attach(order, accepting[-1])
+            elif orphan:
+                self._adopt(order)
+
+    def _adopt(self, order: Order) -> None:
+        """If both ends restarted, the earlier client may have had a sealed order's stored pairs.
+
+        A new one would be told that they are lost, so that waits for the verdict.
+        """
+        record = order.record
+        if order.stored and record.doubted and record.ended and record.failure is None:
+            if record.verdict is None:
+                return
+            if record.verdict.state == "fulfilled":
+                self._end.replica.publish(Acked(order.name, RECEIVER, Cursor(record.committed)))
+                return
+        if accepting := self._clients.accepting(order.app, order.flow):
+            self._readers.attach(order, accepting[-1])
