@@ -128,6 +128,10 @@ class Link:
         decide_at = queue.wake_at if queue else NEVER
         return min(self._alarm_at, decide_at, to_peer.wake_at, station.wake_at, device.wake_at)
 
+    def forget_the_past(self, retention_ns: int, now: int) -> None:
+        self.tally.refusals.forget_before(now - retention_ns)
+        self.end.memory.forget_operations(retention_ns, now)
+
     def keep_house(self, retention_ns: int, now: int) -> None:
         if not self.end.replica.caught_up:
             return

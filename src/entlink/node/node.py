@@ -222,6 +222,7 @@ class Node:
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         retention_ns = int(self._clients.config.retention_s * SECOND)
         for link in self._links:
+            link.forget_the_past(retention_ns, now)
             if link.end.book.open:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:

@@ -16,7 +16,7 @@ from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
 from entlink.planner.pacing import batch_ns
 from entlink.planner.placement import Placer, charge
-from entlink.planner.state import LinkState
+from entlink.planner.state import SHAPES_KEPT_NS, LinkState
 from entlink.planner.trickle import mark_starved
 
 DOOMED_CHANCE = 0.005
@@ -107,6 +107,8 @@ class Planner:
     def _forecast(self, view: View) -> Forecast:
         state = self._state
         state.handovers.observe(view)
+        if view.now - state.shapes_since > SHAPES_KEPT_NS:
+            state.shapes, state.shapes_since = {}, view.now
         return Forecast(state.source, view, state.shapes, self._storing, state.handovers.tail(view))
 
     def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:

@@ -12,6 +12,8 @@ from entlink.planner.pacing import Pacer
 from entlink.planner.physics import Source
 from entlink.planner.warmth import Warmth
 
+SHAPES_KEPT_NS = 30 * SECOND
+
 
 class LinkState:
     def __init__(self, calibration: Calibration) -> None:
@@ -19,6 +21,8 @@ class LinkState:
         self.source = Source(calibration)
         self.queue: list[Entry] = []
         self.shapes: dict[Shape, Duration] = {}
+        self.shapes_since = 0
+        """That cache's keys drift with the delays, so it is emptied from time to time."""
         self.handovers = Handovers(calibration.km)
         self.flows = Flows()
         self.pacer = Pacer(self.source.full_rate)

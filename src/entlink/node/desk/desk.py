@@ -50,7 +50,7 @@ class Desk:
             case client.Pong():
                 self._pong(connection)
             case client.Operate():
-                self._operate(connection, request)
+                self._operate(connection, request, now)
             case client.GetQuote():
                 self._ordering.quote(connection, request, now)
             case client.LookUp():
@@ -176,7 +176,7 @@ class Desk:
                 self._links.stirred[link] = None
                 link.receiving.adopt_orphans()
 
-    def _operate(self, connection: Connection, request: client.Operate) -> None:
+    def _operate(self, connection: Connection, request: client.Operate, now: int) -> None:
         ref = request.ref
         name, *others = _by_link(action.pair for action in request.actions)
         if others:
@@ -187,6 +187,7 @@ class Desk:
             (connection.app, connection.client, ref),
             request.actions,
             lambda results: connection.send(client.Results(ref, results)),
+            now,
         ):
             connection.send(client.Error("busy", "the device has too many actions waiting", ref))
 

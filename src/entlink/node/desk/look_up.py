@@ -23,8 +23,8 @@ def look_up(
     caught_up = [link for link in possible if link.end.replica.caught_up]
     if operator or flow_of(name) == f"{node}/{connection.app}":
         for link in caught_up:
-            if name in link.tally.refusals and name not in link.placing.asked:
-                ticket, quote = link.tally.refusals[name]
+            if (refused := link.tally.refusals.get(name)) and name not in link.placing.asked:
+                terms, quote = refused
                 peer = link.end.config.peer
-                return Status(name, "unknown", ref, peer=peer, terms=ticket.terms, refusal=quote)
+                return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     return Status(name, "unknown" if caught_up == possible else "catching_up", ref)

@@ -6,11 +6,13 @@ from dataclasses import dataclass
 from functools import partial
 
 from entlink.model.names import pair_id, pair_prefix
+from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.alarms import Alarms, Ring
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
 from entlink.node.history import rules
 from entlink.node.history.order import Order
+from entlink.node.recent import Recent
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.device_messages import Begin, Done, Measure, Operate, Release, Rotate
@@ -24,6 +26,8 @@ _OVERDUE_NS = 10 * MS
 _MAX_PENDING_OPERATIONS = 32
 """The device remembers the results of at least this many, whatever their size."""
 _REMEMBERED_OPERATIONS = 1024
+_LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
+"""Well past any hold, so that an operation which is repeated after this finds no qubits."""
 
 Results = list[int | None]
 
@@ -77,7 +81,7 @@ class Memory:
         self._released: deque[tuple[int, list[int]]] = deque()  # (when, halves), until T is past
         self._last_operation = first_operation
         self._pending: dict[int, _Operation] = {}
-        self._recent: dict[tuple[str, str, int], _Operation] = {}
+        self._recent = Recent[tuple[str, str, int], _Operation](_REMEMBERED_OPERATIONS)
 
     @property
     def qubits(self) -> int:
@@ -144,6 +148,7 @@ class Memory:
         key: tuple[str, str, int],
         actions: Sequence[client.Rotation | client.Measurement],
         answer: Callable[[Results], None],
+        now: int,
     ) -> bool:
         """`key` is (application, client, ref): a repeat is answered, not done again.
 
@@ -169,11 +174,13 @@ class Memory:
                     measured.append(action.pair)
         self._last_operation += 1
         operation = _Operation(Operate(self._last_operation, commands), measured, answer)
-        self._pending[self._last_operation] = self._recent[key] = operation
-        if len(self._recent) > _REMEMBERED_OPERATIONS:
-            del self._recent[next(iter(self._recent))]
+        self._pending[self._last_operation] = operation
+        self._recent.put(key, operation, now)
         self._device.send(operation.command)
         return True
+
+    def forget_operations(self, retention_ns: int, now: int) -> None:
+        self._recent.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
 
     def done(self, done: Done) -> None:
         if operation := self._pending.pop(done.operation, None):

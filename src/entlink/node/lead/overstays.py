@@ -1,33 +1,35 @@
 """Which flows keep qubits for longer than their terms say, by taking their pairs late."""
 
 from entlink.model.time import MS, SECOND
+from entlink.node.recent import Recent
 from entlink.node.samples import Samples
 
 OVERSTAY_NS = 20 * MS
 """Less than this is an ordinary delay, and counts for nothing."""
 _SAMPLES = 16
 _MEMORY_NS = 30 * SECOND
-_MAX_COMMITS = 256
+_MAX_COMMITS = _MAX_FLOWS = 256
 
 
 class Overstays:
     def __init__(self) -> None:
-        self._commits: dict[int, tuple[str, int]] = {}  # the latest: flow, and when due free
-        self._late: dict[str, Samples] = {}  # of the flows that have ever overstayed
+        self._commits = Recent[int, tuple[str, int]](_MAX_COMMITS)  # flow, and when due free
+        self._late = Recent[str, Samples](_MAX_FLOWS)  # of the flows that have overstayed
 
     def committed(self, stamp: int, flow: str, due_at: int) -> None:
-        self._commits[stamp] = flow, due_at
-        if len(self._commits) > _MAX_COMMITS:
-            del self._commits[next(iter(self._commits))]
+        self._commits.put(stamp, (flow, due_at), due_at)
 
     def freed(self, stamp: int, now: int) -> None:
         """One end's qubits of a commit are free."""
+        self._commits.forget_before(now - _MEMORY_NS)
+        self._late.forget_before(now - _MEMORY_NS)
         if commit := self._commits.get(stamp):
             flow, due_at = commit
-            if now - due_at > OVERSTAY_NS and flow not in self._late:
-                self._late[flow] = Samples(_SAMPLES, _MEMORY_NS, least=2)
-            if flow in self._late:
-                self._late[flow].add(now, now - due_at)
+            samples = self._late.get(flow)
+            if samples or now - due_at > OVERSTAY_NS:
+                samples = samples or Samples(_SAMPLES, _MEMORY_NS, least=2)
+                samples.add(now, now - due_at)
+                self._late.put(flow, samples, now)
 
     def expected_ns(self, flow: str, now: int) -> int:
         """What to add to the hold of the flow's next order. One late hand-over adds nothing."""

@@ -19,4 +19,6 @@ class Waste:
         return max(0, self._paid_until.get(flow, now) + _COST_NS - _RATION_NS - now)
 
     def charge(self, flow: str, now: int) -> None:
+        if flow not in self._paid_until:
+            self._paid_until = {f: until for f, until in self._paid_until.items() if until > now}
         self._paid_until[flow] = max(self._paid_until.get(flow, now), now) + _COST_NS

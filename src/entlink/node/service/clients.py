@@ -30,6 +30,8 @@ class Clients:
         clients = self._by_app.get(connection.app, {})
         if clients.get(connection.client) is connection:
             del clients[connection.client]
+            if not clients:
+                del self._by_app[connection.app]
 
     def greet(self, connection: Connection, hello: Request) -> Connection | None:
         """Returns the same client's earlier connection, which this one replaces."""

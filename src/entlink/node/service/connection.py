@@ -11,6 +11,7 @@ from entlink.wire.clock import RemoteClock
 
 _decode = msgspec.json.Decoder(Request).decode
 _COST_NS = SECOND // REQUESTS_PER_S
+_REMEMBERED_SENDERS = 1024
 
 
 class Connection:
@@ -61,6 +62,8 @@ class Connection:
 
     def accepts(self, sender: str) -> bool:
         if sender not in self._accepts:
+            if len(self._accepts) >= _REMEMBERED_SENDERS:
+                self._accepts.clear()
             patterns = self.acceptance.senders if self.acceptance else ()
             self._accepts[sender] = any(_matches(sender, pattern) for pattern in patterns)
         return self._accepts[sender]

@@ -3,8 +3,9 @@
 from bisect import bisect_left
 from collections import Counter
 
-from entlink.model.orders import Quote, Reason
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.node.recent import Recent
 from entlink.node.service.connection import Connection
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
 from entlink.wire.records import Ticket, Verdict
@@ -15,7 +16,7 @@ _REMEMBERED_REFUSALS = 256
 class Tally:
     def __init__(self) -> None:
         self.counters: Counter[str] = Counter()
-        self.refusals: dict[str, tuple[Ticket, Quote]] = {}
+        self.refusals = Recent[str, tuple[Terms, Quote]](_REMEMBERED_REFUSALS)
         self.wait_ms_buckets: Counter[str] = Counter()
         self.wait_ms_sum = 0.0
         self._overloaded_at = -NEVER
@@ -31,9 +32,7 @@ class Tally:
         connection.send(Refused(ticket.name, quote))
         self.answered(quote, now)
         self.counters[f"refused:{quote.reason}"] += 1
-        self.refusals[ticket.name] = (ticket, quote)
-        if len(self.refusals) > _REMEMBERED_REFUSALS:
-            del self.refusals[next(iter(self.refusals))]
+        self.refusals.put(ticket.name, (ticket.terms, quote), now)
 
     def decided(self, verdict: Verdict, wait_ns: int | None) -> None:
         fulfilled = verdict.state == "fulfilled"

@@ -1,0 +1,151 @@
+"""A small network that never settles, and a census of what its processes hold on to."""
+
+import gc
+import sys
+from collections import Counter, deque
+from random import Random
+from types import BuiltinFunctionType, FunctionType, ModuleType
+
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+from entlink.node.link import Link
+from entlink.node.recent import Recent
+from entlink.node.service.connection import Connection
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.wire import client_messages as wire
+from entlink.wire.channel import Channel
+from tests.support.virtual import ONE_PAIR, link
+
+RETENTION_S = 20
+REST_S = 130
+APPS = ("steady", "sloppy", "fleeting")
+NEIGHBOURS = {"a": "b", "b": "ac", "c": "b"}
+SURVIVORS = ("node b", "station b:c", "client b/steady", "client b/sloppy")
+"""They are never restarted, which would hide a leak. Node b both leads and follows."""
+CAPPED = {
+    "OrderBook.finished": "a client's last 256 orders",
+    "Device._operations": "a simulated device's last 256 results",
+    "Agreement._left": "a station's last 64 epochs",
+    "Refusals._feasible": "counter-offers to a link's last 64 hopeless terms",
+}
+"""Tables that are bounded by their length alone."""
+FAULTS = [
+    *[(action, node) for action in ("kill", "power_cut") for node in "ac"],
+    *[(action, "b") for action in ("pause", "disk_full", "disk_error", "rekey", "disconnect")],
+    *[(action, name) for action in ("cut", "dark", "pause_station") for name in ("a:b", "b:c")],
+    *[("kill_app", app) for app in ("a", "c", "b/fleeting", "b/fleeting")],
+    ("wipe", "a"), ("wipe", "c"), ("kill_station", "a:b"), ("pause_app", "b"),
+]  # fmt: skip
+
+
+class Churn:
+    """Orders with ever-new IDs and terms, clients that come and go, and faults."""
+
+    def __init__(self, seed):
+        links = [link("a", "b"), link("b", "c")]
+        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S)
+        self.orders = 0
+        self._rng = Random(seed)
+        self.cluster.inject("loss", "*", for_s=1e9, value=0.01)
+        for node in NEIGHBOURS:
+            habits = Habits(dawdle=0.2, dawdle_ns=SECOND // 5, hoard=0.2, measure=0.5)
+            self.cluster.app(node, "sloppy").habits = habits
+        self.cluster.app("b", "fleeting").habits = Habits(resumes=False)
+
+    def run(self, for_s, orders_per_s, faults_per_s, faults=FAULTS):
+        cluster, rng, until_s = self.cluster, self._rng, self.cluster.now_s + for_s
+        while cluster.now_s < until_s:
+            cluster.run(rng.expovariate(orders_per_s))
+            self._order()
+            if rng.random() < faults_per_s / orders_per_s:
+                cluster.inject(*rng.choice(faults), for_s=rng.uniform(0.01, 2))
+            del cluster.history[:], cluster.truth[:]
+
+    def rest(self):
+        """Let all that can age out do so. Some tables are tidied only when they are used."""
+        self.cluster.run(REST_S)
+        for peer in NEIGHBOURS["b"]:
+            self.cluster.app("b", "steady").order(peer, ONE_PAIR)
+        self.cluster.run(RETENTION_S)
+
+    def census(self):
+        cluster = self.cluster
+        roots = {f"node {name}": p.node for name, p in cluster.nodes.items() if p.alive}
+        roots |= {f"station {name}": p.midpoint for name, p in cluster.stations.items() if p.alive}
+        roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
+        return {name: census(root) for name, root in roots.items()}
+
+    def _order(self):
+        rng = self._rng
+        node = rng.choice("abbc")
+        app, peer = self.cluster.app(node, rng.choice(APPS)), rng.choice(NEIGHBOURS[node])
+        if not app.running:
+            return
+        fidelity = rng.choice((0.999, *[rng.uniform(0.85, 0.9)] * 5))
+        if rng.random() < 0.2:
+            terms = Terms("measure", rng.randint(1, 40), fidelity, rng.uniform(300, 4000))
+        else:
+            pairs, together, hold_ms = rng.randint(1, 4), rng.random() < 0.8, rng.uniform(1, 80)
+            terms = Terms("keep", pairs, fidelity, rng.uniform(100, 900), together, hold_ms)
+        self.orders += 1
+        order = app.order(peer, terms, receiver="nobody" if rng.random() < 0.03 else None)
+        match rng.randrange(20):
+            case 0:
+                app.cancel(order)
+            case 1:
+                app.post(app.player.look_up, order.name)
+            case 2:
+                app.post(lambda: app.player.ask(wire.GetQuote, None, peer=peer, terms=terms))
+
+
+def census(root):
+    """The objects and the bytes that `root` keeps alive, by the attribute that first leads to them.
+
+    A simulated disk, and whatever else belongs to the virtual cluster, is left out.
+    """
+    objects, size = Counter(), Counter()
+    seen, queue = {id(root)}, deque([(root, "", False)])
+    while queue:
+        thing, holder, in_table = queue.popleft()
+        if not isinstance(thing, int | float | str):  # those may be shared, or not, by chance
+            objects[holder] += 1
+        size[holder] += sys.getsizeof(thing)
+        for entry in _parts(thing, holder, in_table):
+            if id(entry[0]) not in seen and not _is_foreign(entry[0]):
+                seen.add(id(entry[0]))
+                queue.append(entry)
+        if isinstance(thing, dict | set | list | deque):
+            objects[holder] += len(thing)
+    return objects, size
+
+
+def grown(before, after, slack):
+    """By process and attribute, how many objects more than `slack` one census has over another."""
+    return {
+        (process, holder): count
+        for process in before.keys() & after.keys()
+        for holder, count in (after[process][0] - before[process][0]).items()
+        if count > slack and holder not in CAPPED
+    }
+
+
+def _parts(thing, holder, in_table):
+    """All that a table's entries lead to counts as the table's, but for links and connections."""
+    kind = type(thing)
+    if kind is FunctionType:
+        return [(cell, holder, in_table) for cell in thing.__closure__ or ()]
+    is_table = isinstance(thing, dict | set | list | deque | Recent)
+    in_table = (in_table or is_table) and kind not in (Link, Channel, Connection)
+    if not in_table and kind.__module__.startswith("entlink."):
+        names = {*getattr(thing, "__dict__", ())}
+        names.update(*(getattr(base, "__slots__", ()) for base in kind.__mro__))
+        return [(getattr(thing, n, None), f"{kind.__name__}.{n}", False) for n in sorted(names)]
+    keys = list(thing) if isinstance(thing, dict) else []
+    return [(part, holder, in_table) for part in gc.get_referents(thing) + keys]
+
+
+def _is_foreign(thing):
+    module = type(thing).__module__
+    shared = isinstance(thing, type | ModuleType | BuiltinFunctionType)
+    return shared or module.startswith(("entlink.virtual", "entlink.storage.memory"))
