@@ -10,6 +10,7 @@ import pytest
 from entlink.model.orders import Reason
 from entlink.node.lead import lead
 from entlink.node.service.connection import Connection
+from entlink.node.service.incoming import Incoming
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Accept
 from tests.support.raw_client import RawClient, terms
@@ -190,7 +191,7 @@ def test_a_client_cannot_make_a_record_grow_without_end(cluster, client):
 
 
 def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
-    connection = Connection(1, {}, 0)
+    connection = Connection(1, {}, Incoming(1), 0)
     words = ["".join(letters) for n in range(1, 6) for letters in product("ab*", repeat=n)]
     texts = [word for word in words if "*" not in word]
     for pattern in words:

@@ -27,6 +27,7 @@ from entlink.node.link import Link
 from entlink.node.links import Links
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
+from entlink.node.service.incoming import Incoming
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
@@ -51,10 +52,15 @@ class Output(msgspec.Struct):
 
 class Node:
     def __init__(
-        self, config: NodeConfig, ledger: Ledger, random_bytes: Callable[[int], bytes], now: int
+        self,
+        config: NodeConfig,
+        ledger: Ledger,
+        random_bytes: Callable[[int], bytes],
+        now: int,
+        incoming: Callable[[int], Incoming] = Incoming,
     ) -> None:
         self._log = Log(ledger, now)
-        self._clients = Clients(config)
+        self._clients = Clients(config, incoming)
         self._links = Links(self._clients, self._log, random_bytes)
         console = Console(self._links, self._clients, self._log, now)
         self._desk = Desk(self._links, self._clients, console)
@@ -86,15 +92,16 @@ class Node:
     def client_data(self, connection: int, data: bytes, now: int) -> None:
         if sender := self._clients.connections.get(connection):
             try:
-                for request in sender.requests(data, now):
+                for request, _ in sender.requests(data, now):
                     self._desk.handle(sender, request, now)
             except DiskError as error:
                 self._log.report(error, now)
                 self._note_deafness(now)
                 sender.reject(client.Error("busy", str(error)))
 
-    def client_closed(self, connection: int, now: int) -> None:
+    def client_closed(self, connection: int, now: int, *, rejected: bool = False) -> None:
         if closed := self._clients.connections.get(connection):
+            closed.rejected |= rejected
             self._hang_up(closed, now)
 
     def advance(self, now: int) -> Output:
@@ -157,6 +164,16 @@ class Node:
     def stop(self, now: int) -> None:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.urgent = True
+
+    def has(self, order: str, now: int) -> bool | None:
+        """Whether an order of this name is on one of its links, or on its way. None if unsure."""
+        try:
+            filed_or_open = self._links.of_order(order) is not None
+        except DiskError as error:
+            self._log.report(error, now)
+            return None
+        waiting = order in self._desk.parking.orders
+        return filed_or_open or waiting or any(order in k.placing.asked for k in self._links)
 
     def link_states(self) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, self._now) for link in self._links}

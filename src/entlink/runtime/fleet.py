@@ -7,12 +7,12 @@ import select
 import signal
 import socket
 import time
-import traceback
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,6 +20,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import control, linux
 from entlink.runtime.control import PartOptions, Status
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.forking import fork
 from entlink.runtime.layout import Layout
 from entlink.runtime.loop import Loop
 from entlink.runtime.network import load_network
@@ -27,6 +28,7 @@ from entlink.runtime.part import run_part
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
+STOP_POLL_S = 0.0002
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
@@ -62,7 +64,10 @@ class _Child:
 
 
 class Fleet:
-    """A `target` is a node, a station, or a link, which stands for its station."""
+    """A `target` is a node, a station, or a link, which stands for its station.
+
+    Each part leads a process group, which holds its workers if it has any.
+    """
 
     def __init__(self, loop: Loop, layout: Layout, host: str | None, options: PartOptions) -> None:
         self._loop = loop
@@ -88,16 +93,9 @@ class Fleet:
         if part in self._children:
             return
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        parent = os.getpid()
-        # Signals wait until the child has handlers of its own.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, control.SIGNALS)
-        try:
-            pid = os.fork()
-            if pid == 0:
-                self._become(part, parent, theirs)
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-            theirs.close()
+        with theirs:
+            pid = fork(part, partial(self._become, part, theirs))
+        os.setpgid(pid, pid)  # So does the child, as either may run first.
         ours.setblocking(False)
         self._children[part] = _Child(pid, ours, linux.now_ns())
         self._loop.watch(ours.fileno(), partial(self._hear, part))
@@ -116,14 +114,16 @@ class Fleet:
         child = self._children.get(self.part_for(target))
         if child is None or child.paused:
             return False
-        os.kill(child.pid, signal.SIGSTOP)
+        os.killpg(child.pid, signal.SIGSTOP)
         os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        while not all(map(linux.stands_still, linux.children(child.pid))):
+            time.sleep(STOP_POLL_S)
         child.paused = True
         return True
 
     def resume(self, target: str) -> None:
         if child := self._children.get(self.part_for(target)):
-            os.kill(child.pid, signal.SIGCONT)
+            os.killpg(child.pid, signal.SIGCONT)
             child.paused = False
 
     def reload(self) -> None:
@@ -173,10 +173,16 @@ class Fleet:
     def pids(self) -> dict[str, int]:
         return {part: child.pid for part, child in self._children.items()}
 
+    def processes(self) -> dict[str, list[int]]:
+        """Each part's own process ID, and those of its workers."""
+        return {part: [pid, *linux.children(pid)] for part, pid in self.pids().items()}
+
     def cpu_by_part(self) -> dict[str, float]:
         cpu_s = {LAUNCHER: time.process_time(), **self._reaped_cpu_s}
-        for part, child in self._children.items():
-            cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(child.pid)
+        for part, pids in self.processes().items():
+            for pid in pids:
+                with suppress(OSError):  # a worker that its front has just reaped
+                    cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(pid)
         return cpu_s
 
     def deaths(self) -> list[Death]:
@@ -189,22 +195,11 @@ class Fleet:
             self.start(part)
         return min(self._restart_at.values(), default=NEVER)
 
-    def _become(self, part: str, parent: int, reports: socket.socket) -> NoReturn:
-        code = 1
-        try:
-            linux.die_with_parent(parent)
-            linux.set_process_name(part)
-            signal.set_wakeup_fd(-1)
-            os.closerange(3, reports.fileno())
-            os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-            run_part(self._layout, part, self._options, reports)
-            code = 0
-        except (NetworkError, OSError):
-            pass  # Already logged and reported.
-        except BaseException:
-            traceback.print_exc()
-        finally:
-            os._exit(code)
+    def _become(self, part: str, reports: socket.socket) -> None:
+        os.setpgid(0, 0)
+        os.closerange(3, reports.fileno())
+        os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+        run_part(self._layout, part, self._options, reports)
 
     def _hear(self, part: str, _events: int) -> None:
         child = self._children[part]
@@ -236,12 +231,12 @@ class Fleet:
         if grace_s:
             for child in children.values():
                 os.kill(child.pid, signal.SIGTERM)
-                os.kill(child.pid, signal.SIGCONT)
+                os.killpg(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
                 _await_hang_up(child.reports, deadline_s)
         for child in children.values():
-            os.kill(child.pid, signal.SIGKILL)
+            os.killpg(child.pid, signal.SIGKILL)
         for part in children:
             self._reap(part)
 
@@ -249,9 +244,13 @@ class Fleet:
         child = self._children.pop(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
-        _, status, usage = os.wait4(child.pid, 0)
-        self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
-        return os.waitstatus_to_exitcode(status)
+        statuses = {}
+        with suppress(ChildProcessError):  # once the whole group is gone
+            while True:
+                pid, status, usage = os.wait4(-child.pid, 0)
+                statuses[pid] = status
+                self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
+        return os.waitstatus_to_exitcode(statuses[child.pid])
 
 
 def _await_hang_up(reports: socket.socket, deadline_s: float) -> None:

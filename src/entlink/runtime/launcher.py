@@ -16,7 +16,13 @@ from entlink.runtime.fleet import STOP_GRACE_S, Fleet
 from entlink.runtime.logs import start_logging
 from entlink.runtime.loop import Loop
 
-PRELOADED = ("entlink.runtime.node_host", "entlink.runtime.station_host", "encodings.idna")
+PRELOADED = (
+    "entlink.runtime.node_host",
+    "entlink.runtime.hub.disk",
+    "entlink.runtime.hub.front_host",
+    "entlink.runtime.station_host",
+    "encodings.idna",
+)
 """With what they would load on first use."""
 
 log = logging.getLogger("entlink.runtime.launcher")
@@ -70,6 +76,7 @@ class Launcher:
 def main(fd: int, owner_pid: int) -> None:
     owner = Connection(fd)
     linux.raise_open_file_limit()
+    linux.adopt_orphans()
     start_logging("supervisor", None)
     for module in PRELOADED:
         importlib.import_module(module)

@@ -14,6 +14,7 @@ from entlink.model.time import NEVER, SECOND
 TFD_TIMER_ABSTIME = 1
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
+PR_SET_CHILD_SUBREAPER = 36
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
 MFD_CLOEXEC = 1
@@ -62,6 +63,20 @@ def die_with_parent(parent: int) -> None:
         signal.raise_signal(signal.SIGKILL)
 
 
+def adopt_orphans() -> None:
+    """Become the parent of any descendant whose own parent ends, and so be able to wait for it."""
+    _checked(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+
+
+def children(pid: int) -> list[int]:
+    return [int(child) for child in _read_proc(pid, f"task/{pid}/children").split()]
+
+
+def stands_still(pid: int) -> bool:
+    """Whether the process is stopped, or has ended."""
+    return _read_proc(pid, "stat").rpartition(b") ")[2][:1] in (b"T", b"t", b"Z", b"X", b"")
+
+
 def set_process_name(name: str) -> None:
     """What `top` and `ps -e` show: forked parts all have the same command line."""
     _checked(_libc.prctl(PR_SET_NAME, name.encode(), 0, 0, 0))
@@ -79,8 +94,12 @@ def cpu_s(pid: int) -> float:
 
 def pss_bytes(pid: int) -> int:
     """Proportional set size; 0 for a process that is gone."""
-    try:
-        lines = Path(f"/proc/{pid}/smaps_rollup").read_bytes().splitlines()
-    except (FileNotFoundError, ProcessLookupError):
-        return 0
+    lines = _read_proc(pid, "smaps_rollup").splitlines()
     return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(b"Pss:"))
+
+
+def _read_proc(pid: int, file: str) -> bytes:
+    try:
+        return Path(f"/proc/{pid}/{file}").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return b""

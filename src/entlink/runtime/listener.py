@@ -45,6 +45,8 @@ class _Connection:
     stream: socket.socket
     tls: TlsFilter | None
     unsent: bytearray = field(default_factory=bytearray)
+    wanted: bool = True
+    """The service is ready for more of its input."""
     closing: bool = False
     """The service is done with it: nothing more is read."""
 
@@ -90,6 +92,12 @@ class Listener:
             connection.closing = True
             self._lingering.append((now_ns() + LINGER_NS, connection))
             self.wake_at = min(self.wake_at, self._lingering[0][0])
+            self._rewatch(connection)
+
+    def read(self, number: int, wanted: bool) -> None:
+        """Leave the client's input with the kernel for now, or take it again."""
+        if connection := self._connections.get(number):
+            connection.wanted = wanted
             self._rewatch(connection)
 
     def tidy(self, now: int) -> None:
@@ -183,10 +191,10 @@ class Listener:
             return len(data)
 
     def _rewatch(self, connection: _Connection) -> None:
-        reading = 0 if connection.closing else EPOLLIN
+        reading = EPOLLIN if connection.wanted and not connection.closing else 0
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
-        if not reading | writing:
+        if connection.closing and not writing:
             with contextlib.suppress(OSError):
                 connection.stream.shutdown(socket.SHUT_WR)
 

@@ -7,6 +7,7 @@ from typing import Annotated, TypeVar
 import msgspec
 from msgspec import Meta, Raw, Struct
 
+from entlink.hub.shares import MAX_WORKERS
 from entlink.model.names import NAME_PATTERN, link_name
 from entlink.model.physics import Calibration
 from entlink.planner import policies
@@ -30,9 +31,11 @@ class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
     operator: bool = False
 
 
-class NodeEntry(Endpoint):
+class NodeEntry(Endpoint, omit_defaults=True):
     tls: bool
     applications: dict[str, ApplicationEntry]
+    workers: Annotated[int, Meta(ge=1, le=MAX_WORKERS)] | None = None
+    """Processes to share its links out to. By default, as its links and its machine call for."""
 
 
 class LinkEntry(Struct, forbid_unknown_fields=True):

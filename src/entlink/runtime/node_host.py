@@ -1,45 +1,33 @@
 """A node process: the protocol core with real sockets, a real disk and a real clock."""
 
 import os
-import ssl
-from typing import NamedTuple
+from pathlib import Path
 
-from entlink.model.config import NodeConfig
 from entlink.model.names import link_name
 from entlink.node.node import Node
-from entlink.runtime.addresses import Resolver, is_loopback, listening_address
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
-from entlink.runtime.keyring import load_keyring, node_config
-from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.listener import Listener
 from entlink.runtime.loop import Loop
-from entlink.runtime.network import UNREADY_STATES, load_neighbourhood
-from entlink.runtime.tls import server_context
+from entlink.runtime.network import UNREADY_STATES
+from entlink.runtime.node_settings import NodeSettings
 from entlink.runtime.udp import UdpPort
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
 
 
-class _Settings(NamedTuple):
-    config: NodeConfig
-    address: tuple[str, int]
-    tls: ssl.SSLContext | None
-
-
 class NodeHost:
-    def __init__(self, loop: Loop, layout: Layout, name: str) -> None:
-        self._layout = layout
-        self._name = name
-        config, self._address, tls = self._read_files()
+    def __init__(self, loop: Loop, settings: NodeSettings, folder: Path) -> None:
+        self._settings = settings
+        config = settings.config
         try:
-            self._ledger = open_ledger(layout.node_disk(name), config.retention_s)
+            self._ledger = open_ledger(folder, config.retention_s)
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except DiskError as error:
             raise NetworkError(str(error)) from error
-        self.udp = UdpPort(loop, self._address, self._node.datagram_received)
-        self._listener = Listener(loop, self._address, self._node, tls)
+        self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
+        self._listener = Listener(loop, settings.address, self._node, settings.tls)
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener
@@ -59,35 +47,19 @@ class NodeHost:
             node.sync()
 
     def reload(self) -> None:
-        config, address, tls = self._read_files()
-        if address != self._address:
-            raise NetworkError("a node's address changes only with a restart")
-        self._node.reconfigure(config, now_ns())
-        self._listener.tls = tls
+        settings = self._settings.read_again()
+        self._node.reconfigure(settings.config, now_ns())
+        self._listener.tls = settings.tls
 
     def follow(self, timeline: Timeline) -> None:
         """Darkness is the station's to apply."""
 
     def unready_links(self) -> list[str]:
         self.turn()  # States are as of the last one.
-        states = self._node.link_states().items()
-        return [link_name(self._name, peer) for peer, state in states if state in UNREADY_STATES]
+        name, states = self._settings.config.name, self._node.link_states().items()
+        return [link_name(name, peer) for peer, state in states if state in UNREADY_STATES]
 
     def stop(self) -> None:
         self._node.stop(now_ns())
         self.turn()
         self._ledger.close()
-
-    def _read_files(self) -> _Settings:
-        network = load_neighbourhood(self._layout, self._name)
-        entry = network.node(self._name)
-        keyring = load_keyring(self._layout, self._name)
-        if not entry.tls and not is_loopback(entry.host):
-            raise NetworkError(f"a node listens beyond loopback, on {entry.host}, only with TLS")
-        if entry.tls and not keyring.identities:
-            raise NetworkError(f"the secrets of {self._name} have no TLS certificate")
-        return _Settings(
-            node_config(network, self._name, keyring, Resolver(entry.host)),
-            listening_address(entry),
-            server_context(keyring.identities[0]) if entry.tls else None,
-        )

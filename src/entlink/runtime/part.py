@@ -6,6 +6,7 @@ import logging
 import os
 import random
 import socket
+from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
@@ -54,13 +55,7 @@ def run_part(
     os.umask(0o077)
     linux.raise_open_file_limit()
     part = _Part(layout, name, options, supervisor)
-    try:
-        part.serve()
-    except Exception as error:
-        expected = isinstance(error, NetworkError | OSError)
-        log.critical("cannot go on: %s", error, exc_info=not expected)
-        part.report(Status([], str(error) if expected else repr(error)))
-        raise
+    part.run(name, part.make_host)
 
 
 class _Part:
@@ -75,13 +70,40 @@ class _Part:
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
 
-    def serve(self) -> None:
+    def run(self, process: str, make_host: Callable[[Loop], Host]) -> None:
+        try:
+            self._serve(process, make_host)
+        except Exception as error:
+            expected = isinstance(error, NetworkError | OSError)
+            log.critical("cannot go on: %s", error, exc_info=not expected)
+            self._report(Status([], str(error) if expected else repr(error)))
+            raise
+
+    def make_host(self, loop: Loop) -> Host:
+        layout, name = self._layout, self._name
+        locks.claim(layout, name)
+        # Imported here, because a node must not pay for the simulator.
+        if is_station(name):
+            from entlink.runtime.station_host import StationHost
+
+            return StationHost(loop, layout, name, self._options)
+        from entlink.runtime.hub.disk import ledger_folders
+        from entlink.runtime.hub.front_host import FrontHost
+        from entlink.runtime.node_host import NodeHost
+        from entlink.runtime.node_settings import read_node_settings
+
+        settings = read_node_settings(layout, name)
+        folders = ledger_folders(layout.node_disk(name), settings.config, settings.workers)
+        if settings.workers == 1:
+            return NodeHost(loop, settings, *folders)
+        return FrontHost(loop, settings, folders, _Part(layout, name, self._options, None).run)
+
+    def _serve(self, process: str, make_host: Callable[[Loop], Host]) -> None:
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
-        log_file = self._layout.log(self._name) if self._options.log_to_file else None
-        start_logging(self._name, log_file, self._skew_ns)
-        locks.claim(self._layout, self._name)
-        host = self._make_host(loop)
+        log_file = self._layout.log(process) if self._options.log_to_file else None
+        start_logging(process, log_file, self._skew_ns)
+        host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
         gc.set_threshold(GC_THRESHOLD)
@@ -95,31 +117,22 @@ class _Part:
         host.stop()
         log.info("stopped")
 
-    def report(self, status: Status) -> None:
+    def _report(self, status: Status) -> None:
         if self._supervisor:
             with contextlib.suppress(OSError):
                 self._supervisor.send(msgspec.msgpack.encode(status), socket.MSG_DONTWAIT)
 
-    def _make_host(self, loop: Loop) -> Host:
-        # Imported here, because a node must not pay for the simulator.
-        if is_station(self._name):
-            from entlink.runtime.station_host import StationHost
-
-            return StationHost(loop, self._layout, self._name, self._options)
-        from entlink.runtime.node_host import NodeHost
-
-        return NodeHost(loop, self._layout, self._name)
-
     def _obey(self, host: Host) -> None:
         """The report comes last, so that it confirms the requests sent before it."""
-        if control.RELOAD in self._signals:
-            self._reload(host)
-        if control.READ_SCHEDULE in self._signals:
-            self._read_schedule(host)
-        if control.REPORT in self._signals:
-            self.report(Status(host.unready_links()[:MAX_REPORTED_LINKS], self._reload_error))
-            self._reload_error = None
+        signals = self._signals.copy()
         self._signals.clear()
+        if control.RELOAD in signals:
+            self._reload(host)
+        if control.READ_SCHEDULE in signals:
+            self._read_schedule(host)
+        if control.REPORT in signals:
+            self._report(Status(host.unready_links()[:MAX_REPORTED_LINKS], self._reload_error))
+            self._reload_error = None
 
     def _reload(self, host: Host) -> None:
         try:

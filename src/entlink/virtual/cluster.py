@@ -12,6 +12,7 @@ from entlink.audit.records import HistoryRecord, TruthRecord
 from entlink.audit.report import Report
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
+from entlink.hub.shares import MAX_WORKERS, workers_for
 from entlink.model.time import MS, SECOND
 from entlink.runtime.faults import Fault
 from entlink.runtime.keyring import as_written, node_config, station_configs
@@ -43,7 +44,7 @@ class Cluster:
     """It is serving once constructed, and at least `warm_up_ns` old. Seconds count from then.
 
     `applications` names those of each node, or is one list for all nodes. Each accepts orders from
-    applications of its own name.
+    applications of its own name. `workers` is for every node; by default, as on a large machine.
     """
 
     def __init__(
@@ -56,6 +57,7 @@ class Cluster:
         policy: str = DEFAULT_POLICY,
         retention_s: float = DEFAULT_RETENTION_S,
         checkpoint_bytes: int = CHECKPOINT_BYTES,
+        workers: int | None = None,
         warm_up_ns: int = 0,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
@@ -72,7 +74,7 @@ class Cluster:
         self.stations: dict[str, StationProcess] = {}
         self.applications: dict[str, ApplicationProcess] = {}
         self._operators: dict[str, ApplicationProcess] = {}
-        self._build(applications, policy, retention_s, checkpoint_bytes)
+        self._build(applications, policy, retention_s, checkpoint_bytes, workers)
         self.faults = Injector(
             loop, self.network, self.nodes, self.stations, self.applications, self.history.append
         )
@@ -155,6 +157,7 @@ class Cluster:
         policy: str,
         retention_s: float,
         checkpoint_bytes: int,
+        workers: int | None,
     ) -> None:
         calibrations = {(link.a, link.b): link.calibration for link in self.links.values()}
         if not isinstance(applications, Mapping):
@@ -172,7 +175,8 @@ class Cluster:
             network.bind(as_written(endpoint), station)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
-            node = NodeProcess(own, network, checkpoint_bytes, *common, self._rng(name))
+            count = workers or workers_for(len(own.links), cores=MAX_WORKERS)
+            node = NodeProcess(own, network, checkpoint_bytes, count, *common, self._rng(name))
             self.nodes[name] = node
             network.bind(as_written(entry), node)
             for app, token in vault.tokens[name].items():

@@ -6,13 +6,16 @@ from random import Random
 
 from msgspec.structs import replace
 
+from entlink.hub.shares import worker_of
 from entlink.model.config import NodeConfig
+from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
 from entlink.runtime.vault import SECRET_BYTES
-from entlink.storage.interface import DiskError
+from entlink.storage.interface import DiskError, Ledger
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
+from entlink.virtual.hub import Hub
 from entlink.virtual.loop import Loop
 from entlink.virtual.network import Network
 from entlink.virtual.process import Process, Step, Turn
@@ -31,6 +34,7 @@ class NodeProcess(Process):
         config: NodeConfig,
         network: Network,
         checkpoint_bytes: int,
+        workers: int,
         loop: Loop,
         timing: Timing,
         rng: Random,
@@ -38,10 +42,17 @@ class NodeProcess(Process):
         super().__init__(config.name, loop, timing, rng)
         self.config = config
         self.disk = MemoryDisk()
+        """Of a hub, only that of one link's worker. Faults leave the others' whole."""
+        self._other_disks = [MemoryDisk() for _ in range(workers - 1)]
+        self._disk_at = 0
+        if workers > 1:
+            self._disk_at = worker_of(
+                link_name(config.name, rng.choice(config.links).peer), workers
+            )
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
         self.syncs = 0
-        self.node: Node
+        self.node: Node | Hub
         self._network = network
         self._checkpoint_bytes = checkpoint_bytes
         self._streams: dict[int, Stream] = {}
@@ -50,7 +61,8 @@ class NodeProcess(Process):
 
     def lose_power(self) -> None:
         """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
-        self.disk.crash(self.rng)
+        for disk in self._disks():
+            disk.crash(self.rng)
         self.clock = self.new_clock()
 
     def rekey(self) -> None:
@@ -86,12 +98,21 @@ class NodeProcess(Process):
     def stream_closed(self, stream: Stream) -> None:
         self.post(self._forget_stream, stream.number)
 
+    def _disks(self) -> list[MemoryDisk]:
+        others, at = self._other_disks, self._disk_at
+        return [*others[:at], self.disk, *others[at:]]
+
     def _boot(self) -> None:
+        config = self.config
         try:
-            ledger = DiskLedger(
-                self.disk, self.config.retention_s, checkpoint_bytes=self._checkpoint_bytes
-            )
-            self.node = Node(self.config, ledger, self.rng.randbytes, self.now())
+            ledgers: list[Ledger] = [
+                DiskLedger(disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes)
+                for disk in self._disks()
+            ]
+            if self._other_disks:
+                self.node = Hub(config, ledgers, self.timing.stream, self.rng, self.now())
+            else:
+                self.node = Node(config, ledgers[0], self.rng.randbytes, self.now())
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()

@@ -1,5 +1,6 @@
 """Who is connected to a node, and which of them will receive an order."""
 
+from collections.abc import Callable
 from hashlib import sha256
 from hmac import compare_digest
 
@@ -7,24 +8,28 @@ from entlink.model.config import NodeConfig
 from entlink.model.orders import Reason, Terms
 from entlink.node.limits import HELLO_WITHIN_NS
 from entlink.node.service.connection import Connection
+from entlink.node.service.incoming import Incoming
 from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
 
 
 class Clients:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, incoming: Callable[[int], Incoming] = Incoming) -> None:
         self.config = config
         self.connections: dict[int, Connection] = {}
         self.strangers: dict[Connection, int] = {}
         """Those that have yet to say `hello`, and by when they must."""
         self.outbox: dict[Connection, list[Event]] = {}
         self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self._incoming = incoming
 
     def open(self, number: int, now: int) -> None:
-        connection = self.connections[number] = Connection(number, self.outbox, now)
+        connection = Connection(number, self.outbox, self._incoming(number), now)
+        self.connections[number] = connection
         self.strangers[connection] = now + HELLO_WITHIN_NS
 
     def forget(self, connection: Connection) -> None:
         connection.closed = True
+        connection.incoming.clear()
         self.connections.pop(connection.number, None)
         self.strangers.pop(connection, None)
         clients = self._by_app.get(connection.app, {})
@@ -87,7 +92,7 @@ class Clients:
                 limits
                 and terms.pairs <= limits.max_pairs
                 and terms.hold_ms <= limits.max_hold_ms
-                and len(connection.incoming) < limits.max_open
+                and connection.incoming.count < limits.max_open
             ):
                 return connection
         return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING

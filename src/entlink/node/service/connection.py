@@ -6,6 +6,7 @@ import msgspec
 
 from entlink.model.time import SECOND
 from entlink.node.limits import ACCEPTS_PER_S, REQUESTS_PER_S
+from entlink.node.service.incoming import Incoming
 from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event, Ping, Request
 from entlink.wire.clock import RemoteClock
 
@@ -15,7 +16,9 @@ _REMEMBERED_SENDERS = 1024
 
 
 class Connection:
-    def __init__(self, number: int, outbox: "dict[Connection, list[Event]]", now: int) -> None:
+    def __init__(
+        self, number: int, outbox: "dict[Connection, list[Event]]", incoming: Incoming, now: int
+    ) -> None:
         self.number = number
         self.app = ""
         """Empty until the client has proved who it is."""
@@ -34,8 +37,7 @@ class Connection:
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
-        self.incoming: set[str] = set()
-        """Those of them that it receives, and that have not ended."""
+        self.incoming = incoming
         self.parked = 0
         self._accepts: dict[str, bool] = {}  # by sender
         self._outbox = outbox
@@ -68,8 +70,8 @@ class Connection:
             self._accepts[sender] = any(_matches(sender, pattern) for pattern in patterns)
         return self._accepts[sender]
 
-    def requests(self, data: bytes, now: int) -> Iterator[Request]:
-        """The requests that `data` completes, up to the first bad one."""
+    def requests(self, data: bytes, now: int) -> Iterator[tuple[Request, bytes]]:
+        """The requests that `data` completes, each with its line, up to the first bad one."""
         *lines, self._partial = (self._partial + data).split(b"\n")
         for line in lines:
             if self.closed or not self._within_limits(line, now):
@@ -82,7 +84,7 @@ class Connection:
                 continue
             self.clock.sent_at(request.now, now)
             self.heard_at, self.pinged = now, False
-            yield request
+            yield request, line
         if len(self._partial) > MAX_REQUEST_BYTES:
             self._within_limits(self._partial, now)
             self._partial = b""

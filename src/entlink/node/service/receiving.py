@@ -44,6 +44,9 @@ class Receiving:
         elif is_new and not end.leads and not self._has_turn(order, now):
             return
         elif receiver.acceptance:
+            if not receiver.incoming.add(order.name, receiver.acceptance.max_open):
+                self.review(order, now)  # another of a hub's workers has just filled it
+                return
             rides_on_sync = end.replica.unsynced and record.opened > end.replica.safe_stamp
             accepted = Accepted(order.name, receiver.acceptance.bases)
             end.replica.publish(accepted, Pace.LATER if rides_on_sync else Pace.URGENT)

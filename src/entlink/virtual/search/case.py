@@ -52,9 +52,13 @@ class Case(Struct, frozen=True):
     checkpoint_bytes: int
     drains_first: bool
     """Look for leaks before placing fresh orders, which could hide them."""
+    workers: int = 1
+    """Of each node."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
+        if self.workers > 1:
+            yield f"each node has {self.workers} workers"
         yield from map(str, self.links)
         yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
         for r in self.requests:

@@ -1,0 +1,110 @@
+"""A node with workers, on real processes: it lives, pauses, dies and changes as one."""
+
+import os
+import signal
+
+import pytest
+
+from entlink import Client, Refused
+from entlink.cli import main
+from entlink.runtime import changes, linux
+from entlink.runtime.network import save_network
+from tests.support.cluster import FAST, eventually
+from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
+
+HUB = "a"
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster({**KEY_CHAIN, ("a", "c"): FAST}, tls=True)
+    set_workers(cluster, 2)
+    assert main(["restart", HUB, "--dir", str(cluster.layout.directory)]) == 0
+    return cluster
+
+
+def set_workers(cluster, workers):
+    with changes.editing(cluster.layout) as network:
+        network.nodes[HUB].workers = workers
+        save_network(cluster.layout, network)
+
+
+def processes(cluster):
+    return cluster.supervisor.processes().get(HUB, [])
+
+
+def are_gone(pids):
+    return not any(os.path.exists(f"/proc/{pid}") for pid in pids)
+
+
+def assert_serves_all_links(cluster):
+    cluster.supervisor.wait_ready()
+    for node, peer in ("ab", "ba", "ac", "ca"):
+        assert_serves(cluster.layout, node, peer)
+
+
+def test_a_key_order_outlives_kills_pauses_and_lost_disks(cluster):
+    supervisor = cluster.supervisor
+    with key_order(cluster.layout, KEY_PAIRS) as key:
+        key.await_progress()
+        pids, cpu_s = processes(cluster), supervisor.cpu_by_part()[HUB]
+        assert len(pids) == 3
+        supervisor.pause(HUB)
+        assert all(map(linux.stands_still, pids))
+        supervisor.resume(HUB)
+        key.await_progress()
+        old_disk = supervisor.snapshot(HUB)
+        supervisor.kill(HUB)
+        assert are_gone(pids) and supervisor.cpu_by_part()[HUB] > cpu_s
+        for disk in (old_disk, {}):
+            supervisor.rollback(HUB, disk)
+            supervisor.start(HUB)
+            supervisor.wait_ready()
+            key.await_progress()
+    assert_serves_all_links(cluster)
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("victim", [0, 2], ids=["front", "worker"])
+def test_the_end_of_any_process_restarts_them_all(cluster, victim, how):
+    with key_order(cluster.layout, KEY_PAIRS // 4) as key:
+        key.await_progress()
+        pids = processes(cluster)
+        os.kill(pids[victim], how)
+        eventually(lambda: are_gone(pids))
+    assert_serves_all_links(cluster)
+
+
+def test_orders_and_their_ids_survive_changes_in_the_number_of_workers(cluster):
+    terms = {"pairs": 5, "min_fidelity": 0.9, "deadline_ms": 20e3, "id": "once"}
+    with (
+        Client(cluster.credential("a", "bob")) as requester,
+        Client(cluster.credential("c", "bob")) as receiver,
+    ):
+        receiver.accept("*/bob")
+        order = requester.create_measure("c", "bob", **terms)
+        requester.cancel(order.name)
+        order.outcome()
+    cluster.supervisor.kill("c")  # so that it cannot make up for a loss
+    with key_order(cluster.layout, KEY_PAIRS) as key:
+        for workers, count in ((4, 5), (1, 1), (2, 3)):
+            key.await_progress()
+            set_workers(cluster, workers)
+            cluster.supervisor.restart(HUB)
+            with Client(cluster.credential("a", "bob")) as later, pytest.raises(Refused) as refused:
+                later.create_measure("b", "bob", **terms)
+            assert refused.value.reason == "id_in_use"
+            assert len(processes(cluster)) == count
+
+
+def test_a_reload_adds_and_removes_links(cluster):
+    layout, pids = cluster.layout, processes(cluster)
+    changes.remove_link(layout, "a:c")
+    changes.add_links(layout, {("a", "d"): FAST})
+    for app in ("alice", "bob"):
+        changes.add_application(layout, app, ["d"])
+    cluster.supervisor.reload()
+    cluster.supervisor.wait_ready()
+    assert link_state(layout, "a", "c") is None
+    assert_serves(layout, "a", "d")
+    assert processes(cluster) == pids
