@@ -30,9 +30,17 @@ class Delays:
     slow_handover_ns: int = 3 * MS
     handover_spread: float = 0.33
     """Of its logarithm."""
+    release_ns: int = 400 * US
+    """From an application's release until its qubit attempts again."""
 
 
-NO_DELAYS = Delays(0, 0, 0, 0, 0, 0.0)
+NO_DELAYS = Delays(0, 0, 0, 0, 0, 0.0, 0)
+DELAYS = {
+    "none": NO_DELAYS,
+    "default": Delays(),
+    "brisk": Delays(300 * US, 400 * US, 1300 * US, 1700 * US, 3500 * US, 0.25, 0),
+    "slow": Delays(450 * US, 600 * US, 2 * MS, 2500 * US, 5 * MS, 0.25, MS),
+}
 
 
 @dataclass
@@ -268,7 +276,7 @@ class LinkModel:
         job.newest = halves[-1]
         self._take(halves)
         took_ns, delays = self._handover_ns(), self._delays
-        away_ns = job.terms.hold_ns + delays.plan_ns
+        away_ns = job.terms.hold_ns + delays.release_ns
         self._held.append((self._now + delays.handover_ns + away_ns, len(halves)))
         self._at(self._now + took_ns + away_ns, self._free, len(halves))
         if self._now + took_ns > halves[0] + self._link.life_ns(job.terms.min_fidelity):
@@ -310,7 +318,7 @@ class LinkModel:
         if keep_until > self._heard:
             awaited, reporting = decision.report_at - len(self._halves), self._reporting
             if awaited > 1 and decision.report_within_ns:
-                reporting = (self._heard + awaited, decision.report_within_ns)
+                reporting = (min(self._heard + awaited, NEVER), decision.report_within_ns)
             elif reporting[1] and reporting[0] > self._heard + 1:
                 reporting = (0, 0)
             if reporting != self._reporting:

@@ -84,6 +84,32 @@ def test_a_modest_application_is_hardly_affected_by(rival):
     assert share_fulfilled(late, "modest") > 0.75
 
 
+LARGE = Terms("keep", 50, 0.9, 400, hold_ms=5)
+"""A link takes one of these at a time, about three a second, and cannot gather one beforehand."""
+
+
+def test_a_link_does_not_stand_idle_for_a_flow_that_has_gone():
+    requests = traffic(3, gone=(LARGE, 1)) + traffic(30, flood=(LARGE, 12))
+    play(requests, 31)
+    assert fulfilled([request for request in requests if request.at > 20 * SECOND]) > 25
+
+
+def test_a_link_does_not_stand_mostly_idle_for_a_rare_flow():
+    rare = [Request(at * SECOND, "rare", LARGE) for at in range(0, 30, 10)]
+    flood = traffic(30, flood=(LARGE, 12))
+    play(rare + flood, 31)
+    assert fulfilled(flood) > 45
+
+
+def test_a_key_order_that_is_ahead_leaves_a_busy_link_to_the_orders_that_it_refuses():
+    link, sample = hardware(20, 20, 50), Terms("measure", 100, 0.9, 10_000)
+    key, samples = Request(0, "key", KEY), [Request(at * SECOND, "b", sample) for at in (5, 15)]
+    requests = traffic(30, sense=(SENSING, 28), stream=(replace(SENSING, together=False), 0.6))
+    play([key, *samples, *requests], 30, link)
+    assert 30 * KEY.pairs / 10_800 < key.pairs < 500
+    assert fulfilled(requests, "sense") > 9 * 30
+
+
 def test_floods_are_served_by_their_weights():
     requests = traffic(40, heavy=(SENSING, 25), light=(SENSING, 25))
     for request in requests:

@@ -131,8 +131,8 @@ class Admission:
         if standing.modest and chance < terms.confidence:  # it need not be refused for others' sake
             entry.reserve_ns = 0.0
             chance = _chance(self._forecast, entry, placement.outlook)
-        # If a warm memory has most of its pairs, nothing is gained by refusing it.
-        in_the_way = yields or placement.outlook.finish.mean > work_ns / 3
+        # On an empty link it waits only until a warm memory has most of its pairs, if at all.
+        in_the_way = yields or (standing.may_idle and placement.outlook.finish.mean > work_ns / 3)
         reason = None
         if chance < terms.confidence:
             entry.reserve_ns = 0.0

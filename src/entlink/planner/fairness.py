@@ -5,10 +5,13 @@ from dataclasses import dataclass
 
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
+from entlink.planner.fading import Fading
 
 DEMAND_WINDOW_NS = 3 * SECOND
 USAGE_WINDOW_NS = 20 * SECOND
 FORGET_AFTER_NS = 60 * SECOND
+AWAITED_NS = 6 * SECOND
+"""A silent flow is expected back for this long, and for three times its longest pause."""
 TOLERANCE_NS = 0.4 * SECOND
 """How far one flow's usage may run ahead of another's."""
 CLEARLY_MORE = 1.7
@@ -17,6 +20,10 @@ CONTENDED = 1.3
 LEAST_SERVED = 0.5
 """A flow leaves no room for another until it has had this part of what the other has."""
 FLOOD = 4
+LEAST_USE = 0.6
+IDLE_PER_OWED = 5
+"""A link that is used less than `LEAST_USE` stands idle for flows at most this many times as long
+as they would use it."""
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
 """One order adds at most a whole link's worth of demand."""
@@ -33,6 +40,10 @@ class Flow:
     last_seen: int
     demand_ns: float = 0.0
     usage_ns: float = 0.0
+    longest_pause_ns: int = 0
+
+    def is_awaited(self, now: int) -> bool:
+        return now - self.last_seen < min(AWAITED_NS + 3 * self.longest_pause_ns, FORGET_AFTER_NS)
 
     @property
     def demand(self) -> float:
@@ -59,6 +70,8 @@ class Standing:
 
     With each comes the fraction owed to it. The most urgent is first.
     """
+    may_idle: bool
+    """Whether they come often enough, or the link is used enough, to keep it empty for them."""
 
     @property
     def must_yield(self) -> bool:
@@ -84,6 +97,7 @@ class Flows:
     def __init__(self) -> None:
         self._flows: dict[str, Flow] = {}  # least recently seen first
         self._as_of = 0
+        self._use = Fading(DEMAND_WINDOW_NS)
 
     def standing(
         self, name: str, weight: float, cost_ns: float, booked: float, now: int
@@ -91,11 +105,7 @@ class Flows:
         """For an order that costs `cost_ns`, when measured orders need `booked` of the link."""
         demand_fade, usage_fade = self._fading(now)
         own = self._flows.get(name)
-        others = [
-            flow
-            for flow in self._flows.values()
-            if flow is not own and now - flow.last_seen < FORGET_AFTER_NS
-        ]
+        others = [flow for flow in self._flows.values() if flow is not own and flow.is_awaited(now)]
         weights = weight + sum(flow.weight for flow in others)
         if booked and all(flow.terms.mode == "keep" for flow in others):
             weights += 1  # for whoever placed the measured orders, long ago
@@ -125,9 +135,9 @@ class Flows:
         modest = within_share and cost_ns < share * DEMAND_WINDOW_NS
         used_ns = usage_ns + sum(flow.usage_ns for flow in others) * usage_fade
         ahead = demand > (share if usage_ns > share * used_ns else FLOOD * share)
-        return Standing(
-            share, _exceeds(demand, fair, cost_ns), modest, contended, ahead, underserved
-        )
+        greedy, owed = _exceeds(demand, fair, cost_ns), sum(part for _, part in underserved)
+        may_idle = booked + self._use.value(now) + IDLE_PER_OWED * owed > LEAST_USE
+        return Standing(share, greedy, modest, contended, ahead, underserved, may_idle)
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
@@ -138,10 +148,12 @@ class Flows:
             flow.demand_ns *= demand_fade
             flow.usage_ns *= usage_fade
         flow = self._flows.pop(name, Flow(weight, terms, cost_ns, now))
+        flow.longest_pause_ns = max(flow.longest_pause_ns, now - flow.last_seen)
         flow.weight, flow.terms, flow.work_ns, flow.last_seen = weight, terms, cost_ns, now
         flow.demand_ns += min(cost_ns, MAX_CHARGE_NS)
         if admitted:
             flow.usage_ns += min(cost_ns, USAGE_WINDOW_NS)
+            self._use.add(min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS, now)
         self._flows[name] = flow
         oldest = next(iter(self._flows))
         if len(self._flows) > MAX_FLOWS or now - self._flows[oldest].last_seen > FORGET_AFTER_NS:

@@ -16,6 +16,8 @@ CROWDED = 0.4
 MAX_DEBT_NS = SECOND // 2
 """While measured orders are owed more than this, greedy flows are refused."""
 MAX_CREDIT_NS = 2 * SECOND
+AHEAD = (0.6, 0.7)
+"""Parts of their greatest credit: from the second until the first, they can spare the gaps."""
 TURN_AFTER_NS = SECOND
 """Measured orders that are owed time, and get no gap for this long, interrupt stored ones."""
 MAX_BATCH_NS = 3 * SECOND
@@ -38,6 +40,8 @@ class Pacer:
         self._as_of = 0
         self._weights: dict[Job, int] = {}
         self._weights_until = 0
+        self._by_pace = True
+        self._ahead = False
 
     def needed(self, queue: list[Entry], now: int) -> float:
         """The fraction of the link that the measured orders need, with slack.
@@ -68,10 +72,17 @@ class Pacer:
     def behind(self, now: int) -> bool:
         return self._debt_at(now) > min(MAX_DEBT_NS, 2 * TURN_AFTER_NS * self._pace)
 
+    def ahead(self, now: int) -> bool:
+        """Whether the measured orders can do without the link's gaps for now."""
+        least = AHEAD[0] if self._ahead else AHEAD[1]
+        self._ahead = -self._debt_at(now) > least * self._max_credit_ns
+        return self._ahead
+
     def account(self, queue: list[Entry], now: int, *, blocked: bool) -> None:
         """From now on stored orders have the link, or not."""
-        kinds = [self.is_short(e.job) for e in queue if not e.stored and not e.stalled]
-        blocked |= bool(kinds) and kinds[0] and not all(kinds)
+        if not blocked and not self._by_pace:  # then a short order in front takes it all
+            kinds = [self.is_short(e.job) for e in queue if not e.stored and not e.stalled]
+            blocked = bool(kinds) and kinds[0] and not all(kinds)
         self.debt_ns, self._as_of = self._debt_at(now), now
         self._pace = self.needed(queue, now)
         if not blocked or not self._pace:
@@ -116,7 +127,8 @@ class Pacer:
 
     def _weigh(self, jobs: list[Job], now: int) -> None:
         paces = [max(self._pace_of(job, now), MIN_PACE) for job in jobs]
-        if any(total > CROWDED for total in self._loads(jobs, now)):
+        self._by_pace = all(total <= CROWDED for total in self._loads(jobs, now))
+        if not self._by_pace:
             paces = self._by_deadline(jobs, paces)
         top = max(paces, default=1.0)
         self._weights = {
@@ -152,7 +164,11 @@ class Pacer:
             return 0.0
         getting = 1.0 if self._blocked_since is None else 0.0
         debt_ns = self.debt_ns + (self._pace - getting) * max(now - self._as_of, 0)
-        return min(max(debt_ns, -MAX_CREDIT_NS * min(10 * self._pace, 1)), 4 * MAX_DEBT_NS)
+        return min(max(debt_ns, -self._max_credit_ns), 4 * MAX_DEBT_NS)
+
+    @property
+    def _max_credit_ns(self) -> float:
+        return MAX_CREDIT_NS * min(10 * self._pace, 1)
 
 
 def batch_ns(job: Job, now: int) -> int:

@@ -14,10 +14,11 @@ from entlink.planner.duration import stages
 from entlink.planner.forecast import Forecast, Outlook, Storing
 from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
-from entlink.planner.pacing import batch_ns
+from entlink.planner.pacing import MIN_PACE, batch_ns
 from entlink.planner.placement import Placer, charge
 from entlink.planner.state import SHAPES_KEPT_NS, LinkState
 from entlink.planner.trickle import mark_starved
+from entlink.planner.warmth import BUSY, Warm
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which an order may be failed early."""
@@ -80,10 +81,11 @@ class Planner:
         dispatcher = Dispatcher(state.source, view, unheard_ns)
         dispatcher.serve(active)
         head = dispatcher.head
-        state.pacer.account(queue, now, blocked=head is not None)
         state.handovers.observe(view)
         short = any(not entry.stored and state.pacer.competes(entry) for entry in active)
-        warm = None if short else state.warmth.warm(state.pacer.pace, now)
+        warm = None if short else self._warm(now, measuring=measuring)
+        filling = warm is not None and warm.stock == state.source.qubits
+        state.pacer.account(queue, now, blocked=filling or head is not None)
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
         decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
         self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
@@ -94,6 +96,12 @@ class Planner:
             decision.shares = state.pacer.shares(active, head, now)
             decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
         return decision
+
+    def _warm(self, now: int, *, measuring: bool) -> Warm | None:
+        """On a busy link, measured orders that are well ahead leave the gaps to the memory."""
+        warmth, pacer = self._state.warmth, self._state.pacer
+        spared = not measuring or (warmth.demand.value(now) > BUSY and pacer.ahead(now))
+        return warmth.warm(0.0 if spared else max(pacer.pace, MIN_PACE), now)
 
     def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
         """A flood that repeats an order too soon gets the same answer, while the link has work."""
