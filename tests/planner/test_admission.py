@@ -61,6 +61,32 @@ def test_an_order_that_can_never_work_gets_offers_that_do(link, terms, reason):
         admitted(planner(link), offer.terms)
 
 
+IMPOSSIBLE = [
+    replace(ONE_PAIR, min_fidelity=0.999),
+    replace(SENSING, pairs=21),
+    replace(SENSING, deadline_ms=1),
+]
+
+
+@pytest.mark.parametrize("terms", IMPOSSIBLE)
+def test_a_link_with_slow_hand_overs_offers_what_outlives_them(terms):
+    slow = view(handover_ms=25, slow_ms=60)
+    offers = planner().admit(job(terms), slow).counter_offers
+    assert offers
+    for offer in offers:
+        admitted(planner(), offer.terms, slow)
+
+
+@pytest.mark.parametrize("terms", IMPOSSIBLE)
+def test_a_link_that_can_admit_nothing_now_offers_what_it_would_once_recovered(terms):
+    full = planner()
+    for _ in range(MAX_QUEUE):
+        admitted(full, replace(ONE_PAIR, deadline_ms=60_000))
+    for policy, at in (full, view()), (planner(), view(handover_ms=500, slow_ms=2000)):
+        (offer, *_) = policy.admit(job(terms), at).counter_offers
+        admitted(planner(), offer.terms)
+
+
 def test_a_hopeless_set_is_offered_in_every_way_that_would_work():
     offers = planner(hardware(14, 14, 50)).quote(job(SENSING), view()).counter_offers
     changed = {

@@ -1,6 +1,7 @@
 """Whether one order can be admitted: its chance, and what it would leave for others."""
 
 from dataclasses import replace
+from functools import cached_property
 from typing import NamedTuple
 
 from entlink.model.orders import Reason, Terms
@@ -58,7 +59,6 @@ class Admission:
         self._forecast = forecast
         self._now = forecast.view.now
         self._placer = Placer(forecast, state.queue)
-        self._at_best: Forecast | None = None
         self._booked = state.pacer.needed(state.queue, self._now)
 
     @property
@@ -96,11 +96,17 @@ class Admission:
         deadline = self._now + terms.deadline_ns - terms.verdict_margin_ns - transit_ns
         return Job("", flow, weight, terms, deadline, terms.pairs, terms.pairs)
 
+    @cached_property
+    def _at_best(self) -> Forecast:
+        view = View(self._now, [], self._now, [], *self._state.handovers.at_best)
+        return Forecast(self._state.source, view, self._state.shapes)
+
+    def idle(self) -> "Admission":
+        """Admission to the same link once it is empty, and its messages are at their fastest."""
+        return Admission(LinkState(self._state.calibration), self._at_best)
+
     def idle_chance(self, terms: Terms) -> float:
-        """The chance of an order that finds the link empty, and its messages at their fastest."""
-        if self._at_best is None:
-            view = View(self._now, [], self._now, [], *self._state.handovers.at_best)
-            self._at_best = Forecast(self._state.source, view, self._state.shapes)
+        """The chance of an order that finds it so."""
         entry = self.entry(self.job(terms))
         if self._impossible(entry):
             return 0.0

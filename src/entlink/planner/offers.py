@@ -39,7 +39,12 @@ class Refusals:
         )
         offerer = _Offerer(admission, job)
         if verdict.reason in _NEVER_ADMITTED:
-            offers = offerer.verified(self._variants(admission, job.terms), thorough)
+            variants = self._variants(admission, job.terms)
+            offers = (
+                offerer.verified(variants, thorough)
+                or offerer.verified(_hardier(variants[0]) if thorough else [], thorough=False)
+                or _Offerer(admission.idle(), job).verified(variants, thorough=False)
+            )
             return Quote(verdict.chance, verdict.reason, None, offers)
         flooding = verdict.standing is not None and verdict.standing.must_yield
         later = offerer.later(job.terms, verdict, _STRETCHES if thorough else int(not flooding))
@@ -138,6 +143,13 @@ class _Offerer:
 
     def _offer(self, terms: Terms, verdict: Verdict) -> CounterOffer | None:
         return None if verdict.reason else CounterOffer(terms, verdict.chance)
+
+
+def _hardier(terms: Terms) -> list[Terms]:
+    """The same at lower fidelities, whose pairs would outlive slower hand-overs."""
+    spare = terms.min_fidelity - LOWEST_FIDELITY
+    lower = (round(LOWEST_FIDELITY + spare * part, 2) for part in (0.85, 0.5, 0))
+    return [replace(terms, min_fidelity=fidelity) for fidelity in lower if spare > 0]
 
 
 def _target(terms: Terms) -> float:
