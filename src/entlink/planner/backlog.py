@@ -24,6 +24,8 @@ class Entry:
     """Risk that others may add by going ahead of it. Its stated chance allows for that too."""
     turn_until: int = NEVER
     """A measured order goes before stored ones until it has only this many pairs left."""
+    accounted: int = 0
+    """How many pairs a measured order lacked when its pace was last checked."""
     moved_at: int = 0
     """When a measured order last got a pair, or had no room for one."""
     last_remaining: int = 0

@@ -81,7 +81,7 @@ class Dispatcher:
             return decision
         # Where halves expire in about the time of a new plan, topping up would never catch up.
         fleeting = head.job.terms.together and head.life_ns < 4 * self._view.slow_handover_ns
-        always = head.churns or fleeting or (warm and warm.stock == source.qubits)
+        always = head.churns or fleeting or warm
         decision.stock = source.qubits if always else kept + self._lacking
         decision.report_at += kept
         if not head.job.terms.together:
@@ -100,7 +100,7 @@ class Dispatcher:
             decision.drop, free = free[:stale], free[stale:]
         if free:
             self._wake_when_stale(free[0], warm.life_ns)
-        decision.stock = self._claimed + warm.stock
+        decision.stock = self._source.qubits
         decision.report_at = NEVER
         # Unreported halves cannot be dropped, and would be in the way of a measured order.
         patience_ns = min(patience_ns, int(self._source.qubits / 4 / self._source.full_rate))

@@ -14,11 +14,10 @@ from entlink.planner.duration import stages
 from entlink.planner.forecast import Forecast, Outlook, Storing
 from entlink.planner.interface import Decision, Job, View
 from entlink.planner.offers import Refusals
-from entlink.planner.pacing import MIN_PACE, batch_ns
+from entlink.planner.pacing import batch_ns
 from entlink.planner.placement import Placer, charge
 from entlink.planner.state import SHAPES_KEPT_NS, LinkState
 from entlink.planner.trickle import mark_starved
-from entlink.planner.warmth import BUSY, Warm
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which an order may be failed early."""
@@ -82,10 +81,10 @@ class Planner:
         dispatcher.serve(active)
         head = dispatcher.head
         state.handovers.observe(view)
-        short = any(not entry.stored and state.pacer.competes(entry) for entry in active)
-        warm = None if short else self._warm(now, measuring=measuring)
-        filling = warm is not None and warm.stock == state.source.qubits
-        state.pacer.account(queue, now, blocked=filling or head is not None)
+        warm = state.warmth.warm(now)
+        if warm and measuring and not state.pacer.spares_gaps(active, now):
+            warm = None
+        state.pacer.account(queue, now, blocked=bool(head or warm))
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
         decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
         self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
@@ -96,12 +95,6 @@ class Planner:
             decision.shares = state.pacer.shares(active, head, now)
             decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
         return decision
-
-    def _warm(self, now: int, *, measuring: bool) -> Warm | None:
-        """On a busy link, measured orders that are well ahead leave the gaps to the memory."""
-        warmth, pacer = self._state.warmth, self._state.pacer
-        spared = not measuring or (warmth.demand.value(now) > BUSY and pacer.ahead(now))
-        return warmth.warm(0.0 if spared else max(pacer.pace, MIN_PACE), now)
 
     def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
         """A flood that repeats an order too soon gets the same answer, while the link has work."""
@@ -170,7 +163,7 @@ class Planner:
         pairs = sum(max(entry.job.remaining - entry.turn_until, 0) for entry in state.queue)
         rest_ns = pairs / state.source.full_rate
         if pairs and outlook.risk(new.reserve_ns + 2 * rest_ns) > new.allowance:
-            state.pacer.debt_ns += rest_ns
+            state.pacer.repay(-rest_ns)
             for entry in state.queue:
                 entry.turn_until = NEVER
 
@@ -182,7 +175,8 @@ class Planner:
         shares = pacer.shares(measured, None, view.now)
         weights = sum(share.weight for share in shares)
         placer = Placer(self._forecast(view), state.queue)
-        for owed_ns in (pacer.debt_ns, pacer.debt_ns / 4, 0) if pacer.debt_ns > 0 else ():
+        debt_ns = pacer.owed_ns(view.now)
+        for owed_ns in (debt_ns, debt_ns / 4, 0) if debt_ns else ():
             counts = [max(round(owed_ns * rate * share.weight / weights), 1) for share in shares]
             model = measured[0].job
             terms = replace(model.terms, pairs=sum(counts))

@@ -26,7 +26,7 @@ class LinkState:
         self.handovers = Handovers(calibration.km)
         self.flows = Flows()
         self.pacer = Pacer(self.source.full_rate)
-        self.warmth = Warmth(calibration.qubits, self.source.full_rate)
+        self.warmth = Warmth(self.source.full_rate)
         self.wanted_allowance = Fading(10 * SECOND)
         """The risk that urgent orders have lately needed to add to those admitted before them."""
         self.wanting_deadline_ns = 0

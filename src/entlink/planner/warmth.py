@@ -19,8 +19,6 @@ MANY_REFUSALS = 3.0
 """Counted over about 10 s. Some will warm a busy link, and many will warm any."""
 REACH = 4
 """Warm halves can save an order whose risk is up to this many times what it accepts."""
-MAX_BOOKED = 0.15
-"""Measured orders that need more of the link than this get all of its gaps."""
 MIN_TICK_NS = 10 * MS
 MAX_LIFE_NS = 60 * SECOND
 PATIENCE = 4
@@ -30,19 +28,17 @@ MAX_PATIENCE_NS = 100 * MS
 
 class Warm(NamedTuple):
     life_ns: int
-    stock: int
     tick_ns: int
     """With each half that expires go those that would within this long."""
 
 
 class Warmth:
-    def __init__(self, qubits: int, rate: float) -> None:
+    def __init__(self, rate: float) -> None:
         self.demand = Fading(3 * SECOND)
         """The fraction of the link that stored orders have lately asked for."""
-        self._qubits = qubits
         self._rate = rate
         self._refusals = Fading(10 * SECOND)
-        self._life_ns = self._pairs = 0
+        self._life_ns = 0
 
     def asked(self, cost_ns: float, now: int) -> None:
         self.demand.add(min(cost_ns / self.demand.window_ns, 0.2), now)
@@ -56,18 +52,16 @@ class Warmth:
         avoidable = busy or (reason is Reason.HOPELESS and near)
         if avoidable and entry.life_ns > 8 * handover_ns:
             self._refusals.add(min(1, 1.5 * MANY_REFUSALS - self._refusals.value(now)), now)
-            self._life_ns, self._pairs = min(entry.life_ns, MAX_LIFE_NS), terms.pairs
+            self._life_ns = min(entry.life_ns, MAX_LIFE_NS)
 
-    def warm(self, booked: float, now: int) -> Warm | None:
-        """How to keep the memory, if at all, beside measured orders that need `booked`."""
+    def warm(self, now: int) -> Warm | None:
+        """How to keep the memory, if at all."""
         refusals, demand = self._refusals.value(now), self.demand.value(now)
-        if refusals < (SOME_REFUSALS if demand > BUSY else MANY_REFUSALS) or booked > MAX_BOOKED:
+        if refusals < (SOME_REFUSALS if demand > BUSY else MANY_REFUSALS):
             return None
         life_ns = self._life_ns
         tick_ns = life_ns // 8 if demand > OVERLOADED else life_ns // 3
-        # Beside measured orders, stop at a part of a set and leave them the other successes.
-        stock = min(self._pairs * 2 // 3 + 1, self._qubits // 3) if booked else self._qubits
-        return Warm(life_ns, stock, min(max(tick_ns, MIN_TICK_NS), life_ns // 2))
+        return Warm(life_ns, min(max(tick_ns, MIN_TICK_NS), life_ns // 2))
 
     def patience_ns(self, queued: int, now: int) -> int:
         """How long a success may go unreported. Admission is only as good as its knowledge."""

@@ -76,7 +76,7 @@ class Attempts:
         if storing:
             awaited = decision.report_at - len(self.spare)
             if awaited > 1 and decision.report_within_ns:
-                report_at, within_ns = self._stored + awaited, decision.report_within_ns
+                report_at, within_ns = min(self._stored + awaited, NEVER), decision.report_within_ns
             elif within_ns and report_at > self._stored + 1:
                 report_at = within_ns = 0
         arm = Arm(plan, report_at, within_ns)
