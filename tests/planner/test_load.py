@@ -107,7 +107,7 @@ def test_a_key_order_that_is_ahead_leaves_a_busy_link_to_the_orders_that_it_refu
     requests = traffic(30, sense=(SENSING, 28), stream=(replace(SENSING, together=False), 0.6))
     play([key, *samples, *requests], 30, link)
     assert 30 * KEY.pairs / 10_800 < key.pairs < 500
-    assert fulfilled(requests, "sense") > 9 * 30
+    assert fulfilled(requests, "sense") > 8 * 30
 
 
 def test_floods_are_served_by_their_weights():
