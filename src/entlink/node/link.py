@@ -108,23 +108,26 @@ class Link:
         """Returns when the link next needs attention."""
         end, watch = self.end, self.watch
         replica, (to_peer, station, device) = end.replica, self.channels
+        if replica.send_before_sync:  # a commit of stored pairs, which are decaying
+            replica.send_before_sync = False
+            to_peer.transmit(now, out)
         if now >= device.wake_at:
             device.transmit(now, out)
         if now >= station.wake_at:
             station.transmit(now, out)
         # What can ride on the coming `Synced` waits for it, which saves the peer a wake-up.
-        waiting = syncing and replica.unsynced
-        if now >= to_peer.wake_at and (replica.send_before_sync or not waiting):
-            replica.send_before_sync = False
-            to_peer.transmit(now, out)
-        if waiting:
+        if syncing and replica.unsynced:
             return NEVER  # it settles again after the sync
+        if now >= to_peer.wake_at:
+            to_peer.transmit(now, out)
         if replica.awaits_peer and not watch.unsafe_since:
             watch.expect_sync(now)
         if to_peer.rtt_ns > SLOW_ROUND_TRIP_NS and self.lead:
             watch.expect_quicker_round_trip(now)
         self._alarm_at = min(end.alarms.values()) if end.alarms else NEVER
         queue = self.lead.queue if self.lead else None
+        if queue and queue.postponed and not replica.awaits_peer:
+            queue.stale = True  # for the next turn, which an acknowledgement will soon bring
         decide_at = queue.wake_at if queue else NEVER
         return min(self._alarm_at, decide_at, to_peer.wake_at, station.wake_at, device.wake_at)
 

@@ -89,6 +89,7 @@ class FirstComeFirstServed(_AdmitEverything):
         dispatcher.serve([head] if head and head.stored else [])
         decision = dispatcher.finish(patience_ns=0)
         decision.drop += discarded
+        decision.foregone = None  # the next order's attempts would start late
         if head and any(len(halves) == job.remaining for job, halves in decision.assign):
             head = self._serving = self._next([entry for entry in waiting if entry is not head])
             decision.stock = head.job.remaining if head and head.stored else 0

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from entlink.model.time import MS, NEVER
 from entlink.planner.backlog import Entry
-from entlink.planner.interface import Decision, View
+from entlink.planner.interface import Decision, Foregone, View
 from entlink.planner.physics import Source
 from entlink.planner.warmth import Warm
 
@@ -64,6 +64,11 @@ class Dispatcher:
             if lacking and self.head is None:
                 self.head = entry
                 decision.report_at = lacking
+                is_first = not measuring and self._claimed <= len(halves)
+                if is_first and job.ready and wanted == job.remaining:
+                    usable_ns = self._view.now - self._oldest_usable(entry.life_ns)
+                    until = job.deadline - (too_late - self._view.now)
+                    decision.foregone = Foregone(job, usable_ns, until)
             self._lacking += lacking
             if not self._free and self._lacking >= self._source.qubits:
                 break

@@ -1,5 +1,6 @@
 """What the lead of a link asks of a scheduling policy. All times are on the link's clock."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -63,6 +64,24 @@ class Share(NamedTuple):
     batch_ns: int
 
 
+class Foregone(NamedTuple):
+    """The next decision, if nothing happens first but heralds that complete the first order.
+
+    The lead then commits without waiting for the policy, as those pairs are decaying.
+    """
+
+    job: Job
+    usable_ns: int
+    """The age up to which it can take a half."""
+    until: int
+
+    def halves(self, spare: Iterable[int], now: int) -> list[int]:
+        """Those that complete the job, or none."""
+        job, oldest = self.job, max(now - self.usable_ns, self.job.newest)
+        usable = [half for half in spare if half > oldest]
+        return usable[: job.remaining] if len(usable) >= job.remaining and now < self.until else []
+
+
 @dataclass(slots=True)
 class Decision:
     assign: list[tuple[Job, list[int]]] = field(default_factory=list)
@@ -77,6 +96,7 @@ class Decision:
     """Until then, a herald may wait this long."""
     shares: list[Share] = field(default_factory=list)
     wake_at: int = NEVER
+    foregone: Foregone | None = None
 
 
 class Policy(Protocol):

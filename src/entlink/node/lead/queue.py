@@ -17,7 +17,7 @@ from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
 from entlink.node.lead.overstays import Overstays
 from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
-from entlink.planner.interface import Decision, Job, Policy, View
+from entlink.planner.interface import Decision, Foregone, Job, Policy, View
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Drop, Request
 from entlink.wire.records import Commit, Committed, Epoch, Known, Record, Ticket
@@ -37,12 +37,16 @@ class Queue:
         self.delays = delays
         self.stale = False
         """Something has changed since the policy last decided."""
+        self.postponed = False
+        """The same, but the decision can wait until a hand-over is out of the way."""
         self.missed = 0
         """Stored orders that have failed by a late hand-over."""
         self.wake_at = NEVER
         self._end = end
         self._epochs = epochs
         self._policy = policy
+        self._foregone: Foregone | None = None
+        self._handover_ns = 0  # as expected at the last decision
         self._running: dict[str, Order] = {}
         self._jobs: dict[str, Job] = {}  # those of the running orders that need pairs
         self._newest: dict[str, int] = {}  # by order, the last stored pair's attempt time
@@ -106,10 +110,11 @@ class Queue:
         attempts = self.attempts
         if message.nonce != attempts.epoch.nonce:
             return
-        self.stale = True
         if isinstance(message, Stored):
             attempts.heralded(message)
+            self.stale = not self._commit_foregone(now)
             return
+        self.stale = True
         for order in self._running.values():
             record = order.record
             if record.opened == message.stream and not record.ended:
@@ -119,7 +124,8 @@ class Queue:
                     self._commit(order, seqs, bells, [message.first_at], 0, now)
 
     def decide(self, now: int) -> None:
-        self.stale = False
+        self.stale = self.postponed = False
+        self._foregone = None
         view = self._view(now)
         wake_at = NEVER
         for order in self._running.values():
@@ -132,6 +138,19 @@ class Queue:
         else:
             wake_at = min(wake_at, self._carry_out(self._policy.decide(view), view, now))
         self.wake_at = NEVER if wake_at == NEVER else self._end.clock.local_after(wake_at) + 1
+
+    def _commit_foregone(self, now: int) -> bool:
+        """Returns whether the heralds have completed an order as the last decision foresaw."""
+        end, foregone, self._foregone = self._end, self._foregone, None
+        if foregone is None or self.stale or end.replica.touched or now >= self.wake_at:
+            return False
+        link_now = end.clock.at_least(now)
+        halves = foregone.halves(self.attempts.spare, link_now)
+        if not halves or self._follower_may_be_gone(now):
+            return False
+        self._commit_stored(self._running[foregone.job.name], halves, link_now, now)
+        self.postponed = True
+        return True
 
     def _follower_may_be_gone(self, now: int) -> bool:
         """A commit to a dead follower fails its order. Pairs that can wait do so, for a probe."""
@@ -151,9 +170,10 @@ class Queue:
 
     def _carry_out(self, decision: Decision, view: View, now: int) -> int:
         """Returns when to decide again."""
-        attempts = self.attempts
+        attempts, self._foregone = self.attempts, decision.foregone
+        self._handover_ns = view.handover_ns
         for job, halves in decision.assign:
-            self._commit_stored(self._running[job.name], halves, view, now)
+            self._commit_stored(self._running[job.name], halves, view.now, now)
         if decision.drop:
             attempts.take(decision.drop)
             self._end.memory.drop(decision.drop)
@@ -171,21 +191,23 @@ class Queue:
     def unschedule(self, order: Order) -> None:
         if job := self._jobs.pop(order.name, None):
             self._policy.remove(job)
+            if self._foregone and self._foregone.job is job:
+                self._foregone = None
             # A decision already allows for the orders that it completes.
             self.stale |= not order.stored or rules.missing(order.record) > 0
 
-    def _commit_stored(self, order: Order, halves: list[int], view: View, now: int) -> None:
+    def _commit_stored(self, order: Order, halves: list[int], link_now: int, now: int) -> None:
         job, terms = self._jobs[order.name], order.record.ticket.terms
         halves = sorted([half for half in halves if half > job.newest])  # whatever the policy says
         if not halves:
             return
         job.newest = self._newest[order.name] = halves[-1]
         life_ns = self._end.config.calibration.life_ns(terms.min_fidelity)
-        limit = min(view.now + HANDOVER_LIMIT_NS, halves[0] + int(life_ns * (1 - MAX_DRIFT)))
+        limit = min(link_now + HANDOVER_LIMIT_NS, halves[0] + int(life_ns * (1 - MAX_DRIFT)))
         heralds = self.attempts.take(halves)
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
-        released_at = view.now + view.handover_ns + terms.hold_ns
+        released_at = link_now + self._handover_ns + terms.hold_ns
         self.overstays.committed(stamp, job.flow, released_at)
         self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns)
 
