@@ -108,7 +108,7 @@ class Link:
         """Returns when the link next needs attention."""
         end, watch = self.end, self.watch
         replica, (to_peer, station, device) = end.replica, self.channels
-        if replica.send_before_sync:  # a commit of stored pairs, which are decaying
+        if replica.send_before_sync:
             replica.send_before_sync = False
             to_peer.transmit(now, out)
         if now >= device.wake_at:

@@ -1,7 +1,7 @@
 """Replication of one link's facts. A fact is *safe* once it is on both ends' disks.
 
-Stored pairs are decaying, so their commit is sent before it is synced, and both disks work at once.
-Any other fact is synced first and travels with its `Synced`, which saves the peer a wake-up.
+An admission, and a commit of stored pairs, are sent before they are synced, so that both disks work
+at once. Any other fact is synced first and travels with its `Synced`, which saves a datagram.
 """
 
 from collections import deque
@@ -98,7 +98,7 @@ class Replica:
         if not (self.catch_up and self.catch_up.sent_all):
             return self.save(fact, urgent=isinstance(fact, _Awaited))
         self._channel.send(fact, pace)
-        if isinstance(fact, Committed) and fact.commit.limit:
+        if isinstance(fact, Known) or (isinstance(fact, Committed) and fact.commit.limit):
             self.send_before_sync = True
         elif isinstance(fact, Decided):
             self.unsafe_verdicts.add(fact.name)

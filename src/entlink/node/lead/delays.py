@@ -24,8 +24,13 @@ class Delays:
         self._link = Samples(32, 3 * SECOND // 4)
         self._started: deque[tuple[int, int, float]] = deque()  # (stamp, when, scale)
 
-    def decided(self, stamp: int, now: int, *, both_at_once: bool) -> None:
-        """Only a stored commit is synced at both ends at once. The rest take longer than one."""
+    def admitted(self, stamp: int, now: int) -> None:
+        """An admission is more work than a commit, so it counts only if there are few of those."""
+        if self._link.summary(now) is None:
+            self._started.append((stamp, now, 1))
+
+    def committed(self, stamp: int, now: int, *, both_at_once: bool) -> None:
+        """A stored commit is synced at both ends at once, and a measured one in turn."""
         self._started.append((stamp, now, 1 if both_at_once else _IN_TURN_SCALE))
 
     def safe_through(self, stamp: int, rtt_ns: int, now: int) -> None:

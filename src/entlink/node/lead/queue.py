@@ -71,7 +71,7 @@ class Queue:
             record = Record(ticket, quote.chance, stamp, stamp, request.deadline, request.holder)
             record.clock = self._end.clock.name
             self._jobs[ticket.name] = job
-            self.delays.decided(stamp, now, both_at_once=False)
+            self.delays.admitted(stamp, now)
             self._end.replica.publish(Known(record))
         return quote
 
@@ -219,7 +219,7 @@ class Queue:
         commit = Commit(stamp, position, epoch.number, epoch.nonce, seqs, bells, attempts, limit)
         self._end.replica.publish(Committed(order.name, commit))
         self._end.take(order, commit, now)
-        self.delays.decided(stamp, now, both_at_once=order.stored)
+        self.delays.committed(stamp, now, both_at_once=order.stored)
         return stamp
 
     def _view(self, now: int) -> View:
