@@ -99,6 +99,20 @@ def test_a_look_up_finds_a_refusal_and_doubts_while_any_link_catches_up(cluster,
     assert cluster.app(HUB).ask(wire.Cancel, order="m/app/1").code == "busy"
 
 
+def test_another_applications_look_ups_do_not_hold_an_order_up(cluster, client):
+    client.write(client.line("look_up", ref=1, order="m/app/mine") * 2000)
+    cluster.run_until(lambda: client.of_type("status"))
+    assert run_to_end(cluster, cluster.app(HUB).order("a", SENSING, id="mine")) == ["fulfilled"]
+    cluster.run(1)
+    assert len(client.of_type("status")) == 2000
+
+
+def test_a_client_that_does_not_say_hello_is_dismissed(cluster):
+    stranger = RawClient(cluster, HUB)
+    cluster.run(5.01)
+    assert stranger.closed
+
+
 def test_a_receivers_limit_counts_every_link(cluster, client):
     assert client.answer_to(client.line("accept", ref=1, senders=["*"], max_open=2))["type"] == "ok"
     for _ in range(2):  # the places are free again once their orders have ended

@@ -13,6 +13,7 @@ from entlink.hub.router import Router
 from entlink.hub.shares import share_out
 from entlink.model.config import NodeConfig
 from entlink.model.names import link_name
+from entlink.model.time import NEVER
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.wire import channel
@@ -29,7 +30,7 @@ class FrontOutput(msgspec.Struct):
     """Connections to close, after the writes."""
     reading: list[tuple[int, bool]]
     """Connections to stop reading, or to read again."""
-    wake_at: int
+    wake_at: int = NEVER
 
 
 class Front:
@@ -41,7 +42,7 @@ class Front:
         self._outboxes: list[list[ToWorker]] = [[] for _ in range(workers)]
         self._router = Router(config.name, self._outboxes)
         self._guests: dict[int, Guest] = {}  # the connections that have said `hello`
-        self._stirred: dict[Guest, None] = {}  # which may have got ahead, or no longer be
+        self._reading: dict[int, bool] = {}
         self._by_channel = self._map_channels(share_out(config, workers))
         self._beat_at = now
 
@@ -57,7 +58,6 @@ class Front:
             for request, line in sender.requests(data, now):
                 if guest := self._guests.get(connection):
                     self._router.route(guest, request, line)
-                    self._stirred[guest] = None
                 else:
                     self._greet(sender, request, line)
 
@@ -67,7 +67,7 @@ class Front:
 
     def receive(self, worker: int, message: ToFront) -> None:
         if isinstance(message, messages.Sought):
-            self._stirred.update(dict.fromkeys(self._router.sought(worker, message)))
+            self._router.sought(worker, message)
         elif isinstance(message, messages.Surveyed):
             self.link_states |= message.states
             self.surveys_owed -= 1
@@ -77,7 +77,6 @@ class Front:
                     guest.relay(worker, message.lines, self._clients.config)
                 case messages.Taken():
                     guest.taken(worker, message.size)
-                    self._stirred[guest] = None
                 case messages.HungUp():
                     self._clients.outbox.setdefault(guest.connection, [])  # it has said why
                     guest.connection.closed = guest.connection.rejected = True
@@ -86,23 +85,22 @@ class Front:
         if now >= self._beat_at:
             self._beat_at = now + BEAT_NS
             self._tell_all(messages.Beat())
+        if now >= self._hello_due_at():
             self._clients.dismiss_strangers(now)
-        output = FrontOutput([], [], [], [], self._beat_at)
+        output = FrontOutput([], [], [], [])
         while self._clients.outbox:
             connection, events = self._clients.outbox.popitem()
             output.writes.append((connection.number, _encode_lines(events)))
             if connection.closed and connection.number in self._clients.connections:
                 output.closes.append(connection.number)
                 self._hang_up(connection)
-        while self._stirred:
-            guest, _ = self._stirred.popitem()
-            if guest.is_ahead == guest.is_read:
-                guest.is_read = not guest.is_read
-                output.reading.append((guest.connection.number, guest.is_read))
+        while self._reading:
+            output.reading.append(self._reading.popitem())
         for worker, outbox in enumerate(self._outboxes):
             if outbox:
                 output.to_workers.append((worker, outbox.copy()))
                 outbox.clear()
+        output.wake_at = min(self._beat_at, self._hello_due_at())
         return output
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
@@ -117,11 +115,16 @@ class Front:
         self.surveys_owed += len(self._outboxes)
         self._tell_all(messages.Survey())
 
+    def _hello_due_at(self) -> int:
+        return next(iter(self._clients.strangers.values()), NEVER)
+
     def _greet(self, connection: Connection, hello: Request, line: bytes) -> None:
         if replaced := self._clients.greet(connection, hello):
             self._dismiss(replaced)
         if connection.app:
-            guest = self._guests[connection.number] = Guest(connection, self._outboxes)
+            guest = self._guests[connection.number] = Guest(
+                connection, self._outboxes, self._reading
+            )
             self._tell_all(messages.Opened(connection.number))
             guest.tell_all(line)
 

@@ -30,25 +30,25 @@ _decode_answer = msgspec.json.Decoder(Answer).decode
 
 
 class Guest:
-    def __init__(self, connection: Connection, outboxes: list[list[ToWorker]]) -> None:
+    def __init__(
+        self, connection: Connection, outboxes: list[list[ToWorker]], reading: dict[int, bool]
+    ) -> None:
         self.connection = connection
         self.sources: dict[str, int] = {}
         """The worker that last sent it pairs of each order placed here. It wants the `ack`."""
-        self.is_read = True
+        self._reading = reading  # where it says that it should not be read, or should again
+        self._is_ahead = False
         self._outboxes = outboxes
         self._everyone = range(len(outboxes))
         self._waiting = [0] * len(outboxes)  # bytes
         self._pingers = set(self._everyone)  # each pings when it is greeted
         self._polls: dict[int, list[Poll]] = {}  # by `ref`, which a careless client may repeat
 
-    @property
-    def is_ahead(self) -> bool:
-        """Whether a worker needs time to catch up with it."""
-        return max(self._waiting) > WINDOW_BYTES
-
     def tell(self, worker: int, line: bytes) -> None:
         self._outboxes[worker].append(messages.Said(self.connection.number, line))
         self._waiting[worker] += len(line)
+        if self._waiting[worker] > WINDOW_BYTES:
+            self._is_ahead, self._reading[self.connection.number] = True, False
 
     def tell_all(self, line: bytes) -> None:
         for worker in self._everyone:
@@ -65,6 +65,8 @@ class Guest:
 
     def taken(self, worker: int, size: int) -> None:
         self._waiting[worker] -= size
+        if self._is_ahead and max(self._waiting) <= WINDOW_BYTES:
+            self._is_ahead, self._reading[self.connection.number] = False, True
 
     def relay(self, worker: int, lines: bytes, config: NodeConfig) -> None:
         """Pass a worker's events on as they are, but for those that the client expects once."""

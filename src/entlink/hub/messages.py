@@ -47,6 +47,7 @@ class Closed(_Message):
 class Seek(_Message):
     """Answered by `Sought`."""
 
+    search: int
     order: str
 
 
@@ -81,7 +82,7 @@ class Taken(_Message):
 
 
 class Sought(_Message):
-    order: str
+    search: int
     found: bool | None
     """None if the disk could not be read."""
 

@@ -1,10 +1,13 @@
 """Takes each request of a hub's client to the worker that it concerns.
 
 The front keeps no record of orders. Where only an order's name is given, or its ID may be in use on
-another link, it asks the workers. Later requests about that order wait, and so stay in sequence.
+another link, it asks the workers. The same application's later requests about that order wait, and
+so stay in sequence.
 """
 
-from dataclasses import dataclass
+import itertools
+from collections import deque
+from dataclasses import dataclass, field
 from typing import NamedTuple, assert_never
 
 from entlink.hub import messages
@@ -17,11 +20,12 @@ from entlink.node.limits import MAX_PARKED
 from entlink.node.refusals import refusal
 from entlink.wire import client_messages as client
 
-_Sought = client.Order | client.Cancel | client.LookUp
-_AboutOrder = _Sought | client.Ack | client.Resume | client.Verdict
+_AboutOrder = (
+    client.Order | client.Cancel | client.LookUp | client.Ack | client.Resume | client.Verdict
+)
 
 
-class _Held(NamedTuple):
+class _Call(NamedTuple):
     guest: Guest
     request: _AboutOrder
     line: bytes
@@ -29,10 +33,10 @@ class _Held(NamedTuple):
 
 @dataclass(slots=True)
 class _Search:
-    held: list[_Held]
-    """The request that needs it, and those that came since."""
+    name: str
+    call: _Call
     awaited: int
-    found_at: int | None = None
+    later: deque[_Call] = field(default_factory=deque)
     unreadable: bool = False
 
 
@@ -40,18 +44,20 @@ class Router:
     def __init__(self, node: str, outboxes: list[list[ToWorker]]) -> None:
         self._node = node
         self._outboxes = outboxes
-        self._searches: dict[str, _Search] = {}
+        self._numbers = itertools.count()
+        self._searches: dict[int, _Search] = {}
+        self._by_subject: dict[tuple[str, str], _Search] = {}  # who asks, and the order's name
 
     def route(self, guest: Guest, request: client.Request, line: bytes) -> None:
         match request:
             case client.Order():
                 name = order_name(self._node, guest.connection.app, request.id)
-                self._route_about(name, _Held(guest, request, line))
+                self._route_about(name, _Call(guest, request, line))
             case (
                 client.Ack() | client.Verdict() | client.Resume() | client.Cancel()
                 | client.LookUp()
             ):  # fmt: skip
-                self._route_about(request.order, _Held(guest, request, line))
+                self._route_about(request.order, _Call(guest, request, line))
             case client.Release():
                 for worker in {self._worker_of(link) for link in set(map(link_of, request.pairs))}:
                     guest.tell(worker, line)
@@ -70,70 +76,60 @@ class Router:
             case _:
                 assert_never(request)
 
-    def sought(self, worker: int, answer: messages.Sought) -> list[Guest]:
-        """Returns those whose requests have now gone on."""
-        search = self._searches[answer.order]
+    def sought(self, worker: int, answer: messages.Sought) -> None:
+        if (search := self._searches.get(answer.search)) is None:
+            return  # another worker had it
         search.awaited -= 1
-        if answer.found:
-            search.found_at = worker
         search.unreadable |= answer.found is None
-        if search.awaited:
-            return []
-        del self._searches[answer.order]
-        for held in search.held:
-            held.guest.connection.parked -= 1
-            if held.guest.connection.closed:
-                continue
-            if held is search.held[0]:
-                self._conclude(answer.order, held, search)
-            else:
-                self._route_about(answer.order, held)
-        return [held.guest for held in search.held]
+        if search.awaited and not answer.found:
+            return
+        subject = search.call.guest.connection.app, search.name
+        del self._searches[answer.search], self._by_subject[subject]
+        if _release(search.call):
+            self._conclude(search, worker if answer.found else None)
+        while search.later and subject not in self._by_subject:
+            if _release(call := search.later.popleft()):
+                self._route_about(search.name, call)
+        if search.later:
+            self._by_subject[subject].later = search.later
 
-    def _route_about(self, name: str, held: _Held) -> None:
-        guest, request, line = held
-        if search := self._searches.get(name):
-            self._hold(search, held)
+    def _route_about(self, name: str, call: _Call) -> None:
+        guest, request, line = call
+        if search := self._by_subject.get((guest.connection.app, name)):
+            search.later.append(_hold(call))
         elif isinstance(request, client.Resume | client.Verdict):
             guest.sources.pop(name, None)
             guest.tell(self._worker_for(request.peer), line)
         elif (origin := origin_of(name)) != self._node:
             guest.tell(self._worker_for(origin), line)
         elif not isinstance(request, client.Ack):
-            self._seek(name, held)
+            self._seek(name, call)
         elif name in guest.sources:
             guest.tell(guest.sources[name], line)
         else:
             guest.tell_all(line)  # the others ignore it
 
-    def _seek(self, name: str, held: _Held) -> None:
+    def _seek(self, name: str, call: _Call) -> None:
         """An order's own worker is not asked: it deals with a retry, or a reuse on its links."""
-        own = self._worker_for(held.request.peer) if isinstance(held.request, client.Order) else -1
+        own = self._worker_for(call.request.peer) if isinstance(call.request, client.Order) else -1
         asked = [outbox for worker, outbox in enumerate(self._outboxes) if worker != own]
-        question = messages.Seek(name)
+        question = messages.Seek(next(self._numbers), name)
         for outbox in asked:
             outbox.append(question)
-        self._searches[name] = _Search([], len(asked))
-        self._hold(self._searches[name], held)
+        search = self._searches[question.search] = _Search(name, _hold(call), len(asked))
+        self._by_subject[call.guest.connection.app, name] = search
 
-    def _hold(self, search: _Search, held: _Held) -> None:
-        search.held.append(held)
-        connection = held.guest.connection
-        connection.parked += 1
-        if connection.parked > MAX_PARKED:
-            connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
-
-    def _conclude(self, name: str, held: _Held, search: _Search) -> None:
-        guest, request, line = held
+    def _conclude(self, search: _Search, found_at: int | None) -> None:
+        guest, request, line = search.call
         if isinstance(request, client.Order):
-            if search.found_at is not None:
-                guest.connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+            if found_at is not None:
+                guest.connection.send(client.Refused(search.name, refusal(Reason.ID_IN_USE)))
             elif search.unreadable:
                 guest.connection.reject(client.Error("busy", "the disk cannot be read"))
             else:
                 guest.tell(self._worker_for(request.peer), line)
-        elif search.found_at is not None:
-            guest.tell(search.found_at, line)
+        elif found_at is not None:
+            guest.tell(found_at, line)
         elif isinstance(request, client.Cancel | client.LookUp):
             guest.ask_all(request.ref, line)
 
@@ -143,3 +139,17 @@ class Router:
 
     def _worker_of(self, link: str) -> int:
         return worker_of(link, len(self._outboxes))
+
+
+def _hold(call: _Call) -> _Call:
+    connection = call.guest.connection
+    connection.parked += 1
+    if connection.parked > MAX_PARKED:
+        connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
+    return call
+
+
+def _release(call: _Call) -> bool:
+    """Returns whether its client is still there."""
+    call.guest.connection.parked -= 1
+    return not call.guest.connection.closed

@@ -46,7 +46,7 @@ class Worker:
             case messages.Arrived():
                 node.datagram_received(message.datagram, now)
             case messages.Seek():
-                self._to_front.append(messages.Sought(message.order, node.has(message.order, now)))
+                self._to_front.append(messages.Sought(message.search, node.has(message.order, now)))
             case messages.Said():
                 node.client_data(message.connection, message.line + b"\n", now)
                 self._make_room(message.connection, len(message.line))
