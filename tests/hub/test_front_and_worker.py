@@ -12,6 +12,7 @@ from entlink.hub.seats import Seats, SharedIncoming
 from entlink.hub.shares import worker_of, workers_for
 from entlink.hub.worker import Worker
 from entlink.model.time import NEVER
+from entlink.node.strain import CpuUse
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 from entlink.virtual.cluster import Cluster
@@ -25,7 +26,7 @@ def cluster():
 
 def new_worker(config):
     seats = Seats([0], nullcontext())
-    return Worker(config, DiskLedger(MemoryDisk(), 1), seats, Random(0).randbytes, 0)
+    return Worker(config, DiskLedger(MemoryDisk(), 1), seats, Random(0).randbytes, 0, CpuUse)
 
 
 def run_alone(worker, now):

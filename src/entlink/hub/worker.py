@@ -11,6 +11,7 @@ from entlink.hub.seats import Seats, SharedIncoming
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER
 from entlink.node.node import Node
+from entlink.node.strain import CpuUse
 from entlink.storage.interface import Ledger
 from entlink.wire.datagram import Datagram
 
@@ -33,8 +34,9 @@ class Worker:
         seats: Seats,
         random_bytes: Callable[[int], bytes],
         now: int,
+        cpu_use: Callable[[], CpuUse],
     ) -> None:
-        self.node = Node(config, ledger, random_bytes, now, partial(SharedIncoming, seats))
+        self.node = Node(config, ledger, random_bytes, now, cpu_use, partial(SharedIncoming, seats))
         self._heard_at = now
         self._to_front: list[ToFront] = []
         self._taken: dict[int, int] = {}  # bytes of each connection, since the front was told

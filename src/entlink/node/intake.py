@@ -11,6 +11,7 @@ from entlink.node.refusals import refusal
 from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
+from entlink.node.strain import is_hurried
 from entlink.node.turns import PATIENCE
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
@@ -45,6 +46,9 @@ class Intake:
     def take(self, request: Request, now: int) -> None:
         """An order waits for its turn at this node. A quote does not."""
         end = self._end
+        if self._is_beyond_ration(request, now):
+            self._reply(request, refusal(Reason.OVERLOADED), now)
+            return
         turn_at = end.book_turn(request.ticket.terms, PATIENCE, now) if request.holder else now
         if turn_at is None:
             self._reply(request, refusal(Reason.OVERLOADED), now)
@@ -52,6 +56,12 @@ class Intake:
             end.alarms[partial(self._proceed, request, end.peer.session)] = turn_at
         else:
             self._proceed(request, end.peer.session, now)
+
+    def _is_beyond_ration(self, request: Request, now: int) -> bool:
+        end = self._end
+        end.strain.read(now)
+        hurried = is_hurried(request.ticket.terms, end.config.calibration)
+        return hurried and request.holder is not None and end.strain.ration.refuses(request, now)
 
     def _proceed(self, request: Request, session: int, now: int) -> None:
         end = self._end

@@ -1,7 +1,6 @@
 """A node's links, and which of them need attention."""
 
 from collections.abc import Callable, Iterator
-from random import Random
 
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
@@ -17,12 +16,14 @@ from entlink.wire.records import Entry
 
 
 class Links:
-    def __init__(self, clients: Clients, log: Log, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(
+        self, clients: Clients, log: Log, strain: Strain, random_bytes: Callable[[int], bytes]
+    ) -> None:
         self.stirred: dict[Link, None] = {}
         """Those that something has happened to since they last settled."""
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
-        self.strain = Strain(Random(random_bytes(8)))
+        self.strain = strain
         self.turns = Turns()
         self.draining = False
         self._by_name: dict[str, Link] = {}

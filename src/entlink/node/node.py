@@ -28,14 +28,13 @@ from entlink.node.links import Links
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.node.service.incoming import Incoming
+from entlink.node.strain import CpuUse, Strain
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 from entlink.wire.records import Marks
 
-_STARTING_NS = SECOND // 2
-"""Timers that are late this soon after the start are no sign of strain."""
 _NOTHING = Marks(0, 0, 0)
 """An entry of no link, for a sync to write when it is only to be timed."""
 _encode_lines = msgspec.json.Encoder().encode_lines
@@ -57,14 +56,15 @@ class Node:
         ledger: Ledger,
         random_bytes: Callable[[int], bytes],
         now: int,
+        cpu_use: Callable[[], CpuUse],
         incoming: Callable[[int], Incoming] = Incoming,
     ) -> None:
         self._log = Log(ledger, now)
         self._clients = Clients(config, incoming)
-        self._links = Links(self._clients, self._log, random_bytes)
+        self._links = Links(self._clients, self._log, Strain(cpu_use), random_bytes)
         console = Console(self._links, self._clients, self._log, now)
         self._desk = Desk(self._links, self._clients, console)
-        self._started_at = self._now = now
+        self._now = now
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._tidying = False  # the next sync is one that nobody is waiting for
         self._timers_at = now
@@ -195,8 +195,6 @@ class Node:
 
     def _run_timers(self, now: int) -> None:
         links = self._links
-        if now - self._started_at > _STARTING_NS:
-            links.strain.lateness.add(now, now - self._timers_at)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None

@@ -52,6 +52,8 @@ class View:
     """The same for nearly the slowest recent ones."""
     missed: int = 0
     """How many stored orders have failed by a late hand-over since the policy was made."""
+    strained: bool = False
+    """Whether the lead's machine has no CPU to spare for pairs that nobody has ordered."""
 
 
 class Share(NamedTuple):

@@ -81,7 +81,7 @@ class Planner:
         dispatcher.serve(active)
         head = dispatcher.head
         state.handovers.observe(view)
-        warm = state.warmth.warm(now)
+        warm = None if view.strained else state.warmth.warm(now)
         if warm and measuring and not state.pacer.spares_gaps(active, now):
             warm = None
         state.pacer.account(queue, now, blocked=bool(head or warm))

@@ -85,6 +85,10 @@ class _Unparsed(_Settings, kw_only=True):
     links: dict[str, Raw]
 
 
+class _Located(Struct):
+    host: str
+
+
 def ends_of(link: str) -> tuple[str, str]:
     lead, _, follower = link.partition(":")
     return lead, follower
@@ -126,6 +130,11 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         links=links,
     )
     return _checked(layout, network)
+
+
+def count_nodes_on(layout: Layout, host: str) -> int:
+    nodes = files.read(layout.network_file, _Unparsed).nodes
+    return sum(entry.host == host for entry in _parse(layout, nodes, nodes, _Located).values())
 
 
 def _parse(

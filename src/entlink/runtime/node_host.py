@@ -5,6 +5,7 @@ from pathlib import Path
 
 from entlink.model.names import link_name
 from entlink.node.node import Node
+from entlink.runtime.cpu_meter import CpuMeter
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
 from entlink.runtime.linux import now_ns
@@ -23,7 +24,9 @@ class NodeHost:
         config = settings.config
         try:
             self._ledger = open_ledger(folder, config.retention_s)
-            self._node = Node(config, self._ledger, os.urandom, now_ns())
+            self._node = Node(
+                config, self._ledger, os.urandom, now_ns(), CpuMeter(settings.cpus).read
+            )
         except DiskError as error:
             raise NetworkError(str(error)) from error
         self.udp = UdpPort(loop, settings.address, self._node.datagram_received)

@@ -7,10 +7,11 @@ from typing import NamedTuple
 from entlink.hub.shares import workers_for
 from entlink.model.config import Address, NodeConfig
 from entlink.runtime.addresses import Resolver, is_loopback, listening_address
+from entlink.runtime.cpu_meter import usable_cpus
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.keyring import load_keyring, node_config
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_neighbourhood
+from entlink.runtime.network import count_nodes_on, load_neighbourhood
 from entlink.runtime.tls import server_context
 
 
@@ -21,6 +22,8 @@ class NodeSettings(NamedTuple):
     tls: ssl.SSLContext | None
     workers: int
     """A running node keeps the number that it started with."""
+    cpus: float
+    """Its even share of the machine's."""
 
     def read_again(self) -> "NodeSettings":
         settings = read_node_settings(self.layout, self.config.name)
@@ -44,4 +47,5 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
         listening_address(entry),
         server_context(keyring.identities[0]) if entry.tls else None,
         entry.workers or workers_for(len(config.links), len(os.sched_getaffinity(0))),
+        usable_cpus() / count_nodes_on(layout, entry.host),
     )

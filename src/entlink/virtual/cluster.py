@@ -22,6 +22,7 @@ from entlink.runtime.vault import issue_secrets
 from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.application import ApplicationProcess
+from entlink.virtual.cpus import Cpus
 from entlink.virtual.injector import Injector, Moment
 from entlink.virtual.loop import Loop
 from entlink.virtual.network import Network
@@ -111,6 +112,14 @@ class Cluster:
         at_s = self.now_s + (value if action == "rollback" else 0)
         self.faults.schedule(Fault(at_s, action, target, for_s, value), Moment(step=step))
         self.run(0)
+
+    def confine(self, cpus: int, turn_ns: int) -> Cpus:
+        """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
+        shared = Cpus(cpus, len(self.nodes), turn_ns)
+        for group in (self.stations, self.nodes, self.applications):
+            for process in group.values():
+                process.cpus = shared
+        return shared
 
     def run(self, for_s: float) -> None:
         self.loop.run_until(self.loop.now + round(for_s * SECOND))

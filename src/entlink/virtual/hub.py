@@ -14,6 +14,7 @@ from entlink.hub.worker import Worker
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER
 from entlink.node.node import Output
+from entlink.node.strain import CpuUse
 from entlink.storage.interface import Ledger
 from entlink.virtual.timing import Span
 from entlink.wire.client_messages import LinkState
@@ -58,7 +59,9 @@ class Hub:
         self._front = front = Front(config, len(ledgers), now)
         seats = Seats([0] * _SEATS, nullcontext())
         self._members = [
-            _Member(Worker(share, ledger, seats, rng.randbytes, now), lambda: delay.draw(rng))
+            _Member(
+                Worker(share, ledger, seats, rng.randbytes, now, CpuUse), lambda: delay.draw(rng)
+            )
             for share, ledger in zip(share_out(config, len(ledgers)), ledgers, strict=True)
         ]
         self.datagram_received = front.datagram_received

@@ -112,7 +112,7 @@ class NodeProcess(Process):
             if self._other_disks:
                 self.node = Hub(config, ledgers, self.timing.stream, self.rng, self.now())
             else:
-                self.node = Node(config, ledgers[0], self.rng.randbytes, self.now())
+                self.node = Node(config, ledgers[0], self.rng.randbytes, self.now(), self.cpu_use)
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()

@@ -8,6 +8,8 @@ from random import Random
 from typing import Any
 
 from entlink.model.time import NEVER, SECOND
+from entlink.node.strain import CpuUse
+from entlink.virtual.cpus import Cpus
 from entlink.virtual.loop import Clock, Loop
 from entlink.virtual.network import Network
 from entlink.virtual.timing import Timing
@@ -46,6 +48,9 @@ class Process(ABC):
         self.rng = rng
         self.clock = self.new_clock()
         self.alive = False
+        self.cpus: Cpus | None = None
+        """Without any, its turns take no time."""
+        self._cpu_use = CpuUse()
         self._life = 0
         self._kills = 0
         self._pauses = 0
@@ -74,6 +79,10 @@ class Process(ABC):
     def now(self) -> int:
         """What its own clock reads."""
         return self.clock.reading(self.loop.now)
+
+    def cpu_use(self) -> CpuUse:
+        per_node = self.cpus.per_node if self.cpus else 0
+        return self._cpu_use._replace(share_ns=int(self.loop.now * per_node))
 
     def new_clock(self) -> Clock:
         limit_ppb = round(self.timing.max_drift_ppm * 1000)
@@ -156,6 +165,9 @@ class Process(ABC):
             network.send(node, datagrams)
 
     def _take_turn(self) -> Turn:
+        if self.cpus:
+            yield self._compute(self.cpus)
+            self._turn_wanted = False  # it also takes the inputs that came meanwhile
         inbox = self._inbox
         if inbox:
             while inbox:
@@ -163,6 +175,13 @@ class Process(ABC):
                 handler(*args)
             yield Step.RECEIVED
         yield from self._act()
+
+    def _compute(self, cpus: Cpus) -> int:
+        cost_ns = int(self.rng.expovariate(1 / cpus.turn_ns))
+        wait_ns = cpus.book(cost_ns, self.loop.now)
+        ran_ns, waited_ns, runs, _ = self._cpu_use
+        self._cpu_use = CpuUse(ran_ns + cost_ns, waited_ns + wait_ns, runs + 1)
+        return wait_ns + cost_ns
 
     def _proceed(self) -> None:
         if self._in_turn:

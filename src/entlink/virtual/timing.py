@@ -1,4 +1,4 @@
-"""How long things take in a virtual cluster. Computing itself takes no time."""
+"""How long things take in a virtual cluster. Computing takes none, unless it is confined."""
 
 from random import Random
 from typing import NamedTuple

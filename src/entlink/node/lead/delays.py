@@ -38,7 +38,6 @@ class Delays:
             _, started, scale = self._started.popleft()
             extra_ns = int(max(now - started - rtt_ns, 0) * scale)
             self._link.add(started, extra_ns)
-            self._strain.decisions.add(started, int((now - started) * scale))
             if extra_ns < _FAULT_NS:
                 self._strain.overhead.add(started, extra_ns)
 
@@ -47,7 +46,9 @@ class Delays:
         node = self._strain.overhead.summary(now)
         usual, slow = self._link.summary(now) or self._guess(node)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
-        slow = max(slow, (node or self._guess(None))[1], usual + rtt_ns // 2)
+        least_usual, least_slow = self._strain.least_handover_ns
+        usual = max(usual, least_usual)
+        slow = max(slow, least_slow, (node or self._guess(None))[1], usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
 
     def _guess(self, node: tuple[int, int] | None) -> tuple[int, int]:

@@ -20,7 +20,6 @@ from entlink.node.limits import (
     MAX_OPEN_PER_LINK,
 )
 from entlink.node.refusals import refusal
-from entlink.node.strain import is_hurried
 from entlink.planner import policies
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import (
@@ -93,8 +92,6 @@ class Lead:
         end, book, name = self._end, self._end.book, request.ticket.name
         flow = flow_of(name)
         if request.holder is not None:
-            if is_hurried(request.ticket.terms, end.config.calibration) and end.strain.sheds(now):
-                return refusal(Reason.OVERLOADED)
             if book.find(name):
                 return refusal(Reason.ID_IN_USE)
             open_for_flow = book.open_by_flow[flow]

@@ -232,6 +232,7 @@ class Queue:
             self.occupancy.forecast(link_now),
             *self.delays.estimate(end.peer.rtt_ns, now),
             self.missed,
+            end.strain.ration.applies,
         )
 
 

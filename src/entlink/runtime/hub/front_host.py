@@ -63,7 +63,9 @@ class FrontHost:
             ours, theirs = socket.socketpair()
             with theirs:
                 name = f"{config.name}+{number}"
-                make_host = partial(WorkerHost, share, folders[number], seats, self.udp, theirs)
+                make_host = partial(
+                    WorkerHost, share, folders[number], seats, self.udp, theirs, cpus=settings.cpus
+                )
                 self._pids.append(fork(name, partial(serve, name, make_host)))
             receive = partial(front.receive, number)
             self._pipes.append(Pipe(loop, ours, _decode, receive, waits=True))

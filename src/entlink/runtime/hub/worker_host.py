@@ -11,6 +11,7 @@ from entlink.hub.messages import ToWorker
 from entlink.hub.seats import Seats
 from entlink.hub.worker import Worker
 from entlink.model.config import NodeConfig
+from entlink.runtime.cpu_meter import CpuMeter
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
 from entlink.runtime.hub.pipe import Pipe
@@ -34,10 +35,13 @@ class WorkerHost:
         udp: UdpPort,
         front: socket.socket,
         loop: Loop,
+        cpus: float,
     ) -> None:
         try:
             self._ledger = open_ledger(folder, config.retention_s)
-            self._worker = Worker(config, self._ledger, seats, os.urandom, now_ns())
+            self._worker = Worker(
+                config, self._ledger, seats, os.urandom, now_ns(), CpuMeter(cpus).read
+            )
         except DiskError as error:
             raise NetworkError(str(error)) from error
         self.udp = udp

@@ -1,0 +1,36 @@
+"""What the kernel has counted of this process's use of the CPUs."""
+
+import os
+import time
+from pathlib import Path
+
+from entlink.node.strain import CpuUse
+from entlink.runtime.linux import now_ns
+
+
+def usable_cpus() -> float:
+    """Those that this process may run on, or its container's quota if that is less."""
+    cpus = len(os.sched_getaffinity(0))
+    try:
+        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
+        return min(cpus, int(quota) / int(period))
+    except (OSError, ValueError):  # no such file, or no quota
+        return cpus
+
+
+class CpuMeter:
+    """Make it in the process that it is to measure, which is due `cpus` of the machine's."""
+
+    def __init__(self, cpus: float) -> None:
+        self._cpus = min(cpus, 1)
+        try:
+            self._fd: int | None = os.open("/proc/self/schedstat", os.O_RDONLY)
+        except OSError:  # a kernel that does not count waits
+            self._fd = None
+
+    def read(self) -> CpuUse:
+        share_ns = int(now_ns() * self._cpus)
+        if self._fd is None:
+            return CpuUse(time.process_time_ns(), share_ns=share_ns)
+        ran_ns, waited_ns, runs, *_ = os.pread(self._fd, 128, 0).split()
+        return CpuUse(int(ran_ns), int(waited_ns), int(runs), share_ns)

@@ -1,0 +1,126 @@
+"""The ration, against a model of a machine whose waits grow as it fills."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from entlink.model.time import MS, SECOND, US
+from entlink.node.strain import CpuUse, Strain
+from entlink.wire.peer_messages import Request
+from entlink.wire.records import Ticket
+from tests.support.virtual import SENSING
+
+STEP_NS = 10 * MS
+ORDER_LASTS_STEPS = 10
+RUNS_PER_S = 200
+
+
+class Machine:
+    """Each node has applications that ask at these rates. At `capacity` a second it is full."""
+
+    def __init__(self, nodes, rates, capacity, weights=None):
+        self.rates, self.capacity, self.weights = rates, capacity, weights or {}
+        self.neighbours_wait_ns = 0
+        self.sync_ns = MS
+        self.uses = [CpuUse()] * nodes
+        self.nodes = [Strain(lambda n=n: self.uses[n]) for n in range(nodes)]
+        self.now = 0
+        self.fullness = []
+        self._random = Random(1)
+        self._admitted = [0] * ORDER_LASTS_STEPS
+
+    def run(self, seconds):
+        """Returns the share of each application's orders that was let through."""
+        asked, passed, self.fullness = Counter(), Counter(), []
+        for _ in range(round(seconds * SECOND / STEP_NS)):
+            self.now += STEP_NS
+            self._spend()
+            before = passed.total()
+            for node in self.nodes:
+                node.disk.add(self.sync_ns)
+                for app, rate in self.rates.items():
+                    if self._random.random() < rate * STEP_NS / SECOND:
+                        asked[app] += 1
+                        node.read(self.now)
+                        passed[app] += not node.ration.refuses(self.request(app), self.now)
+            self._admitted = [*self._admitted[1:], passed.total() - before]
+        return {app: passed[app] / asked[app] for app in asked}
+
+    def request(self, app):
+        ticket = Ticket(f"a/{app}/1", app, SENSING, (), self.weights.get(app, 1))
+        return Request(ticket, self._random.randrange(SECOND), "client")
+
+    def _spend(self):
+        full = sum(self._admitted) * SECOND / (ORDER_LASTS_STEPS * STEP_NS) / self.capacity
+        self.fullness.append(full)
+        wait_ns = min(600 * US * full**4, 3 * MS) + self.neighbours_wait_ns
+        runs, share_ns = RUNS_PER_S * STEP_NS // SECOND, STEP_NS // 10
+        for n, use in enumerate(self.uses):
+            waited_ns = int(runs * wait_ns * self._random.expovariate(1))
+            step = int(min(full, 1) * 0.7 * share_ns), waited_ns, runs, share_ns
+            self.uses[n] = CpuUse(*map(sum, zip(use, step, strict=True)))
+
+
+@pytest.mark.parametrize("times_capacity", [1.5, 4, 20])
+@pytest.mark.parametrize("applications", [1, 10])
+def test_an_overloaded_machine_settles_just_short_of_full(times_capacity, applications):
+    rates = {f"app{n}": 60 / applications for n in range(applications)}
+    machine = Machine(round(4 * times_capacity), rates, capacity=4 * 60)
+    machine.run(2)
+    machine.run(6)
+    per_second = [sum(machine.fullness[n : n + 100]) / 100 for n in range(0, 600, 100)]
+    assert all(0.65 < full < 1.05 for full in per_second), per_second
+
+
+def test_those_that_ask_most_are_refused_and_weights_count():
+    rates = {"flood": 60, "favoured": 60, "modest": 1}
+    machine = Machine(20, rates, capacity=500, weights={"favoured": 3})
+    machine.run(3)
+    passed = machine.run(8)
+    assert passed["modest"] > 0.97
+    assert passed["flood"] < 0.15
+    assert passed["favoured"] == pytest.approx(3 * passed["flood"], rel=0.2)
+
+
+def test_refusals_stop_soon_after_the_overload():
+    machine = Machine(10, {"app": 60}, capacity=100)
+    assert machine.run(5)["app"] < 0.3
+    machine.capacity = 2000
+    machine.run(1.5)
+    assert machine.run(1) == {"app": 1}
+
+
+def test_a_busy_machine_that_is_not_full_refuses_nothing():
+    assert Machine(20, {"app": 30}, capacity=1000).run(10) == {"app": 1}
+
+
+def test_the_waits_of_starting_up_are_no_strain():
+    machine = Machine(5, {"app": 90}, capacity=2000)
+    machine.uses = [CpuUse(SECOND, 5 * SECOND, 100)] * 5
+    assert machine.run(1) == {"app": 1}
+    assert {node.least_handover_ns for node in machine.nodes} == {(0, 0)}
+
+
+def test_waits_that_others_cause_lower_the_chances_but_set_no_ration():
+    machine = Machine(10, {"app": 30}, capacity=3000)
+    machine.neighbours_wait_ns = 600 * US
+    assert machine.run(5) == {"app": 1}
+    assert all(node.least_handover_ns[1] > 15 * MS for node in machine.nodes)
+
+
+def test_a_disk_that_was_always_slow_sets_no_ration_but_one_that_fills_does():
+    machine = Machine(2, {"app": 30}, capacity=1000)
+    machine.sync_ns = 8 * MS
+    assert machine.run(5) == {"app": 1}
+    machine.sync_ns = 40 * MS
+    machine.run(1)
+    assert machine.run(1)["app"] < 0.1
+
+
+def test_a_node_that_never_rests_sets_a_ration_on_an_idle_machine():
+    now = 0
+    strain = Strain(lambda: CpuUse(ran_ns=now, runs=1, share_ns=8 * now))
+    for now in range(0, SECOND, STEP_NS):
+        strain.read(now)
+    assert strain.ration.applies
