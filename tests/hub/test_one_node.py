@@ -134,6 +134,7 @@ def test_accept_is_answered_once_and_before_the_orders_that_it_adopts(cluster):
     orders = [cluster.app(peer, "raw").order(HUB, key(5000)) for peer in PEERS]
     cluster.run_until(lambda: all(order.chance for order in orders))
     first.close()
+    cluster.run(0.001)  # or the next connection's lines can overtake the close
     second = RawClient(cluster, HUB, "raw", "second")
     second.send("accept", ref=1, senders=["*"])
     cluster.run(0.1)
