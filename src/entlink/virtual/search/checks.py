@@ -62,8 +62,7 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
 def drains(cluster: Cluster, case: Case) -> list[Failure]:
     """In the end no qubit is in use, and both ends can say how each order ended."""
     _wait_for_outcomes(cluster)
-    deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
-    limit = max([cluster.loop.now, *deadlines]) + SILENT_HOLDER_NS + LINGER_NS + DRAIN_SLACK_NS
+    limit = _last_deadline(cluster, case) + SILENT_HOLDER_NS + LINGER_NS + DRAIN_SLACK_NS
     wait_s = 2.0
     while True:
         cluster.run(wait_s)
@@ -107,6 +106,15 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
             perfect = link.decay_ms == PERFECT_DECAY_MS
             if perfect and len(seen) == 2 and seen[0] ^ seen[1] != born.bell >> 1:
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
+
+
+def _last_deadline(cluster: Cluster, case: Case) -> int:
+    """An order whose deadline is lost with its station's clock and its holder gets it anew."""
+    now = cluster.loop.now
+    if {"power_cut_station", "kill_app"} <= {strike.fault.action for strike in case.strikes}:
+        return now + max((request.terms.deadline_ns for request in case.requests), default=0)
+    deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
+    return max([now, *deadlines])
 
 
 def _was_busy(probe: Order) -> bool:
