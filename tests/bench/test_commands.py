@@ -155,6 +155,8 @@ def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
     assert figures["clock_error_ms"] > 0
     assert "pairs_without_truth" not in figures["unverified"]
     assert {killed.node for killed in history(tmp_path / "whole", records.Killed)} == {"a", "c"}
+    faults = history(tmp_path / "whole", records.Fault)
+    assert {fault.target for fault in faults if fault.action == "kill"} == {"a", "c"}
 
     # Had it never come back, its simulators' truth would be missing.
     merge = "multihost", "merge", scenario, tmp_path / "unfinished"

@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from entlink.audit import records
 from entlink.bench.errors import BenchError
 from entlink.bench.multihost.beacon import Beacon
 from entlink.bench.multihost.kit import Kit, Manifest, Plan
@@ -81,6 +82,8 @@ def run_share(kit: Kit, share: Share, wait_s: float, say: Say) -> None:
         say(f"{state.host} has already finished")
         return
     scenario, clock = read_scenario(kit.scenario), state.clock_name(Host.this_machine().boot_id)
+    if state.starts_ns:
+        _record_restart(share, state, clock)
     with (
         _beaconing(manifest, share, clock, state.starts_ns.get(clock)) as beacon,
         open_stage(scenario, kit.layout, plan.settings, share.history, clock, state.host) as stage,
@@ -105,6 +108,15 @@ def _open_state(share: Share, manifest: Manifest) -> State:
     if (state.plan.run, state.host) != (manifest.plan.run, manifest.host):
         raise BenchError(f"{share.folder} holds the records of another replay or host")
     return state
+
+
+def _record_restart(share: Share, state: State, clock: str) -> None:
+    """The audit must know that this host's nodes have forgotten what they had seen."""
+    now = now_ns()
+    with Recorder(next_part(share.clocks), clock) as recorder:
+        for node, host in state.plan.node_hosts.items():
+            if host == state.host:
+                recorder.write(records.Fault(now, now, "kill", node))
 
 
 def _await_start(
