@@ -235,3 +235,17 @@ def test_a_qubit_that_is_never_released_soon_serves_the_next_pair(requester, rec
     order = cluster.app(requester).order(receiver, Terms("keep", 8, 0.9, 400, hold_ms=5))
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
+
+
+def test_a_retry_of_an_order_that_its_node_gave_up_on_is_refused_too():
+    cluster = Cluster([link()])
+    cluster.run(0.5)
+    cluster.inject("disk_slow", "b", for_s=1, value=1500)
+    order = cluster.app("a").order("b", key(50))
+    cluster.run(0.5)
+    cluster.inject("pause_app", "a", for_s=3)
+    cluster.inject("disconnect", "a", for_s=0)  # so the refusal at 1 s goes nowhere
+    run_to_end(cluster, order)
+    assert order.chance is None
+    assert order.declined.reason == "link_down"
+    audited(cluster)

@@ -100,7 +100,8 @@ class Readers:
         record, replica, connection = order.record, self._end.replica, reader.connection
         if record.opened > replica.safe_stamp:
             return False
-        if record.receiver_bases is None:
+        given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
+        if record.receiver_bases is None or given_up:  # the client may have missed that refusal
             if record.failure and replica.is_safe(order):
                 self._refuse(order, connection, record.failure, now)
             return False
