@@ -35,8 +35,11 @@ WATCH_EVERY_NS = (MS // 2, 10 * MS)
 PROGRESS_EVERY_S = 0.1
 MAX_NAMED = 3
 LATENESS_STEP_NS = 50 * US
-YOUNG_COLLECTIONS_ONLY = (250, 1, 1 << 30)
-"""A full garbage collection would stop every application here for many milliseconds."""
+MAX_AHEAD_NS = 120 * US
+AHEAD_STEP_NS = 2 * US
+"""Waking up and preparing a release take time, so they start about that long before it is due."""
+OBJECTS_PER_COLLECTION = 400
+"""Only young ones, between turns: a full collection would stop every application here."""
 
 
 class Assignment(Struct, frozen=True):
@@ -90,7 +93,7 @@ async def _serve(assignment: Assignment, pipe: Pipe, recorder: Recorder) -> None
     loop.add_reader(pipe.fileno(), lambda: commands.put_nowait(pipe.recv()))
     gc.collect()
     gc.freeze()
-    gc.set_threshold(*YOUNG_COLLECTIONS_ONLY)
+    gc.disable()
     while True:
         if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
             pipe.send(generator.progress())
@@ -121,7 +124,7 @@ class _Application:
         )
 
     def _handle(self, event: Event) -> None:
-        if isinstance(event, Rejected):
+        if type(event) is Rejected:
             sys.exit(f"{self.connection.session.credential} was rejected: {event.error}")
         self.player.handle(event)
         if self.player.wake_at < self.alarm_at:
@@ -139,6 +142,7 @@ class _Generator:
         self._begun = False
         self._releases: list[tuple[int, int, _Application]] = []
         self._release_late: Counter[int] = Counter()
+        self._ahead_ns = 0
         self._stalls = self._longest_stall_ns = 0
         margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
@@ -197,8 +201,8 @@ class _Generator:
         at = application.alarm_at = application.player.wake_at
         if at < NEVER:
             heapq.heappush(self._releases, (at, id(application), application))
-            if at < self._timer_at:
-                self._set_timer(at)
+            if at - self._ahead_ns < self._timer_at:
+                self._set_timer(at - self._ahead_ns)
 
     def _wake(self) -> None:
         now, due, releases = linux.now_ns(), self._due, self._releases
@@ -206,11 +210,10 @@ class _Generator:
             self._recorder.write(Frozen(self._timer_at, "*", "*", now))
             self._stalls += 1
             self._longest_stall_ns = max(self._longest_stall_ns, now - self._timer_at)
-        while releases and releases[0][0] <= now:
+        while releases and releases[0][0] - self._ahead_ns <= now:
             at, _, application = heapq.heappop(releases)
             if at == application.alarm_at:
-                application.player.advance()
-                application.connection.flush()
+                self._release(application, max(at, now))
                 self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
         while due and due[-1][0] <= now:
@@ -219,8 +222,21 @@ class _Generator:
             application.player.submit(row, order)
             application.connection.flush()
         next_order = due[-1][0] if due else NEVER
-        next_release = releases[0][0] if releases else NEVER
+        next_release = releases[0][0] - self._ahead_ns if releases else NEVER
         self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
+        if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
+            gc.collect(1)
+
+    def _release(self, application: _Application, at: int) -> None:
+        """Never early. One release in four is ready before its time, and waits for it."""
+        application.player.release_until(at)
+        if linux.now_ns() < at:
+            self._ahead_ns = max(self._ahead_ns - 3 * AHEAD_STEP_NS, 0)
+            while linux.now_ns() < at:
+                pass
+        elif self._ahead_ns < MAX_AHEAD_NS:
+            self._ahead_ns += AHEAD_STEP_NS
+        application.connection.flush()
 
     def _set_timer(self, at: int) -> None:
         self._timer_at = at

@@ -83,10 +83,14 @@ class Player:
 
     def advance(self) -> None:
         """Release the qubits that have been held for long enough."""
-        now, holds = self._clock(), self._holds
-        while holds and holds[0][0] <= now:
+        self.release_until(self._clock())
+
+    def release_until(self, at: int) -> None:
+        """As `advance` at that time. A host that calls it sooner must not write until then."""
+        holds = self._holds
+        while holds and holds[0][0] <= at:
             _, name, pair_ids = heapq.heappop(holds)
-            self._release(name, pair_ids, now)
+            self._release(name, pair_ids, at)
         self.wake_at = holds[0][0] if holds else NEVER
 
     def cancel_open(self) -> None:
@@ -96,19 +100,17 @@ class Player:
             self._session.cancel(order, now)
 
     def handle(self, event: events.Event) -> None:
-        if isinstance(event, events.OrderEvent):
+        if type(event) is events.PairsReady:
+            while self._session.take(event.order, self._clock()):
+                pass
+        elif type(event) is events.PairsReported:
+            self._keep(event.order, event.block)
+        elif isinstance(event, events.OrderEvent):
             self._handle_order_event(event, event.order)
         elif isinstance(event, events.Answered) and event.ref == self._accept_ref:
             self.accepting = isinstance(event.answer, wire.Ok)
 
     def _handle_order_event(self, event: events.OrderEvent, order: LiveOrder) -> None:
-        if isinstance(event, events.PairsReady):
-            while self._session.take(order, self._clock()):
-                pass
-            return
-        if isinstance(event, events.PairsReported):
-            self._keep(order, event.block)
-            return
         about = self._about(order.name, self._clock())
         match event:
             case events.OrderAcknowledged():
@@ -155,9 +157,9 @@ class Player:
             self._record(records.Cursor(*about, block.end))
             self._session.acknowledge(order, block.end, self._clock())
 
-    def _release(self, name: str, pair_ids: list[str], now: int) -> None:
-        self._session.release(pair_ids, now)
-        self._record(records.Released(*self._about(name, now), len(pair_ids)))
+    def _release(self, name: str, pair_ids: list[str], at: int) -> None:
+        self._session.release(pair_ids, self._clock())
+        self._record(records.Released(*self._about(name, at), len(pair_ids)))
 
     def _hold(self, order: LiveOrder) -> None:
         self._open[order.name] = order

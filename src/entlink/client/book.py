@@ -20,10 +20,11 @@ class OrderBook:
         self.open: dict[str, Order] = {}
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
-        self._to_repeat: deque[Order] = deque()
+        self.to_repeat: deque[Order] = deque()
         self._repeating: set[str] = set()
         self._timers: list[tuple[int, int, Order]] = []
         self._timers_set = 0
+        self._changed: dict[Order, None] = {}  # their timers are set when next asked for
 
     def find(self, name: str) -> Order | None:
         return self.open.get(name) or self.unrecorded.get(name) or self.finished.get(name)
@@ -38,30 +39,34 @@ class OrderBook:
         if self.open.get(order.name) is order:
             del self.open[order.name]
         order.scheduled_at = NEVER
+        self._changed.pop(order, None)
 
     def review(self, order: Order) -> None:
         """Call after anything that may have changed the order."""
         if order.is_over:
             self._file(order)
-        elif (wake_at := order.wake_at) != order.scheduled_at:
-            order.scheduled_at = wake_at
-            if wake_at < NEVER:
-                self._set_timer(wake_at, order)
+        else:
+            self._changed[order] = None
 
     def restart_verdicts(self) -> None:
-        self._to_repeat = deque(self.unrecorded.values())
+        self.to_repeat = deque(self.unrecorded.values())
         self._repeating.clear()
 
     def verdicts_to_repeat(self) -> Iterator[Order]:
         """The next few since `restart_verdicts`, as earlier ones are recorded."""
-        while self._to_repeat and len(self._repeating) < MAX_REPEATING:
-            order = self._to_repeat.popleft()
+        while self.to_repeat and len(self._repeating) < MAX_REPEATING:
+            order = self.to_repeat.popleft()
             if order.name in self.unrecorded:
                 self._repeating.add(order.name)
                 yield order
 
     @property
     def wake_at(self) -> int:
+        if self._changed:
+            for order in self._changed:
+                if (wake_at := order.wake_at) != order.scheduled_at:
+                    self._set_timer(wake_at, order)
+            self._changed.clear()
         timers = self._timers
         while timers and timers[0][0] != timers[0][2].scheduled_at:
             heapq.heappop(timers)
@@ -74,6 +79,9 @@ class OrderBook:
             yield order
 
     def _set_timer(self, wake_at: int, order: Order) -> None:
+        order.scheduled_at = wake_at
+        if wake_at == NEVER:
+            return
         if len(self._timers) > 4 * len(self.open) + 64:
             live = {t[2].name: t for t in self._timers if t[0] == t[2].scheduled_at}
             self._timers = sorted(live.values())

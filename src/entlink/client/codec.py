@@ -9,6 +9,9 @@ from entlink.wire import client_messages as wire
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
 
+_WITH_BASES = (wire.Order, wire.Accept)
+_WITH_TERMS = (wire.Order, wire.GetQuote)
+
 
 def _plain_number(value: Any) -> Any:
     if hasattr(value, "item"):  # a NumPy scalar
@@ -30,9 +33,9 @@ def check(request: wire.Request) -> None:
         raise InvalidRequest(str(error).replace("$.", "")) from None
     if len(line) + 32 > wire.MAX_REQUEST_BYTES:  # `now` may be longer when it is repeated
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
-    if isinstance(request, wire.Order | wire.Accept) and any(b.weight <= 0 for b in request.bases):
+    if isinstance(request, _WITH_BASES) and any(b.weight <= 0 for b in request.bases):
         raise InvalidRequest("the weight of a basis must be above 0")
-    if isinstance(request, wire.Order | wire.GetQuote):
+    if isinstance(request, _WITH_TERMS):
         terms = request.terms
         if terms.mode == "measure" and (terms.together or terms.hold_ms):
             raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
@@ -45,15 +48,19 @@ class LineReader:
         self._partial = bytearray()
 
     def feed(self, data: bytes) -> list[wire.Event]:
+        whole = not self._partial and data[-1:] == b"\n"
+        try:
+            return _decode_events(data if whole else self._completed_by(data))
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise ProtocolError(f"the node sent a line that is not understood: {error}") from None
+
+    def _completed_by(self, data: bytes) -> bytearray:
         end = data.rfind(b"\n") + 1
         if not end:
             self._partial += data
             if len(self._partial) > MAX_EVENT_BYTES:
                 raise ProtocolError(f"the node sent a line of over {MAX_EVENT_BYTES} bytes")
-            return []
-        lines = self._partial + data[:end] if self._partial else data[:end]
+            return bytearray()
+        lines = self._partial + data[:end]
         self._partial[:] = data[end:]
-        try:
-            return _decode_events(lines)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise ProtocolError(f"the node sent a line that is not understood: {error}") from None
+        return lines

@@ -6,8 +6,9 @@ import ipaddress
 import secrets
 import socket
 import ssl
+import threading
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, suppress
 from weakref import WeakValueDictionary
 
 from entlink.client.clock import clock_name, now_ns
@@ -49,7 +50,7 @@ class Connection(asyncio.Protocol):
             credential = Credential.load(credential)
         self.session = Session(credential, secrets.token_hex(8), clock_name())
         self._on_event = on_event
-        self._lock = lock or nullcontext()
+        self._lock = lock or threading.RLock()
         self._tls = _tls_context(credential.ca)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
@@ -113,15 +114,14 @@ class Connection(asyncio.Protocol):
                     self._on_event(event)
                 except Exception:
                     logger.exception("the event callback failed on %s", type(event).__name__)
-            data = session.data_to_send()
+            data, transport = session.data_to_send(), self._transport
+            if data and transport and not transport.is_closing():
+                transport.write(data)
+                if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+                    transport.abort()
             if (wake_at := session.wake_at) != self._timer_at:
                 self._set_timer(wake_at)
         self._flush_due = False
-        transport = self._transport
-        if data and transport and not transport.is_closing():
-            transport.write(data)
-            if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-                transport.abort()
         while self._waiters:
             waiter = self._waiters.pop()
             if not waiter.done():

@@ -160,16 +160,20 @@ class Order:
         self.expire(now)
         if self._unread:
             return self._unread.pop(0)
-        if self._request or not self.stream.has_waiting:
+        stream = self.stream
+        if self._request or not stream.waiting:
             return None
-        acknowledged = self.stream.acknowledged
-        block = self.stream.deliver(now)
-        if self._keeps and 0 < self.terms.hold_ns <= SHORT_HOLD_NS:
-            self._release_by = now + self.terms.hold_ns + RELEASE_SLACK_NS
+        acknowledged = stream.acknowledged
+        block = stream.deliver(now)
+        terms = stream.terms
+        if terms and terms.mode == "keep" and 0 < (hold_ns := terms.hold_ns) <= SHORT_HOLD_NS:
+            self._release_by = now + hold_ns + RELEASE_SLACK_NS
         self._out.events.append(events.PairsReported(now, self, block))
         self._send_ack(acknowledged, now)
-        self._report_losses(now)
-        self._fulfil_if_complete(now)
+        if stream.waiting:
+            self._report_losses(now)
+        if self._complete_through is not None:
+            self._fulfil_if_complete(now)
         return block
 
     def acknowledge(self, through: int, now: int) -> None:
@@ -205,7 +209,8 @@ class Order:
         """Comes before every input, so that a client that was paused acts on nothing stale."""
         if now > self._deadline:
             self._time_out(now)
-        self._report_losses(now)
+        if now >= self.stream.expires_at or self.outcome:
+            self._report_losses(now)
 
     def advance(self, now: int) -> None:
         if now >= self._fail_at:
@@ -251,7 +256,8 @@ class Order:
         arrival = self.stream.add(pairs)
         if arrival == "new":
             self._announce_pairs(now)
-            self._end_if_caught_up(now)
+            if self._ending:
+                self._end_if_caught_up(now)
         elif arrival == "repeated":
             self._release_by = 0
             self._send_ack(pairs.position, now)  # the node has forgotten the last one
@@ -316,18 +322,18 @@ class Order:
     # Pairs
 
     def _announce_pairs(self, now: int) -> None:
-        self._report_losses(now)
-        if self.stream.has_waiting and not self._request:
+        self.expire(now)
+        if self.stream.waiting and not self._request:
             self._out.events.append(events.PairsReady(now, self))
 
     def _report_losses(self, now: int, *, barred: bool = False) -> None:
         """Report the pairs at the head of the line that can no longer be handed over."""
         stream = self.stream
-        if not stream.has_waiting or (self._request and not self.outcome):
+        if not stream.waiting or (self._request and not self.outcome):
             return
         barred |= self.outcome is not None and (self._keeps or self._request is not None)
         reported, acknowledged = stream.reported, stream.acknowledged
-        while stream.has_waiting and (barred or now >= stream.expires_at):
+        while stream.waiting and (barred or now >= stream.expires_at):
             block = stream.lose(now)
             self._unread.append(block)
             self._out.events.append(events.PairsReported(now, self, block))
@@ -341,8 +347,9 @@ class Order:
         stream = self.stream
         if stream.acknowledged > known_through:
             self.acked_at = now
-            ack = wire.Ack(self.name, stream.acknowledged, stream.saved_lost, now=now)
-            unawaited = self._release_by > now and not ack.lost
+            lost = stream.saved_lost
+            ack = wire.Ack(self.name, stream.acknowledged, lost, now=now)
+            unawaited = self._release_by > now and not lost
             completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
             self._out.send(ack, self._release_by if unawaited and not completes else 0)
 

@@ -31,6 +31,11 @@ class Outbox:
             self._lines.append(encode(request))
             self.due_at = min(self.due_at, by)
 
+    def send_first(self, request: wire.Request) -> None:
+        """At once, and ahead of any lines that are only waiting for company."""
+        self._lines.insert(0 if self.due_at else len(self._lines), encode(request))
+        self.due_at = 0
+
     def advance(self, now: int) -> None:
         if now >= self.due_at:
             self.due_at = 0

@@ -46,6 +46,10 @@ Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.Operate | wire.GetLinks
     | wire.Inspect | wire.Drain
 )  # fmt: skip
+_NEWS_OF_AN_ORDER = {
+    wire.Acknowledged, wire.Refused, wire.StoredPairs, wire.MeasuredPairs, wire.LostPairs,
+    wire.Void, wire.Complete, wire.Ended, wire.Recorded,
+}  # fmt: skip
 
 
 def error_for(error: wire.Error) -> EntlinkError:
@@ -114,8 +118,12 @@ class Session:
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
         for message in self._reader.feed(data):
-            self._receive(message, now)
-        self._repeat_verdicts(now)
+            if type(message) in _NEWS_OF_AN_ORDER:
+                self._route(message.order, message, now)  # type: ignore[union-attr]
+            else:
+                self._receive(message, now)
+        if self._orders.to_repeat:
+            self._repeat_verdicts(now)
 
     def advance(self, now: int) -> None:
         self._out.advance(now)
@@ -125,7 +133,8 @@ class Session:
 
     @property
     def wake_at(self) -> int:
-        return min(self._orders.wake_at, self._out.due_at or NEVER)
+        orders_at, lines_at = self._orders.wake_at, self._out.due_at
+        return lines_at if 0 < lines_at < orders_at else orders_at
 
     def data_to_send(self) -> bytes:
         return self._out.drain()
@@ -170,7 +179,7 @@ class Session:
         name = self.name_of(id)
         if (earlier := self._orders.find(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
-        order = self._open(name, peer)
+        order = self._open(name, peer, is_requester=True)
         order.place(request, now)
         self._orders.review(order)
         return order
@@ -182,7 +191,8 @@ class Session:
         check(wire.Resume(*place, deadline=cursor.deadline, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
-        order = self._open(cursor.order, cursor.peer)
+        own = cursor.order.startswith(self.name_of(""))
+        order = self._open(cursor.order, cursor.peer, is_requester=own)
         order.resume_from(cursor, now)
         return order
 
@@ -214,7 +224,7 @@ class Session:
             self._releases.extend(pairs)
             return
         for start in range(0, len(pairs), RELEASES_PER_LINE):
-            self._out.send(wire.Release(pairs[start : start + RELEASES_PER_LINE], now=now))
+            self._out.send_first(wire.Release(pairs[start : start + RELEASES_PER_LINE], now=now))
 
     def cancel(self, order: Order, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
@@ -264,10 +274,10 @@ class Session:
 
     def _receive(self, message: wire.Event, now: int) -> None:
         match message:
-            case wire.Ping():
-                self._out.send(wire.Pong(now=now))
             case wire.Incoming():
                 self._receive_incoming(message, now)
+            case wire.Ping():
+                self._out.send(wire.Pong(now=now))
             case wire.Welcome():
                 self._receive_welcome(message, now)
             case wire.Error(ref=None):
@@ -279,8 +289,6 @@ class Session:
                 | wire.Links() | wire.Report()
             ):  # fmt: skip
                 self._receive_answer(message, now)
-            case _:
-                self._route(message.order, message, now)
 
     def _route(self, name: str, message: wire.Event, now: int) -> None:
         order = self._orders.find(name)
@@ -333,11 +341,10 @@ class Session:
 
     # Shared steps
 
-    def _open(self, name: str, peer: str) -> Order:
+    def _open(self, name: str, peer: str, *, is_requester: bool) -> Order:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        own = name.startswith(self.name_of(""))
-        order = Order(name, peer, own, self._out, self._clock)
+        order = Order(name, peer, is_requester, self._out, self._clock)
         self._orders.add(order)
         return order
 

@@ -41,8 +41,8 @@ class Cursor(Struct, frozen=True):
 
 class PairStream:
     __slots__ = (
-        "_at_requester", "_last_pair", "_waiting", "acknowledged", "bases", "lost", "reported",
-        "seen", "terms",
+        "_at_requester", "_last_pair", "acknowledged", "bases", "expires_at", "lost", "reported",
+        "seen", "terms", "waiting",
     )  # fmt: skip
 
     def __init__(self, at_requester: bool) -> None:
@@ -50,21 +50,11 @@ class PairStream:
         self.bases: tuple[Basis, ...] = ()
         self.seen = self.reported = self.acknowledged = 0
         self.lost: Runs = ()
-        self._last_pair = ""
-        self._at_requester = at_requester
-        self._waiting: list[Pairs] = []  # bounded by the node's window
-
-    @property
-    def has_waiting(self) -> bool:
-        return bool(self._waiting)
-
-    @property
-    def expires_at(self) -> int:
+        self.waiting: list[Pairs] = []  # bounded by the node's window
+        self.expires_at = NEVER
         """When the next pairs in line can no longer be handed over."""
-        head = self._waiting[0] if self._waiting else None
-        if isinstance(head, wire.StoredPairs):
-            return head.deliver_by
-        return 0 if isinstance(head, wire.LostPairs) else NEVER
+        self._last_pair = ("", 0)  # as prefix and number, which sort as its ID does
+        self._at_requester = at_requester
 
     @property
     def saved_lost(self) -> Runs:
@@ -74,21 +64,23 @@ class PairStream:
     def skip_to(self, position: int, lost: Runs) -> None:
         """An earlier client of this application has dealt with the pairs before `position`."""
         if position > self.seen:
-            self._waiting.clear()
+            self.waiting.clear()
+            self.expires_at = NEVER
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
 
     def starts_over(self, pairs: Pairs) -> bool:
         """Whether these are of a later order with the same name: pair IDs only increase."""
         old_place = pairs.position < max(self.seen, 1)
-        return old_place and pair_id(pairs.prefix, pairs.seqs[0]) > self._last_pair
+        return old_place and (pairs.prefix, pairs.seqs[0]) > self._last_pair
 
     def add(self, pairs: Pairs) -> Arrival:
         """Queue those of `pairs` that have not been seen."""
         columns = _COLUMNS[type(pairs)]
         count = len(pairs.seqs)
-        if any(len(getattr(pairs, column)) != count for column in columns):
-            raise ProtocolError(f"the node sent columns of unequal length for {pairs.order}")
+        for column in columns:
+            if len(getattr(pairs, column)) != count:
+                raise ProtocolError(f"the node sent columns of unequal length for {pairs.order}")
         repeated = self.seen - pairs.position
         if repeated < 0:
             return "early"
@@ -99,13 +91,15 @@ class PairStream:
             for column in columns:
                 del getattr(pairs, column)[:repeated]
         self.seen += count - repeated
-        self._last_pair = pair_id(pairs.prefix, pairs.seqs[-1])
-        self._waiting.append(pairs)
+        self._last_pair = pairs.prefix, pairs.seqs[-1]
+        if not self.waiting:
+            self.expires_at = _expiry(pairs)
+        self.waiting.append(pairs)
         return "new"
 
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
-        pairs = self._waiting.pop(0)
+        pairs = self.waiting.pop(0)
         head = self._report(pairs, now, lost=False)
         if isinstance(pairs, wire.MeasuredPairs):
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes)
@@ -114,12 +108,15 @@ class PairStream:
         # `deliver_by` promises the minimum, and a pair's age may show more.
         floor = self.terms.min_fidelity if self.terms else 0.0
         fresh, decay_ms, slow = pairs.fidelity, pairs.decay_ms, 1 + MAX_DRIFT
-        bounds = [werner_fidelity(fresh, decay_ms, max(now - t, 0) * slow) for t in pairs.born]
-        return StoredBlock(*head, [max(bound, floor) for bound in bounds])
+        bounds = []
+        for born in pairs.born:
+            bound = werner_fidelity(fresh, decay_ms, (now - born) * slow if now > born else 0)
+            bounds.append(bound if bound > floor else floor)
+        return StoredBlock(*head, bounds)
 
     def lose(self, now: int) -> Block:
         """Give up the next pairs in line."""
-        pairs = self._waiting.pop(0)
+        pairs = self.waiting.pop(0)
         first, last = (pair_id(pairs.prefix, pairs.seqs[i]) for i in (0, -1))
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
         head = self._report(pairs, now, lost=True)
@@ -140,5 +137,12 @@ class PairStream:
         self, pairs: Pairs, now: int, *, lost: bool
     ) -> tuple[str, int, str, list[int], list[int], int, bool, bool]:
         self.reported = pairs.position + len(pairs.seqs)
+        self.expires_at = _expiry(self.waiting[0]) if self.waiting else NEVER
         where = pairs.order, pairs.position, pairs.prefix
         return *where, pairs.seqs, pairs.bells, now, lost, self._at_requester
+
+
+def _expiry(pairs: Pairs) -> int:
+    if type(pairs) is wire.StoredPairs:
+        return pairs.deliver_by
+    return 0 if type(pairs) is wire.LostPairs else NEVER
