@@ -30,21 +30,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", type=Path, metavar="FOLDER", help="the scenario")
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="for the results")
     add_settings(parser)
-    parser.add_argument(
-        "--virtual", action="store_true", help="run in one process, on a virtual clock"
-    )
+    parser.add_argument("--virtual", action="store_true", help="run on a virtual clock")
     parser.add_argument(
         "--parts",
         type=int,
-        default=1,
         metavar="N",
-        help="with --virtual: deal the links out to this many processes (default: 1)",
+        help="with --virtual: replay the links in N separate parts (default: by their number)",
     )
 
 
 def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
-    if args.parts < 1 or (args.parts > 1 and not args.virtual):
+    if args.parts is not None and (args.parts < 1 or (args.parts > 1 and not args.virtual)):
         raise CommandError("--parts must be 1 or more, and needs --virtual")
     if args.virtual and settings.retention_s != DEFAULT_RETENTION_S:
         raise CommandError("--retention applies only to real processes")
@@ -115,7 +112,7 @@ def print_summary(figures: Figures, outputs: Outputs) -> int:
 
 
 def _replay_virtually(
-    scenario: Scenario, outputs: Outputs, settings: Settings, parts: int
+    scenario: Scenario, outputs: Outputs, settings: Settings, parts: int | None
 ) -> Usage:
     from entlink.virtual.parts import replay_in_parts
 

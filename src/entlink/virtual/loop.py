@@ -53,3 +53,6 @@ class Clock(NamedTuple):
         if reading >= NEVER:
             return NEVER
         return -((self.origin - reading) * _BILLION // (_BILLION + self.drift_ppb))
+
+
+TRUE_CLOCK = Clock()

@@ -1,18 +1,27 @@
-"""Replays a scenario on several cores, by dealing out its links.
+"""Replays a scenario in parts, as many at a time as there are cores."""
 
-Links meet only in their nodes. So what is lost is that a node's links in different parts no longer
-share its syncs, or wait for each other's.
-"""
-
+import gc
 import multiprocessing
+import os
 import signal
 import tempfile
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from multiprocessing.connection import Connection as Pipe
+from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
+from entlink.bench.errors import BenchError
 from entlink.bench.recording import join
+from entlink.runtime import linux
 from entlink.scenario import Scenario
 from entlink.virtual.replay import HISTORY, TRUTH, Progress, replay
+from entlink.virtual.split import split
 from entlink.wire.client_messages import Report
+
+Job = Callable[[Progress], list[Report]]
 
 
 def replay_in_parts(
@@ -22,28 +31,79 @@ def replay_in_parts(
     drain_s: float,
     policy: str,
     progress: Progress | None,
-    parts: int,
+    parts: int | None = None,
 ) -> list[Report]:
-    """As `replay`. The same seed and number of parts give the same history."""
-    shares = [scenario.links[part::parts] for part in range(min(parts, len(scenario.links)))]
+    """As `replay`. The same seed and `parts` give the same history, with any number of cores."""
+    shares = split(scenario, parts)
     if len(shares) == 1:
         return replay(scenario, out, seed, drain_s, policy, progress)
     out.mkdir(parents=True, exist_ok=True)
-    ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
-    with (
-        tempfile.TemporaryDirectory(dir=out) as scratch,
-        multiprocessing.Pool(len(shares) - 1, signal.signal, ignore_interrupt) as pool,
-    ):
+    with tempfile.TemporaryDirectory(prefix="running-", dir=out) as scratch:
         folders = [Path(scratch, str(part)) for part in range(len(shares))]
-        others = [
-            pool.apply_async(replay, (scenario, folder, seed, drain_s, policy, None, share))
-            for folder, share in zip(folders[1:], shares[1:], strict=True)
+        jobs = [
+            partial(replay, scenario, folder, seed, drain_s, policy, only=share)
+            for folder, share in zip(folders, shares, strict=True)
         ]
-        reports = replay(scenario, folders[0], seed, drain_s, policy, progress, shares[0])
-        reports += (report for other in others for report in other.get())
+        reports = _run_all(jobs, progress)
         for name in (HISTORY, TRUTH):
             join([folder / name for folder in folders], out / name)
     return _one_for_each_node(reports)
+
+
+def _run_all(jobs: Sequence[Job], progress: Progress | None) -> list[Report]:
+    """Each in a process of its own. `progress` is told the mean of their times."""
+    coming, cores = deque(enumerate(jobs)), len(os.sched_getaffinity(0))
+    running: dict[Pipe, tuple[int, BaseProcess]] = {}
+    times_s = [0.0] * len(jobs)
+    reports: list[list[Report]] = [[] for _ in jobs]
+    try:
+        while coming or running:
+            while coming and len(running) < cores:
+                number, job = coming.popleft()
+                pipe, process = _start(job)
+                running[pipe] = number, process
+            ready = wait(list(running))
+            for pipe in [pipe for pipe in running if pipe in ready]:
+                number, process = running[pipe]
+                try:
+                    news = pipe.recv()
+                except (EOFError, OSError):
+                    process.join()
+                    status = process.exitcode
+                    raise BenchError(f"a part of the replay failed with status {status}") from None
+                if isinstance(news, float):
+                    times_s[number] = news
+                else:
+                    reports[number] = news
+                    _end(pipe, running.pop(pipe)[1])
+            if progress:
+                progress(sum(times_s) / len(jobs))
+    finally:
+        for pipe, (_, process) in running.items():
+            _end(pipe, process)
+    return [report for of_part in reports for report in of_part]
+
+
+def _start(job: Job) -> tuple[Pipe, BaseProcess]:
+    context = multiprocessing.get_context("fork")
+    ours, theirs = context.Pipe(duplex=False)
+    with theirs:
+        process = context.Process(target=_work, args=(job, theirs, os.getpid()))
+        process.start()
+    return ours, process
+
+
+def _work(job: Job, pipe: Pipe, parent: int) -> None:
+    linux.die_with_parent(parent)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    gc.freeze()
+    pipe.send(job(lambda now_s: pipe.send(float(now_s))))
+
+
+def _end(pipe: Pipe, process: BaseProcess) -> None:
+    process.kill()
+    process.join()
+    pipe.close()
 
 
 def _one_for_each_node(reports: list[Report]) -> list[Report]:

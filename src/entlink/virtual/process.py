@@ -10,7 +10,7 @@ from typing import Any
 from entlink.model.time import NEVER, SECOND
 from entlink.node.strain import CpuUse
 from entlink.virtual.cpus import Cpus
-from entlink.virtual.loop import Clock, Loop
+from entlink.virtual.loop import TRUE_CLOCK, Clock, Loop
 from entlink.virtual.network import Network
 from entlink.virtual.timing import Timing
 from entlink.wire.datagram import Datagram
@@ -78,7 +78,7 @@ class Process(ABC):
 
     def now(self) -> int:
         """What its own clock reads."""
-        return self.clock.reading(self.loop.now)
+        return self.loop.now if self.clock is TRUE_CLOCK else self.clock.reading(self.loop.now)
 
     def cpu_use(self) -> CpuUse:
         per_node = self.cpus.per_node if self.cpus else 0
@@ -87,7 +87,7 @@ class Process(ABC):
     def new_clock(self) -> Clock:
         limit_ppb = round(self.timing.max_drift_ppm * 1000)
         if not limit_ppb:
-            return Clock()
+            return TRUE_CLOCK
         drift_ppb = self.rng.choice(
             (-limit_ppb, limit_ppb, self.rng.randint(-limit_ppb, limit_ppb))
         )
@@ -144,7 +144,8 @@ class Process(ABC):
         if self.alive:
             self._inbox.append((handler, args))
             self._spins = 0
-            self.nudge()
+            self._turn_wanted = True
+            self._proceed()
 
     def nudge(self) -> None:
         """Give it a turn as soon as it can take one."""
@@ -190,23 +191,21 @@ class Process(ABC):
         if self.loop.trace:
             self.loop.trace(self.name, "")
         while not (self._pauses or self._blocked):
-            if self._turn is None:
+            if (turn := self._turn) is None:
                 if not self._turn_wanted:
                     break
                 self._turn_wanted = False
-                self._turn = self._take_turn()
-            self._continue(self._turn)
+                turn = self._turn = self._take_turn()
+            for step in turn:
+                if isinstance(step, int):
+                    self._blocked = True
+                    self.loop.call_at(self.loop.now + step, self._unblock, self._life)
+                    break
+                if self._traps and self._spring(step):
+                    break
+            else:
+                self._turn = None
         self._in_turn = False
-
-    def _continue(self, turn: Turn) -> None:
-        for step in turn:
-            if isinstance(step, int):
-                self._blocked = True
-                self.loop.call_in(step, self._unblock, self._life)
-                return
-            if self._traps and self._spring(step):
-                return
-        self._turn = None
 
     def _spring(self, step: Step) -> bool:
         for trap in self._traps:
@@ -229,7 +228,8 @@ class Process(ABC):
 
     def _sleep_until(self, reading: int) -> None:
         """Take the next turn when its clock shows `reading`, unless an input comes first."""
-        self._wake_at = wake_at = self.clock.time_of(reading)
+        exact = self.clock is TRUE_CLOCK and reading < NEVER
+        self._wake_at = wake_at = reading if exact else self.clock.time_of(reading)
         if wake_at > self.loop.now:
             self._spins = 0
         elif (spins := self._spins + 1) > MAX_SPINS:

@@ -8,7 +8,7 @@ from entlink.model.time import SECOND
 from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore
-from entlink.virtual.loop import Clock, Loop
+from entlink.virtual.loop import TRUE_CLOCK, Loop
 from entlink.virtual.network import Network
 from entlink.virtual.process import Process, Step, Turn
 from entlink.virtual.timing import Timing
@@ -39,7 +39,7 @@ class StationProcess(Process):
         self._boots = 0
         self._wall_clock_ns = WALL_CLOCK_NS
         self._drift_ppb = self.clock.drift_ppb
-        self.clock = Clock()
+        self.clock = TRUE_CLOCK
         self._darkness = 0
 
     def lose_power(self, wall_clock_error_ns: int) -> None:
