@@ -1,17 +1,21 @@
 """`entlink bench --virtual`: every fault action, and the same bytes from the same seed."""
 
+import multiprocessing
 import os
+import signal
 import subprocess
 import sys
 
 import pytest
 
 from entlink.audit.check import audit_folder
+from entlink.bench.errors import BenchError
 from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario import Fault, Order, Scenario, write_scenario
 from entlink.scenario.actions import ACTIONS
 from entlink.virtual.parts import replay_in_parts
 from entlink.virtual.replay import replay
+from entlink.virtual.split import split
 from tests.support.virtual import link
 
 VALUES = {"rollback": 0.3, "skew": -5000, "delay": 30, "disk_slow": 30}
@@ -72,3 +76,47 @@ def test_a_replay_in_parts_is_one_record_and_repeats(tmp_path):
     assert {report.node: len(report.links) for report in reports} == {"a": 1, "b": 2, "c": 1}
     for name in FILES[:2]:
         assert (tmp_path / "first" / name).read_bytes() == (tmp_path / "again" / name).read_bytes()
+
+
+def test_the_default_split_gives_the_same_bytes_with_any_number_of_cores(tmp_path, monkeypatch):
+    monkeypatch.setattr("entlink.virtual.split.LINKS_PER_PART", 1)
+    played = scenario(fault("kill_app"))
+    played = Scenario([*played.links, link("c", "d"), link("d", "e")], played.orders, played.faults)
+    assert len(split(played)) > 1
+    for cores in (1, 4):
+        monkeypatch.setattr(os, "sched_getaffinity", lambda _, cores=cores: range(cores))
+        told = []
+        replay_in_parts(played, tmp_path / str(cores), 1, 3, DEFAULT_POLICY, told.append)
+        assert told == sorted(told) and told[-1] > played.last_order_s / 4
+    assert audit_folder(tmp_path / "1", played).violations == []
+    for name in FILES[:2]:
+        assert (tmp_path / "1" / name).read_bytes() == (tmp_path / "4" / name).read_bytes()
+
+
+def test_a_split_has_each_link_once_and_leaves_hubs_and_small_networks_whole():
+    ring = [link(f"n{number}", f"n{(number + 1) % 500}") for number in range(500)]
+    spokes = [link("hub", f"n{number}") for number in range(0, 400, 2)]
+    for parts in (None, 3):
+        shares = split(Scenario(ring + spokes), parts)
+        assert sorted(k.name for share in shares for k in share) == sorted(
+            k.name for k in ring + spokes
+        )
+    assert [len(share) for share in shares] == [233, 234, 233]
+    shares = split(Scenario(ring + spokes))
+    assert len(shares) > 5 and any(set(spokes) <= set(share) for share in shares)
+    assert split(Scenario(ring[:100])) == [ring[:100]]
+    assert len(split(Scenario(spokes))) == 1
+
+
+def test_a_part_that_dies_ends_the_replay_and_the_other_parts(tmp_path, monkeypatch):
+    def die_or_hang(*_, only):
+        if only[0].name == "a:b":
+            os.kill(os.getpid(), signal.SIGKILL)
+        signal.pause()
+
+    monkeypatch.setattr("entlink.virtual.parts.replay", die_or_hang)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(2))
+    before = multiprocessing.active_children()
+    with pytest.raises(BenchError, match="status -9"):
+        replay_in_parts(scenario(), tmp_path, 1, 5, DEFAULT_POLICY, None, parts=2)
+    assert multiprocessing.active_children() == before and not any(tmp_path.iterdir())

@@ -163,7 +163,14 @@ class Client(BaseClient):
             self._flush()
 
     def _flush(self) -> None:
-        if self._session and self._connection.needs_flush:
+        """Leave to the client's thread only `on_event`, timers and what cannot be written now."""
+        if not (session := self._session):
+            return
+        while not self._on_event and (event := session.next_event()):
+            self._dispatch(event)
+        if not session.has_events:  # `on_event` hears of a delivery before the node does
+            self._connection.write_from_thread()
+        if self._connection.needs_flush:
             self._in_loop(self._connection.flush)
 
     def _wake(self, subject: object) -> None:

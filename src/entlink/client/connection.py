@@ -33,7 +33,17 @@ SILENT_HOST_S = 5
 _dial_queues = WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore]()
 
 
-class Connection(asyncio.Protocol):
+class _ReadBuffer(threading.local):
+    """Without one, asyncio maps and unmaps 256 KiB of memory for each read. uvloop has its own."""
+
+    def __init__(self) -> None:
+        self.view = memoryview(bytearray(256 * 1024))
+
+
+_read_buffer = _ReadBuffer()
+
+
+class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
     """Create it in a running loop. `on_event` may call the session; others then `flush_soon`.
 
     `lock` is held whenever the loop uses the session, so that other threads can use it too.
@@ -50,10 +60,13 @@ class Connection(asyncio.Protocol):
             credential = Credential.load(credential)
         self.session = Session(credential, secrets.token_hex(8), clock_name())
         self._on_event = on_event
+        self._has_threads = lock is not None
         self._lock = lock or threading.RLock()
         self._tls = _tls_context(credential.ca)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self._side_door: socket.socket | None = None  # the same connection, for other threads
+        self._unwritten = b""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = NEVER
         self._flush_due = False
@@ -97,7 +110,22 @@ class Connection(asyncio.Protocol):
 
     @property
     def needs_flush(self) -> bool:
-        return self.session.has_output or self.session.wake_at < self._timer_at
+        session = self.session
+        return bool(self._unwritten) or session.has_output or session.wake_at < self._timer_at
+
+    def write_from_thread(self) -> None:
+        """Under the lock, write what can be written without waiting for the loop's thread.
+
+        That thread can wait many milliseconds for the interpreter while the application computes.
+        """
+        door, transport = self._side_door, self._transport
+        if not (door and transport) or transport.get_write_buffer_size() or transport.is_closing():
+            return
+        if data := self._unwritten + self.session.data_to_send():
+            try:
+                self._unwritten = data[door.send(data) :]
+            except OSError:  # the transport will wait for room, or report the trouble
+                self._unwritten = data
 
     def flush_soon(self) -> None:
         """Flush once this turn of the loop is over, so that its lines share one write."""
@@ -114,7 +142,8 @@ class Connection(asyncio.Protocol):
                     self._on_event(event)
                 except Exception:
                     logger.exception("the event callback failed on %s", type(event).__name__)
-            data, transport = session.data_to_send(), self._transport
+            data, self._unwritten = self._unwritten + session.data_to_send(), b""
+            transport = self._transport
             if data and transport and not transport.is_closing():
                 transport.write(data)
                 if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
@@ -130,27 +159,37 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport  # type: ignore[assignment]  # uvloop's is no subclass
         self._lost.clear()
-        with suppress(OSError):  # it may be gone already
-            _tune(transport.get_extra_info("socket"))
         with self._lock:
+            with suppress(OSError):  # it may be gone already
+                _tune(sock := transport.get_extra_info("socket"))
+                if self._has_threads and not self._tls:
+                    self._side_door = sock.dup()
             self.session.connection_made(now_ns())
         self.flush()
 
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _read_buffer.view
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(_read_buffer.view[:nbytes].tobytes())
+
     def data_received(self, data: bytes) -> None:
-        try:
-            with self._lock:
+        with self._lock:  # throughout, so that no other thread comes upon these events
+            try:
                 self.session.data_received(data, now_ns())
-        except ProtocolError as error:
-            self._trouble = str(error)
-            logger.warning("%s", error)
-            if self._transport:
-                self._transport.abort()
-        self.flush()
+            except ProtocolError as error:
+                self._trouble = str(error)
+                logger.warning("%s", error)
+                if self._transport:
+                    self._transport.abort()
+            self.flush()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
         self._lost.set()
         with self._lock:
+            if self._side_door:
+                self._side_door.close()
+            self._transport, self._side_door, self._unwritten = None, None, b""
             self.session.connection_lost(now_ns())
         self.flush()
 

@@ -143,6 +143,10 @@ class Session:
         return self._out.events.popleft() if self._out.events else None
 
     @property
+    def has_events(self) -> bool:
+        return bool(self._out.events)
+
+    @property
     def has_output(self) -> bool:
         return bool(self._out)
 
