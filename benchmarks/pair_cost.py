@@ -1,7 +1,9 @@
 """CPU time for a pair on one fast link, through the Python client, with every process counted:
 both nodes, the station with its simulator, and an application at each end.
 
-python benchmarks/pair_cost.py [--seconds S] [--simulaqron PYTHON]   (see simulaqron_pairs.py)
+python benchmarks/pair_cost.py [--seconds S] [--only TEXT] [--simulaqron PYTHON]
+
+simulaqron_pairs.py explains the last. Refused and failed orders are charged to the fulfilled ones.
 """
 
 import argparse
@@ -11,7 +13,7 @@ import os
 import subprocess
 import tempfile
 import time
-from contextlib import suppress
+from collections import Counter
 from pathlib import Path
 
 from entlink import AsyncClient, Refused, Terms
@@ -25,14 +27,16 @@ FAST = Calibration(
 )  # fmt: skip
 """10,000 pairs a second."""
 SHAPES = {
-    "measured, 50,000": Terms("measure", 50_000, 0.9, 10_000),
-    "measured, 1,000": Terms("measure", 1000, 0.9, 1000),
-    "measured, 100": Terms("measure", 100, 0.9, 1000),
-    "measured, 8": Terms("measure", 8, 0.9, 1000),
-    "stored, 1,000 one by one": Terms("keep", 1000, 0.9, 5000, hold_ms=5),
-    "stored, 8 together": Terms("keep", 8, 0.9, 200, together=True, hold_ms=5),
-    "stored, 1": Terms("keep", 1, 0.9, 200, hold_ms=5),
+    "measured, 50,000": (Terms("measure", 50_000, 0.9, 10_000), [1]),
+    "measured, 1,000": (Terms("measure", 1000, 0.9, 1000), [1]),
+    "measured, 100": (Terms("measure", 100, 0.9, 1000), [1, 32]),
+    "measured, 8": (Terms("measure", 8, 0.9, 1000), [1, 32]),
+    "stored, 1,000 one by one": (Terms("keep", 1000, 0.9, 5000, hold_ms=5), [1]),
+    "stored, 8 together": (Terms("keep", 8, 0.9, 200, together=True, hold_ms=5), [1, 8]),
+    "stored, 1": (Terms("keep", 1, 0.9, 200, hold_ms=5), [1, 32]),
 }
+"""Each with the numbers of orders to keep open at once."""
+WARM_UP_S = 1
 
 
 async def use(client: AsyncClient, order) -> bool:
@@ -48,6 +52,7 @@ async def receive(credential: Path, pipe) -> None:
     """Takes every order, and tells its CPU time whenever asked."""
     async with AsyncClient(credential) as client, asyncio.TaskGroup() as tasks:
         await client.accept("*")
+        pipe.send("accepting")
         asyncio.get_running_loop().add_reader(
             pipe, lambda: pipe.recv() or pipe.send(time.process_time())
         )
@@ -59,32 +64,60 @@ def receiver(credential: Path, pipe) -> None:
     asyncio.run(receive(credential, pipe))
 
 
-async def measure(supervisor: Supervisor, pipe, seconds: float) -> None:
-    def cpu_s() -> tuple[float, float]:
-        pipe.send(None)
-        return supervisor.cpu_s(), time.process_time() + pipe.recv()
+async def order_for(client: AsyncClient, terms: Terms, at_once: int, seconds: float) -> Counter:
+    """Keep that many orders open, and count how they end."""
+    ends: Counter[str] = Counter()
+    until_s = time.monotonic() + seconds
 
-    print(f"{'orders, one at a time':26} µs a pair  service  clients   pairs/s  fulfilled")
+    async def back_to_back() -> None:
+        while time.monotonic() < until_s:
+            try:
+                order = await client.create("b", "app", terms)
+            except Refused as refusal:
+                ends["refused"] += 1
+                await asyncio.sleep(min(refusal.quote.retry_after_ms or 100, 100) / 1000)
+            else:
+                ends["fulfilled" if await use(client, order) else "failed"] += 1
+
+    await asyncio.gather(*(back_to_back() for _ in range(at_once)))
+    return ends
+
+
+async def measure(supervisor: Supervisor, pipe, seconds: float, only: str) -> None:
+    def cpu_s() -> list[float]:
+        pipe.send(None)
+        parts = supervisor.cpu_by_part()
+        nodes = parts.pop("a") + parts.pop("b")
+        return [nodes, sum(parts.values()), time.process_time() + pipe.recv()]
+
+    def used_since(before: list[float]) -> list[float]:
+        return [now - then for then, now in zip(before, cpu_s(), strict=True)]
+
     async with AsyncClient(supervisor.layout.credential("a", "app")) as client:
-        for shape, terms in SHAPES.items():
-            before, started_s = cpu_s(), time.monotonic()
-            placed = fulfilled = 0
-            while (took_s := time.monotonic() - started_s) < seconds:
-                placed += 1
-                with suppress(Refused):
-                    fulfilled += await use(client, await client.create("b", "app", terms))
-            pairs = fulfilled * terms.pairs or float("nan")
-            service, clients = ((b - a) / pairs * 1e6 for a, b in zip(before, cpu_s(), strict=True))
-            print(
-                f"{shape:26} {service + clients:9.1f} {service:8.1f} {clients:8.1f} "
-                f"{pairs / took_s:9,.0f}  {fulfilled} of {placed}",
-                flush=True,
-            )
+        await order_for(client, SHAPES["stored, 1"][0], 1, WARM_UP_S)
+        before = cpu_s()
+        await asyncio.sleep(WARM_UP_S)
+        print(f"idle: {sum(used_since(before)) / WARM_UP_S:.4f} cores, which the rows include")
+        print(f"{'orders':26} at once  µs a pair    nodes  station  clients  pairs/s")
+        for shape, (terms, counts) in SHAPES.items():
+            for at_once in counts if only in shape else ():
+                before, started_s = cpu_s(), time.monotonic()
+                ends = await order_for(client, terms, at_once, seconds)
+                pairs = ends["fulfilled"] * terms.pairs or float("nan")
+                costs = [used_s / pairs * 1e6 for used_s in used_since(before)]
+                print(
+                    f"{shape:26} {at_once:7} {sum(costs):10.1f}",
+                    *(f"{cost:8.1f}" for cost in costs),
+                    f"{pairs / (time.monotonic() - started_s):8,.0f} ",
+                    ", ".join(f"{count} {end}" for end, count in ends.items()),
+                    flush=True,
+                )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=5, help="for each shape")
+    parser.add_argument("--seconds", type=float, default=5, help="for each row")
+    parser.add_argument("--only", default="", metavar="TEXT", help="the shapes with this in them")
     parser.add_argument("--simulaqron", type=Path, metavar="PYTHON")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -98,7 +131,8 @@ def main() -> None:
             )
             bob.start()
             try:
-                asyncio.run(measure(supervisor, ours, args.seconds))
+                ours.recv()
+                asyncio.run(measure(supervisor, ours, args.seconds, args.only))
             finally:
                 bob.terminate()
         if args.simulaqron:

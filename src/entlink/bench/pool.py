@@ -22,9 +22,11 @@ from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.scenario import Order, Scenario
 
-HANDOVERS_PER_PROCESS_S = 1000
-"""Keeps a process mostly idle, so that its timers and deliveries seldom queue."""
-SEATS_PER_PROCESS = 800
+HANDOVERS_PER_PROCESS_S = 3000
+"""Keeps a process about half idle. An idler one runs cold, which is both slower and dearer."""
+MOST_HANDOVERS = {"keep": 100, "measure": 4}
+"""Counted for one order. Measured pairs come in batches."""
+SEATS_PER_PROCESS = 2000
 BURST_PER_PROCESS = 16
 """Orders that are due in one millisecond."""
 STOP_TIMEOUT_S = 10
@@ -36,7 +38,7 @@ def deal(scenario: Scenario, nodes: Collection[str], processes: int | None) -> l
     due_by_ms: Counter[int] = Counter()
     for order in scenario.orders:
         due_by_ms[int(order.at_s * 1000)] += order.node in nodes
-        handovers = 1 if order.together else min(order.pairs, 100)
+        handovers = 1 if order.together else min(order.pairs, MOST_HANDOVERS[order.mode])
         for node in (order.node, order.peer):
             if node in nodes:
                 work[node, order.app] += handovers
