@@ -84,6 +84,16 @@ Two more runs of 100,000 fresh seeds came before the release:
 | b7848c3, 5,000,000 (20,000 seeds) | 1 | **open**, 5015264: on a 1-qubit link, an application leaves a pair of a one-by-one order unreleased. Its node reclaims it only on hearing the other end's acknowledgement, which waits for a later datagram, here about 100 ms. 3 of 5 orders failed, where their chances predicted 0.005 |
 
 The wrong wall clock and 2032281 were mended after the release ([lost-time.md](lost-time.md)).
+Then 49,000 seeds from 6,000,000 ran, at commits from 50660dc to 5db07f7, and 7 failed.
+
+| Seeds | Cause |
+|---|---|
+| 6014466 | A `link_down` refusal went into a broken connection. The retry was acknowledged, and failed at once. Mended in 5db07f7. |
+| **open**: 6015267, 6021660, 6028232, 6043881, 6047084, 6048999 | After a spell of syncs of 90 to 240 ms, orders are still refused as `overloaded` 4 s later, as the node has not timed its disk again. |
+
+Another 7,000 seeds had twice the faults, most of them reboots and kills. In two, an order had lost
+its holder and every clock, and was still `running` when the search stopped waiting. That is as
+documented, so the search now waits for a whole deadline again in such a case.
 
 ## Where a check gave way
 
