@@ -42,3 +42,14 @@ def test_one_slow_disk_refuses_tight_orders_until_it_has_recovered(slow_at):
     cluster.run(10)
     assert burst(cluster, deadline_ms=28) == [True] * 3
     audited(cluster)
+
+
+@pytest.mark.parametrize("slow_at", "ab")
+def test_a_link_serves_within_a_second_of_its_disk_recovering(slow_at):
+    cluster = Cluster([FAST])
+    cluster.inject("disk_slow", slow_at, for_s=3, value=100)
+    cluster.app("a").order("b", Terms("keep", 200, 0.5, 60_000))
+    cluster.run(1)
+    cluster.inject("kill", "a", for_s=0)
+    cluster.run(3)
+    assert burst(cluster, deadline_ms=28) == [True] * 3

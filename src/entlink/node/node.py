@@ -73,7 +73,6 @@ class Node:
         self._unsynced: dict[Link, None] = {}
         self._links.configure(config, now)
         self._links.recover()
-        self._follow_disk()
 
     def datagram_received(self, data: bytes, now: int) -> None:
         if found := self._links.by_channel.get(data[CHANNEL_ID]):
@@ -108,8 +107,9 @@ class Node:
         """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now
         links, log, clients = self._links, self._log, self._clients
-        if self._sync_began_at:
-            self._time_sync(now)
+        disk = links.strain.disk
+        if self._sync_began_at or now >= disk.trial_at:
+            self._time_the_disk(now)
         if now >= self._timers_at:
             self._run_timers(now)
         output, settled = Output([], [], []), dict[Link, None]()
@@ -132,8 +132,7 @@ class Node:
         wake_at = min([self._housekeeping_at, *links.wake_at.values()])
         if clients.strangers:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
-        if log.trouble:
-            wake_at = min(wake_at, log.retry_at)
+        wake_at = min(wake_at, log.retry_at if log.trouble else disk.trial_at)
         output.wake_at = self._timers_at = max(wake_at, now)
         return output
 
@@ -178,20 +177,13 @@ class Node:
     def link_states(self) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, self._now) for link in self._links}
 
-    def _time_sync(self, now: int) -> None:
-        disk, was_trial = self._links.strain.disk, self._links.strain.disk.wants_trial
-        disk.add(now - self._sync_began_at)
+    def _time_the_disk(self, now: int) -> None:
+        disk, log = self._links.strain.disk, self._log
+        if self._sync_began_at and disk.add(now - self._sync_began_at, now):
+            self._links.stir_all()
         self._sync_began_at = 0
-        if was_trial:
-            self._follow_disk()
-
-    def _follow_disk(self) -> None:
-        disk = self._links.strain.disk
-        if not disk.wants_trial:
-            if disk.revise_report():
-                self._links.stir_all()
-        elif not self._log.trouble:
-            self._log.append("", _NOTHING, urgent=True)
+        if now >= disk.trial_at and not log.trouble:
+            log.append("", _NOTHING, urgent=True)
 
     def _run_timers(self, now: int) -> None:
         links = self._links
@@ -242,8 +234,6 @@ class Node:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:
                     self._links.stirred[link] = None
-        self._links.strain.disk.review()
-        self._follow_disk()
         self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
 
     def _note_deafness(self, now: int) -> None:
