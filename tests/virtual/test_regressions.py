@@ -249,3 +249,17 @@ def test_a_retry_of_an_order_that_its_node_gave_up_on_is_refused_too():
     assert order.chance is None
     assert order.declined.reason == "link_down"
     audited(cluster)
+
+
+@pytest.mark.parametrize("late", ["a", "b", "ab"])
+def test_a_pair_that_is_lost_does_not_keep_its_qubit_from_the_next_order(late):
+    cluster = Cluster([link(qubits=1, success_prob=1e-2, decay_ms=1e9)], ["slow", "next"])
+    lost = cluster.app("a", "slow").order("b", Terms("keep", 1, 0.9, 30))
+    cluster.run_until(lambda: lost.chance)
+    for node in late:
+        cluster.inject("pause_app", f"{node}/slow", for_s=0.04)
+    cluster.run(0.045)
+    assert run_to_end(cluster, lost) != ["fulfilled"]
+    order = cluster.app("a", "next").order("b", Terms("keep", 1, 0.9, 30))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)

@@ -196,6 +196,8 @@ class Link:
         order = self.end.replica.receive(fact)
         if order and isinstance(fact, records.Committed):
             self.end.take(order, fact.commit, now)
+        elif order and isinstance(fact, records.Acked) and fact.for_good:
+            self.end.memory.waive(order, fact)
 
     def _on_synced(self, synced: peer.Synced, now: int) -> None:
         self.end.replica.synced_there(synced)

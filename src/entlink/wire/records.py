@@ -143,6 +143,8 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
     name: str
     side: int
     cursor: Cursor
+    for_good: bool = False
+    """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
 
 
 class Decided(Struct, frozen=True, array_like=True, tag=10):

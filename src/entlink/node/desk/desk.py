@@ -106,7 +106,7 @@ class Desk:
             return
         match request:
             case client.Ack():
-                link.progress.acknowledge(order, request.through, request.lost)
+                link.progress.acknowledge(order, connection.client, request.through, request.lost)
             case client.Verdict():
                 link.progress.decide(order, connection, request, now)
             case client.Resume():

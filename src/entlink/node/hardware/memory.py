@@ -7,6 +7,7 @@ from functools import partial
 
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import MAX_HOLD_MS
+from entlink.model.runs import Runs
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.alarms import Alarms, Ring
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
@@ -16,7 +17,7 @@ from entlink.node.recent import Recent
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.device_messages import Begin, Done, Measure, Operate, Release, Rotate
-from entlink.wire.records import Commit
+from entlink.wire.records import Acked, Commit
 
 _NO_HALF = -1
 _LAST_REQUEST_NS = 2 * MS
@@ -38,6 +39,7 @@ class Hold:
 
     order: Order
     stamp: int
+    position: int
     end: int
     """The position after its last pair."""
     halves: dict[str, int]
@@ -47,6 +49,13 @@ class Hold:
     reclaim_at: int
     reclaim: Ring
     since: int
+    sent_to: str = ""
+    """The client that may hand its pairs over, once they have been sent to one."""
+    waived_by: tuple[int, ...] = ()
+    """The sides that have lost its pairs for good."""
+
+    def is_among(self, runs: Runs) -> bool:
+        return any(run.position <= self.position < run.end for run in runs)
 
 
 @dataclass(slots=True, eq=False)
@@ -110,27 +119,53 @@ class Memory:
         halves = dict(zip(pairs, commit.attempts, strict=True))
         reclaim = partial(self._reclaim, commit.stamp)
         hold = Hold(
-            order, commit.stamp, commit.end, halves, untouchable_until, reclaim_at, reclaim, now
+            order,
+            commit.stamp,
+            commit.position,
+            commit.end,
+            halves,
+            untouchable_until,
+            reclaim_at,
+            reclaim,
+            now,
         )
         self._alarms[reclaim] = min(reclaim_at, now + hold_ns + _OVERDUE_NS)
         self.holds[commit.stamp] = hold
         self._by_pair.update(dict.fromkeys(pairs, hold))
+
+    def hand_to(self, commit: Commit, client: str) -> None:
+        if hold := self.holds.get(commit.stamp):
+            hold.sent_to = client
 
     def abandon(self, commit: Commit) -> None:
         """The application never got these pairs, so they need not be held past T."""
         if hold := self.holds.get(commit.stamp):
             hold.reclaim_at = self._alarms[hold.reclaim] = hold.untouchable_until
 
-    def limit_holds(self, order: Order, now: int) -> None:
-        """Once both applications have a pair, T protects nobody, and its hold runs from now."""
-        record = order.record
-        taken = rules.acknowledged(record)
-        if not taken or order.cursor.lost or order.far_cursor.lost:
-            return  # a client that was replaced may yet hand over what its successor lost
-        reclaim_at = now + int(record.ticket.terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+    def was_sent_elsewhere(self, commit: Commit, client: str) -> bool:
+        """Whether another client may have these pairs, from this process or an earlier one."""
+        hold = self.holds.get(commit.stamp)
+        return hold is None or hold.sent_to not in ("", client)
+
+    def waive(self, order: Order, acked: Acked) -> None:
         for hold in self.holds.values():
-            if hold.order is order and hold.end <= taken and reclaim_at < hold.reclaim_at:
-                hold.reclaim_at = self._alarms[hold.reclaim] = reclaim_at
+            if hold.order is order and hold.is_among(acked.cursor.lost):
+                hold.waived_by += (acked.side,)
+
+    def limit_holds(self, order: Order, now: int) -> None:
+        """Once neither end can still hand a pair over, T protects nobody."""
+        record = order.record
+        if not (acknowledged := rules.acknowledged(record)):
+            return
+        used_until = now + int(record.ticket.terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+        for hold in self.holds.values():
+            if hold.order is not order or hold.end > acknowledged:
+                continue
+            lost_by = [side for side, c in enumerate(record.cursors) if hold.is_among(c.lost)]
+            if all(side in hold.waived_by for side in lost_by):
+                reclaim_at = now if order.side in lost_by else used_until
+                if reclaim_at < hold.reclaim_at:
+                    hold.reclaim_at = self._alarms[hold.reclaim] = reclaim_at
 
     def drop(self, halves: list[int]) -> None:
         """Free halves that no commit has."""

@@ -39,6 +39,7 @@ def pairs_for(
         connection.ping()  # its clock may have drifted through most of the time that is left
         return None
     del order.hand_over_by[commit.stamp]  # a qubit is handed over once
+    end.memory.hand_to(commit, connection.client)
     calibration, client_clock = end.config.calibration, connection.clock
     born = [client_clock.at_least(end.clock.local_before(at)) for at in commit.attempts[skip:]]
     life_ns = int(calibration.life_ns(order.record.ticket.terms.min_fidelity) * (1 - MAX_DRIFT))

@@ -35,19 +35,26 @@ class Progress:
         self._tally = tally
         self._unrecorded: dict[str, tuple[Connection, Decided]] = {}  # verdicts not yet safe
 
-    def acknowledge(self, order: Order, through: int, lost: tuple[Lost, ...]) -> None:
+    def acknowledge(
+        self, order: Order, client_id: str, through: int, lost: tuple[Lost, ...]
+    ) -> None:
         end, record, old = self._end, order.record, order.cursor
         through = min(through, record.committed)
         if through <= old.through:
             return
         lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
         lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
+        for_good = bool(lost)
         if lost:
             for commit in record.commits:
                 if any(run.position <= commit.position < run.end for run in lost):
+                    for_good &= not end.memory.was_sent_elsewhere(commit, client_id)
                     end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
-        end.replica.publish(Acked(order.name, order.side, Cursor(through, lost)), pace)
+        acked = Acked(order.name, order.side, Cursor(through, lost), for_good)
+        end.replica.publish(acked, pace)
+        if for_good:
+            end.memory.waive(order, acked)
 
     def resume(
         self, order: Order, connection: Connection, request: client.Resume, now: int
@@ -64,7 +71,7 @@ class Progress:
         if stranger and (order.stored or not request.take_over):
             connection.send(status(self._end, order, now))
             return
-        self.acknowledge(order, request.through, request.lost)
+        self.acknowledge(order, connection.client, request.through, request.lost)
         order = self._end.book.open.get(order.name, order)
         self.claims[order.name] = (connection, request)
         if stranger and not record.ended:
