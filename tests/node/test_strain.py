@@ -38,7 +38,7 @@ class Machine:
             self._spend()
             before = passed.total()
             for node in self.nodes:
-                node.disk.add(self.sync_ns)
+                node.disk.add(self.sync_ns, self.now)
                 for app, rate in self.rates.items():
                     if self._random.random() < rate * STEP_NS / SECOND:
                         asked[app] += 1

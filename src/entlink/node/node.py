@@ -68,7 +68,7 @@ class Node:
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._tidying = False  # the next sync is one that nobody is waiting for
         self._timers_at = now
-        self._sync_began_at = 0
+        self._sync_began_at: int | None = None
         self._synced: dict[Link, None] = {}  # since they last settled
         self._unsynced: dict[Link, None] = {}
         self._links.configure(config, now)
@@ -108,7 +108,7 @@ class Node:
         self._now = now
         links, log, clients = self._links, self._log, self._clients
         disk = links.strain.disk
-        if self._sync_began_at or now >= disk.trial_at:
+        if self._sync_began_at is not None or now >= disk.trial_at:
             self._time_the_disk(now)
         if now >= self._timers_at:
             self._run_timers(now)
@@ -143,14 +143,14 @@ class Node:
         self._links.stirred.update(self._unsynced)
         has_work = log.unsynced
         if log.sync(now):
-            self._sync_began_at = now if has_work else 0
+            self._sync_began_at = now if has_work else None
             for link in self._unsynced:
                 link.end.replica.synced_here()
             self._synced.update(self._unsynced)
             self._unsynced.clear()
             if self._tidying and log.wants_checkpoint(now):
                 log.checkpoint(self._links.snapshot(), now)
-                self._sync_began_at = 0
+                self._sync_began_at = None
         if log.trouble != had_trouble:
             self._links.stir_all()
         self._tidying = False
@@ -179,9 +179,9 @@ class Node:
 
     def _time_the_disk(self, now: int) -> None:
         disk, log = self._links.strain.disk, self._log
-        if self._sync_began_at and disk.add(now - self._sync_began_at, now):
+        if self._sync_began_at is not None and disk.add(now - self._sync_began_at, now):
             self._links.stir_all()
-        self._sync_began_at = 0
+        self._sync_began_at = None
         if now >= disk.trial_at and not log.trouble:
             log.append("", _NOTHING, urgent=True)
 
