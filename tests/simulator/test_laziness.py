@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from entlink.audit.records import Born, MeasuredBatch
+from entlink.audit.records import Born, HalvesEnded, MeasuredBatch
 from entlink.model.physics import X, Z
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.wire.device_messages import Outcomes, Release
@@ -95,6 +95,26 @@ def test_a_late_simulator_keeps_true_attempt_times_and_records_how_late_it_was()
     (born,) = rig.records(Born)
     assert born.t < due
     assert born.late_ns == rig.now - due
+
+
+def test_a_command_takes_effect_when_it_arrived_but_the_clock_bounds_do_not_trust_that():
+    rig = Rig()
+    (herald,) = rig.fill(1)
+    rig.run(MS)
+    device, sent = rig.channels["device", 0], []
+    device.send(Release([herald.at], True))
+    device.transmit(rig.now, sent)
+    rig.now += 100 * US
+    rig.midpoint.datagram_received(sent[0][1], rig.now, waited_ns=80 * US)
+    rig.exchange()
+    assert rig.records(HalvesEnded)[-1].t == rig.now - 80 * US
+
+    rig.run(MS)
+    device.probe()
+    device.transmit(rig.now, sent)
+    rig.midpoint.datagram_received(sent[-1][1], rig.now, waited_ns=500 * US)  # a clock jumped
+    rig.exchange()
+    assert device.clock.at_most(rig.now) >= rig.link_now
 
 
 @pytest.mark.parametrize(("success_prob", "most"), [(1e-3, 550), (1, 17 * MAX_BATCH)])

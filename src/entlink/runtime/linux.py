@@ -37,13 +37,14 @@ class TimerFd:
 
     def __init__(self) -> None:
         self.fd = _checked(_libc.timerfd_create(time.CLOCK_BOOTTIME, os.O_CLOEXEC | os.O_NONBLOCK))
-        self._settime = _libc.timerfd_settime
+        self._settime = ctypes.PyDLL(None).timerfd_settime  # Keeps the GIL and spares errno.
 
     def set(self, at: int) -> None:
         # Zero disarms the timer, so the distant past is written as 1.
         at = 0 if at >= NEVER else at if at > 0 else 1
         spec = _ITIMERSPEC.pack(0, 0, at // SECOND, at % SECOND)
-        _checked(self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None))
+        if self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None):
+            raise OSError(f"cannot set a timer to {at}")
 
 
 def pidfd_open(pid: int) -> int:

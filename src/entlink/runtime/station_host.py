@@ -11,17 +11,19 @@ from entlink.runtime.control import PartOptions
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
 from entlink.runtime.files import make_private_directory
+from entlink.runtime.head_start import HeadStart
 from entlink.runtime.keyring import load_keyring, station_configs
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.loop import Loop
 from entlink.runtime.network import load_neighbourhood
-from entlink.runtime.udp import UdpPort
+from entlink.runtime.udp import StampedUdpPort, UdpPort
 from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore, StoreError
 from entlink.simulator.truth import TruthFile
 from entlink.wire.channel import CHANNEL_ID
+from entlink.wire.datagram import Datagram
 
 MAX_ALARMS_PER_LINK = 8
 """An alarm that was moved stays in the heap until it is due, or until there are this many."""
@@ -47,9 +49,11 @@ class StationHost:
         self._by_channel: dict[bytes, _Link] = {}
         self._stirred: dict[_Link, None] = {}
         self._alarms: list[tuple[int, str]] = []
+        self._head_start = HeadStart(now_ns)
         self._darkness = Timeline((), 0)
         self._endpoint, configs = self._read_files()
-        self.udp = UdpPort(loop, listening_address(self._endpoint), self._receive)
+        self._port = StampedUdpPort(loop, listening_address(self._endpoint), self._receive)
+        self.udp: UdpPort = self._port
         self._truth = None
         if options.record_truth:
             make_private_directory(layout.truth(name).parent)
@@ -60,26 +64,23 @@ class StationHost:
         now = now_ns()
         if now >= self._darkness.changes_at:
             self._update_darkness(now)
-        alarms, stirred, udp = self._alarms, self._stirred, self.udp
-        while alarms and alarms[0][0] <= now:
+        for link in self._stirred:
+            now = now_ns()
+            datagrams, wake_at = link.midpoint.advance(now)
+            self._send(link, datagrams, wake_at, now)
+        self._stirred.clear()
+        alarms, horizon = self._alarms, now + self._head_start.ns
+        while alarms and alarms[0][0] <= horizon:
             at, name = heapq.heappop(alarms)
             link = self._links[name]
             if link.wake_at == at:
-                link.wake_at = NEVER
-                stirred[link] = None
-        for link in stirred:
-            now = now_ns()
-            datagrams, wake_at = link.midpoint.advance(now)
-            if datagrams:
-                udp.send(datagrams, now)
-            if wake_at != link.wake_at:
-                link.wake_at = wake_at
-                if wake_at < NEVER:
-                    heapq.heappush(alarms, (wake_at, link.name))
-        stirred.clear()
+                # The link may run ahead of time, so nothing is sent or read until that has come.
+                datagrams, wake_at = link.midpoint.advance(max(at, now_ns()))
+                self._send(link, datagrams, wake_at, self._head_start.wait_for(at))
+        udp = self.udp
         if udp.wake_at <= now:
             udp.send([], now)
-        return min(self._next_alarm(), udp.wake_at, self._darkness.changes_at)
+        return min(self._next_alarm() - self._head_start.ns, udp.wake_at, self._darkness.changes_at)
 
     def reload(self) -> None:
         endpoint, configs = self._read_files()
@@ -101,8 +102,16 @@ class StationHost:
 
     def _receive(self, data: bytes, now: int) -> None:
         if link := self._by_channel.get(data[CHANNEL_ID]):
-            link.midpoint.datagram_received(data, now)
+            link.midpoint.datagram_received(data, now, self._port.waited_ns)
             self._stirred[link] = None
+
+    def _send(self, link: _Link, datagrams: list[Datagram], wake_at: int, now: int) -> None:
+        if datagrams:
+            self.udp.send(datagrams, now)
+        if wake_at != link.wake_at:
+            link.wake_at = wake_at
+            if wake_at < NEVER:
+                heapq.heappush(self._alarms, (wake_at, link.name))
 
     def _next_alarm(self) -> int:
         if len(self._alarms) > MAX_ALARMS_PER_LINK * len(self._links):

@@ -1,10 +1,13 @@
 """A part's one UDP socket."""
 
+import select
 import socket
+import struct
+import time
 from collections.abc import Callable
 
 from entlink.model.config import Address
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.impairment import Impairment
@@ -16,6 +19,13 @@ BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
 MAX_DATAGRAM_BYTES = 2048
 MAX_DATAGRAMS_PER_TURN = 128
+MAX_WAITED_NS = MS
+"""The kernel stamps arrivals with the wall clock, which may jump. This bounds the harm."""
+
+_READS = range(MAX_DATAGRAMS_PER_TURN)
+_SO_TIMESTAMP = 29
+_TIMEVAL = struct.Struct("2l")
+_STAMP_SPACE = socket.CMSG_SPACE(_TIMEVAL.size)
 
 
 class UdpPort:
@@ -25,7 +35,11 @@ class UdpPort:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         bind(self._socket, address)
+        self._read: Callable[[int], bytes] = self._socket.recv
         self._receive = receive
+        readiness = select.poll()
+        readiness.register(self._socket, select.POLLIN)
+        self._poll = readiness.poll
         self.impairment: Impairment | None = None
         self.wake_at = NEVER
         """When to call `send`, if only with nothing, for the sake of delayed datagrams."""
@@ -43,15 +57,35 @@ class UdpPort:
                 pass  # A full buffer or a missing route is loss, which channels repair.
 
     def _drain(self, _events: int) -> None:
-        recv, receive, previous = self._socket.recv, self._receive, None
-        for _ in range(MAX_DATAGRAMS_PER_TURN):
+        read, previous = self._read, None
+        for _ in _READS:
             try:
-                data = recv(MAX_DATAGRAM_BYTES)
+                data = read(MAX_DATAGRAM_BYTES)
             except BlockingIOError:
                 return
             if data != previous:  # Most datagrams come twice in a row.
                 previous = data
-                receive(data, now_ns())
+                self._receive(data, now_ns())
+            if not self._poll(0):  # An exception would cost three times as much.
+                return
+
+
+class StampedUdpPort(UdpPort):
+    """Also knows how long each datagram lay in the socket while the process woke."""
+
+    def __init__(self, loop: Loop, address: Address, receive: Callable[[bytes, int], None]) -> None:
+        super().__init__(loop, address, receive)
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        self._read = self._read_stamped
+        self.waited_ns = 0
+        """For the datagram that is being received; 0 if it seems to be over `MAX_WAITED_NS`."""
+
+    def _read_stamped(self, size: int) -> bytes:
+        data, ((_, _, stamp),), _, _ = self._socket.recvmsg(size, _STAMP_SPACE)
+        seconds, microseconds = _TIMEVAL.unpack(stamp)
+        waited_ns = time.time_ns() - seconds * SECOND - microseconds * US
+        self.waited_ns = waited_ns if 0 <= waited_ns <= MAX_WAITED_NS else 0
+        return data
 
 
 def bind(listener: socket.socket, address: Address) -> None:

@@ -49,8 +49,8 @@ class Device:
             random_bytes=random_bytes,
         )
 
-    def receive(self, datagram: bytes, now: int) -> None:
-        for message in self.channel.receive(datagram, now):
+    def receive(self, datagram: bytes, now: int, read_at: int) -> None:
+        for message in self.channel.receive(datagram, read_at):
             if type(message) is Release:
                 self._nature.release(self._end, message.halves, message.by_application, now)
             else:

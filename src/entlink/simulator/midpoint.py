@@ -60,7 +60,7 @@ class Midpoint:
             Device(config, end, self._nature, self._station, operations, random_bytes)
             for end, operations in enumerate(self._state.operations)
         )
-        self._receivers: dict[bytes, Callable[[bytes, int], None]] = {}
+        self._receivers: dict[bytes, Callable[[bytes, int, int], None]] = {}
         for end, device in enumerate(self._devices):
             self._receivers[device.channel.id] = device.receive
             self._receivers[self._station.channels[end].id] = partial(self._station.receive, end)
@@ -69,9 +69,14 @@ class Midpoint:
             channel.name_own_clock(self._clock.name)
         self.channel_ids = tuple(self._receivers)
 
-    def datagram_received(self, data: bytes, now: int) -> None:
+    def datagram_received(self, data: bytes, now: int, waited_ns: int = 0) -> None:
+        """It takes effect as of `waited_ns` ago, when it arrived: hardware has no need to wake.
+
+        That is an estimate, so the bounds on the link's clock do not rest on it.
+        """
         if receive := self._receivers.get(data[CHANNEL_ID]):
-            receive(data, self._catch_up(now))
+            arrived_at, read_at = self._catch_up(now - waited_ns), self._clock.read(now)
+            receive(data, arrived_at, read_at if read_at > arrived_at else arrived_at)
 
     def set_dark(self, dark: bool, now: int) -> None:
         self._set_lit(not dark, self._catch_up(now))

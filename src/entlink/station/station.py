@@ -55,9 +55,10 @@ class Station:
         if self._epoch is not None:
             self._epoch.run(now)
 
-    def receive(self, end: int, datagram: bytes, now: int) -> None:
+    def receive(self, end: int, datagram: bytes, now: int, read_at: int) -> None:
+        """It takes effect at `now`, and had surely arrived by `read_at`."""
         channel = self.channels[end]
-        arms: list[Arm] = channel.receive(datagram, now)
+        arms: list[Arm] = channel.receive(datagram, read_at)
         if channel.session != self._sessions[end]:
             self._session_changed(end, now)
         for arm in arms:
