@@ -81,7 +81,7 @@ Two more runs of 100,000 fresh seeds came before the release:
 | | 1 | 2032281: `unconfirmed` for a client that was paused for 36 s across its node's restart, which the node cannot tell from a lost one |
 | | 2 | a station reboots with a wrong wall clock while an end restarts, and a measured order fails early |
 | c9673b3, 3,000,000 | 2 | 3025857 and 3056487: the wrong wall clock again |
-| b7848c3, 5,000,000 (20,000 seeds) | 1 | **open**, 5015264: on a 1-qubit link, an application leaves a pair of a one-by-one order unreleased. Its node reclaims it only on hearing the other end's acknowledgement, which waits for a later datagram, here about 100 ms. 3 of 5 orders failed, where their chances predicted 0.005 |
+| b7848c3, 5,000,000 (20,000 seeds) | 1 | 5015264, since mended ([first-chances.md](first-chances.md)): on a 1-qubit link, an application leaves a pair of a one-by-one order unreleased. Its node reclaims it only on hearing the other end's acknowledgement, which waits for a later datagram, here about 100 ms. 3 of 5 orders failed, where their chances predicted 0.005 |
 
 The wrong wall clock and 2032281 were mended after the release ([lost-time.md](lost-time.md)).
 Then 49,000 seeds from 6,000,000 ran, at commits from 50660dc to 5db07f7, and 7 failed.
@@ -89,7 +89,7 @@ Then 49,000 seeds from 6,000,000 ran, at commits from 50660dc to 5db07f7, and 7 
 | Seeds | Cause |
 |---|---|
 | 6014466 | A `link_down` refusal went into a broken connection. The retry was acknowledged, and failed at once. Mended in 5db07f7. |
-| **open**: 6015267, 6021660, 6028232, 6043881, 6047084, 6048999 | After a spell of syncs of 90 to 240 ms, orders are still refused as `overloaded` 4 s later, as the node has not timed its disk again. |
+| 6015267, 6021660, 6028232, 6043881, 6047084, 6048999 | After a spell of syncs of 90 to 240 ms, orders are still refused as `overloaded` 4 s later, as the node has not timed its disk again. Mended in e7581d7 ([first-chances.md](first-chances.md)). |
 
 Another 7,000 seeds had twice the faults, most of them reboots and kills. In two, an order had lost
 its holder and every clock, and was still `running` when the search stopped waiting. That is as
@@ -152,7 +152,7 @@ assumes a hand-over of 1.5 ms, where the truth was about 10. The same three orde
 | 1 to 8 ms | none | 289 | 165 | 1.0 |
 | 1 to 8 ms | 8 orders | 118 | 4 | 0.8 |
 
-The node now times its own syncs, which cures most of it ([strain.md](strain.md)).
+Nodes now time their syncs ([first-chances.md](first-chances.md)).
 
 ## Replaying the metro
 

@@ -1,0 +1,36 @@
+# Chances on a link that has shown nothing yet
+
+A chance rests on how long hand-overs take and on when qubits come back. The seed search found three ways
+in which the lead was too hopeful about those. All figures are from the virtual cluster.
+
+## A slow disk
+
+With syncs of 1 to 8 ms, a first burst of 28 ms orders failed 165 of 289, where their chances predicted 1.
+
+| The lead's guess, with no recent hand-overs | Result |
+|---|---|
+| A constant 1.5 ms | 165 of 289 fail |
+| One and two of its own latest syncs, for the usual and the slow case | 41 of 184 |
+| One and a half, and three | 32 of 147; it knew nothing of the follower's disk, and forgot its own after a minute |
+| **Two and four of the slower end's median sync, from seven that each node times at its start** | under 3% of those admitted, with deadlines of 28 to 87 ms |
+
+Rehearsing whole decisions at each epoch would measure the real thing. It was not built, as the metro would
+make some 20,000 syncs more at its start.
+
+The cure brought a fault of its own. A disk that had been slow for a spell stayed slow in the median, as a
+link that refuses everything makes no syncs: 9 seeds in 55,000 were still refusing 4 s later. Timing the disk
+again every 2 s was too slow. A node now tries a very slow disk every 200 ms, and goes on trying for as long
+as a sync is much quicker than the median (e7581d7).
+
+## A qubit that is not released
+
+A node may reclaim a qubit before T only when both applications have its pair. The other end's
+acknowledgement was sent lazily, so on a 1-qubit link it could come 100 ms late (seed 5015264). Sending it at
+once would cost a wake-up for every commit. The end whose hold is 10 ms overdue now asks for it instead.
+
+## A pair that is lost
+
+A lost pair kept its qubits until T, up to 200 ms, in case a client that had been replaced was still about to
+hand it over. One order that missed its deadline thus failed the two behind it (seed 7001333). A node knows
+which client it sent a pair to. If that same client reports the loss, the acknowledgement now says so, and
+both ends free their qubits.
