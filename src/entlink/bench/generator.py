@@ -23,6 +23,7 @@ from entlink.bench.succession import Seat, read_legacy
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.client.events import Event, Rejected
+from entlink.libc import TimerFd
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
 from entlink.runtime.layout import Layout
@@ -146,7 +147,7 @@ class _Generator:
         self._stalls = self._longest_stall_ns = 0
         margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
-        self._timer, self._timer_at = linux.TimerFd(), NEVER
+        self._timer, self._timer_at = TimerFd(), NEVER
         asyncio.get_running_loop().add_reader(self._timer.fd, self._wake)
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats

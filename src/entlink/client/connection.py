@@ -16,7 +16,8 @@ from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.session import Session, logger
-from entlink.model.time import NEVER, SECOND
+from entlink.client.timer import Timer
+from entlink.model.time import NEVER
 
 REDIAL_S = 0.1
 DIAL_TIMEOUT_S = 3.0
@@ -24,8 +25,6 @@ DIALS_PER_TURN = 16
 """Of one event loop. Hundreds of TLS handshakes at once would all time out together, for ever."""
 LINGER_S = 1.0
 """How long `close` waits for verdicts to be recorded."""
-MAX_SLEEP_S = 1.0
-"""The loop's timers do not count suspension, and the kernel lets long ones run late."""
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
 SILENT_HOST_S = 5
 """After this long the kernel probes a remote node, whose machine may be gone."""
@@ -67,8 +66,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         self._transport: asyncio.Transport | None = None
         self._side_door: socket.socket | None = None  # the same connection, for other threads
         self._unwritten = b""
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = NEVER
+        self._timer = Timer(self._loop, self._wake)
         self._flush_due = False
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
@@ -106,12 +104,12 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                 await asyncio.wait_for(self._lost.wait(), LINGER_S)
             transport.abort()
         await asyncio.wait([self._dialler])
-        self._set_timer(NEVER)
+        self._timer.set(NEVER)
 
     @property
     def needs_flush(self) -> bool:
         session = self.session
-        return bool(self._unwritten) or session.has_output or session.wake_at < self._timer_at
+        return bool(self._unwritten) or session.has_output or session.wake_at < self._timer.at
 
     def write_from_thread(self) -> None:
         """Under the lock, write what can be written without waiting for the loop's thread.
@@ -148,8 +146,8 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                 transport.write(data)
                 if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
                     transport.abort()
-            if (wake_at := session.wake_at) != self._timer_at:
-                self._set_timer(wake_at)
+            if (wake_at := session.wake_at) != self._timer.at:
+                self._timer.set(wake_at)
         self._flush_due = False
         while self._waiters:
             waiter = self._waiters.pop()
@@ -230,28 +228,10 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                     await waiter
         return condition()
 
-    def _set_timer(self, wake_at: int) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._timer, self._timer_at = None, wake_at
-        if wake_at < NEVER:
-            self._timer = self._loop.call_later(sleep_s(wake_at - now_ns()), self._wake)
-
     def _wake(self) -> None:
-        self._timer, self._timer_at = None, NEVER
         with self._lock:
             self.session.advance(now_ns())
         self.flush()
-
-
-def sleep_s(left_ns: int) -> float:
-    """A long sleep stops short, and a short one finishes it.
-
-    From 9 ms on, asyncio can round a sleep up by two milliseconds, which is most of the margin
-    that an outcome has before its deadline.
-    """
-    left_s = left_ns / SECOND
-    return min(left_s - 0.003, MAX_SLEEP_S) if left_s > 0.008 else left_s
 
 
 @functools.lru_cache(maxsize=64)

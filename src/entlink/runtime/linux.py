@@ -1,17 +1,14 @@
 """The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
-import ctypes
 import functools
 import os
 import resource
 import signal
-import struct
 import time
 from pathlib import Path
 
-from entlink.model.time import NEVER, SECOND
+from entlink.libc import checked, libc
 
-TFD_TIMER_ABSTIME = 1
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 PR_SET_CHILD_SUBREAPER = 36
@@ -22,51 +19,27 @@ MFD_CLOEXEC = 1
 now_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
 """Monotonic, and counts suspension."""
 
-_ITIMERSPEC = struct.Struct("4l")
-_libc = ctypes.CDLL(None, use_errno=True)
-
-
-def _checked(result: int) -> int:
-    if result < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return result
-
-
-class TimerFd:
-    """Becomes readable at a time on the clock of `now_ns`, without rounding or slack."""
-
-    def __init__(self) -> None:
-        self.fd = _checked(_libc.timerfd_create(time.CLOCK_BOOTTIME, os.O_CLOEXEC | os.O_NONBLOCK))
-        self._settime = ctypes.PyDLL(None).timerfd_settime  # Keeps the GIL and spares errno.
-
-    def set(self, at: int) -> None:
-        # Zero disarms the timer, so the distant past is written as 1.
-        at = 0 if at >= NEVER else at if at > 0 else 1
-        spec = _ITIMERSPEC.pack(0, 0, at // SECOND, at % SECOND)
-        if self._settime(self.fd, TFD_TIMER_ABSTIME, spec, None):
-            raise OSError(f"cannot set a timer to {at}")
-
 
 def pidfd_open(pid: int) -> int:
     """A descriptor that becomes readable when the process ends."""
-    return _checked(_libc.syscall(SYS_PIDFD_OPEN, pid, 0))
+    return checked(libc.syscall(SYS_PIDFD_OPEN, pid, 0))
 
 
 def memfd_create(name: str) -> int:
     """A file that exists only in memory."""
-    return _checked(_libc.memfd_create(name.encode(), MFD_CLOEXEC))
+    return checked(libc.memfd_create(name.encode(), MFD_CLOEXEC))
 
 
 def die_with_parent(parent: int) -> None:
     """Have the kernel kill this process, even while it is stopped, when `parent` ends."""
-    _checked(_libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
+    checked(libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
     if os.getppid() != parent:
         signal.raise_signal(signal.SIGKILL)
 
 
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends, and so be able to wait for it."""
-    _checked(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+    checked(libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
 
 
 def children(pid: int) -> list[int]:
@@ -80,7 +53,7 @@ def stands_still(pid: int) -> bool:
 
 def set_process_name(name: str) -> None:
     """What `top` and `ps -e` show: forked parts all have the same command line."""
-    _checked(_libc.prctl(PR_SET_NAME, name.encode(), 0, 0, 0))
+    checked(libc.prctl(PR_SET_NAME, name.encode(), 0, 0, 0))
 
 
 def raise_open_file_limit() -> None:

@@ -10,8 +10,8 @@ import signal
 from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
+from entlink.libc import TimerFd
 from entlink.model.time import NEVER
-from entlink.runtime.linux import TimerFd
 
 MAX_EVENTS = 64
 """Handled in one turn. The kernel serves the rest first in the next."""
