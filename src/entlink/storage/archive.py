@@ -12,6 +12,7 @@ from msgspec import msgpack
 
 from entlink.storage.disk import FORMAT_VERSION, Corrupt, Head, NewerFormat
 from entlink.storage.interface import DiskError, Filed
+from entlink.storage.name_filter import MAX_NAMES_AT_START, NameFilter
 
 MAX_EXTRA_FORGOTTEN = 256
 """A commit forgets at most this many more entries than it files, which bounds its duration."""
@@ -20,7 +21,7 @@ _SETTINGS = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA wal_autocheckpoint = 128;
-    PRAGMA cache_size = -1024;
+    PRAGMA cache_size = -256;
 """
 
 # A new row gets the highest rowid, so rowid order is the order of filing.
@@ -66,6 +67,7 @@ class SqliteArchive:
         try:
             self._prepare()
             rows = self._select("SELECT * FROM head")
+            self._names = self._read_names()
         except DiskError:
             self.close()
             raise
@@ -81,6 +83,7 @@ class SqliteArchive:
 
     def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
         db = self._db
+        self._names.add(entry.name for entry in entries)
         try:
             db.execute("BEGIN IMMEDIATE")
             forgotten = self._forget(forget_before_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
@@ -92,6 +95,7 @@ class SqliteArchive:
                 "REPLACE INTO head (rowid, state, checksum) VALUES (1, ?, ?)",
                 _checksummed(msgpack.encode((head, forgotten))),
             )
+            first_row, last_row = self._row_range()
             self._forgotten = forgotten  # Even a commit that fails may have deleted them.
             db.execute("COMMIT")
         except _FAILURES as error:
@@ -100,8 +104,11 @@ class SqliteArchive:
             with suppress(sqlite3.Error):
                 db.rollback()
         self._head = head
+        self._names.follow(first_row, last_row)
 
     def find(self, name: str) -> Filed | None:
+        if name not in self._names:
+            return None
         rows = self._select("SELECT * FROM filed WHERE name = ?", name)
         return Filed(*rows[0][:-2]) if rows else None
 
@@ -124,6 +131,18 @@ class SqliteArchive:
             self._db.executescript(_SETTINGS if version else _SETTINGS + _SCHEMA)
         except _FAILURES as error:
             raise self._explain(error) from error
+
+    def _read_names(self) -> NameFilter:
+        try:
+            rows = self._db.execute("SELECT name FROM filed LIMIT ?", (MAX_NAMES_AT_START + 1,))
+            return NameFilter([name for (name,) in rows], self._row_range()[1])
+        except _FAILURES as error:
+            raise self._explain(error) from error
+
+    def _row_range(self) -> tuple[int, int]:
+        query = "SELECT (SELECT min(rowid) FROM filed), (SELECT max(rowid) FROM filed)"
+        first, last = self._db.execute(query).fetchone()
+        return first or 1, last or 0
 
     def _forget(self, before_ns: int, limit: int) -> dict[str, int]:
         """Delete the oldest entries, and return what `forgotten_through` becomes."""
