@@ -53,7 +53,7 @@ class File:
 
     def write(self, offset: int, data: bytes) -> None:
         try:
-            written = 0
+            written = os.pwrite(self._fd, data, offset)
             while written < len(data):
                 written += os.pwrite(self._fd, data[written:], offset + written)
         except OSError as error:

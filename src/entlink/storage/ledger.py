@@ -12,7 +12,7 @@ from entlink.model.time import SECOND
 from entlink.storage.directory import Directory
 from entlink.storage.disk import Corrupt, Disk, Head
 from entlink.storage.interface import Filed
-from entlink.storage.log import Log
+from entlink.storage.log import Log, packed
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -29,6 +29,9 @@ def open_ledger(directory: Path | str, retention_s: float) -> "DiskLedger":
 
 class DiskLedger:
     """Implements `Ledger`. It owns `disk` until `close`."""
+
+    _current_log: Log
+    _idle_log: Log
 
     def __init__(
         self, disk: Disk, retention_s: float, *, checkpoint_bytes: int = CHECKPOINT_BYTES
@@ -57,12 +60,13 @@ class DiskLedger:
         return records
 
     def append(self, record: bytes) -> None:
-        self._unsynced.append(record)
+        self._unsynced.append(packed(record))
 
     def sync(self) -> None:
         if self._unsynced:
-            self._settle_head()
-            self._current_log.append(self._unsynced)
+            if self._head_in_doubt:
+                self._settle_head()
+            self._current_log.append(b"".join(self._unsynced))
             self._unsynced.clear()
 
     @property
@@ -95,30 +99,23 @@ class DiskLedger:
     def forgotten_through(self, link: str) -> int:
         return self._archive.forgotten_through(link)
 
-    @property
-    def _current_log(self) -> Log:
-        return self._logs[self._head.generation % 2]
-
-    @property
-    def _idle_log(self) -> Log:
-        return self._logs[1 - self._head.generation % 2]
-
     def _advance(self, records: Iterable[bytes], running_ns: int) -> None:
         """Move to the next generation, which starts with `records`."""
-        self._settle_head()
+        if self._head_in_doubt:
+            self._settle_head()
         head = Head(self._head.generation + 1, running_ns)
         self._idle_log.begin(head.generation, records)
         self._head_in_doubt = True
         self._archive.commit(head, list(self._unarchived.values()), running_ns - self._retention_ns)
         self._head, self._head_in_doubt = head, False
+        self._current_log, self._idle_log = self._idle_log, self._current_log
         self._unsynced.clear()
         self._unarchived.clear()
 
     def _settle_head(self) -> None:
         """A commit that failed may yet have reached the disk. Undo that before writing a log."""
-        if self._head_in_doubt:
-            self._archive.commit(self._head, [], forget_before_ns=0)
-            self._head_in_doubt = False
+        self._archive.commit(self._head, [], forget_before_ns=0)
+        self._head_in_doubt = False
 
     def _open_or_start_empty(self) -> list[bytes]:
         try:
@@ -135,7 +132,8 @@ class DiskLedger:
     def _open(self) -> list[bytes]:
         self._archive, files = self._disk.open()
         self._head = self._archive.head()
-        self._logs = [Log(file) for file in files]
+        turn = self._head.generation % 2
+        self._current_log, self._idle_log = Log(files[turn]), Log(files[1 - turn])
         records: list[bytes] = []
         if self._head.generation:
             records, damaged_at = self._current_log.recover(self._head.generation)
@@ -146,7 +144,7 @@ class DiskLedger:
                     self._disk,
                     damaged_at,
                 )
-        elif all(log.is_blank for log in self._logs):
+        elif self._current_log.is_blank and self._idle_log.is_blank:
             self._advance([], running_ns=0)
         else:
             raise Corrupt("there is a log, but its archive is missing or empty")

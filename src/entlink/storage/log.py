@@ -65,14 +65,14 @@ class Log:
         """Durably replace the contents with a checkpoint."""
         self._mark = _mark(generation)
         data = self._frame(0, _FORMAT.pack(_MAGIC, FORMAT_VERSION))
-        data += self._frame(len(data), _join(records))
+        data += self._frame(len(data), b"".join(map(packed, records)))
         self.end = 0
         self._write(data)
         self.checkpoint_end = self.end
 
-    def append(self, records: Iterable[bytes]) -> None:
-        """Durably add records, all or none."""
-        self._write(self._frame(self.end, _join(records)))
+    def append(self, records: bytes) -> None:
+        """Durably add `packed` records, all or none."""
+        self._write(self._frame(self.end, records))
 
     def erase(self) -> None:
         self.end = 0
@@ -100,26 +100,26 @@ class Log:
         padded_end = self._dirty_end
         if end > self._size:
             padded_end += -padded_end % GROWTH_BYTES
-        self._file.write(self.end, data.ljust(padded_end - self.end, b"\0"))
+        if padded_end > end:
+            data = data.ljust(padded_end - self.end, b"\0")
+        self._file.write(self.end, data)
         self._file.flush()
         if padded_end > self._size:
             self._size = padded_end
         self.end = self._dirty_end = end
 
     def _frame(self, offset: int, payload: bytes) -> bytes:
-        return _FRAME.pack(self._mark, len(payload), self._checksum(offset, payload)) + payload
-
-    def _checksum(self, offset: int, payload: bytes) -> int:
-        return crc32(payload, crc32(_PLACE.pack(self._mark, offset, len(payload))))
+        mark, length = self._mark, len(payload)
+        checksum = crc32(payload, crc32(_PLACE.pack(mark, offset, length)))
+        return _FRAME.pack(mark, length, checksum) + payload
 
     def _payload_at(self, offset: int) -> bytes | None:
         start = offset + _FRAME.size
         if start > len(self._found):
             return None
-        mark, length, checksum = _FRAME.unpack_from(self._found, offset)
+        _, length, _ = _FRAME.unpack_from(self._found, offset)
         payload = self._found[start : start + length]
-        intact = mark == self._mark and len(payload) == length
-        return payload if intact and checksum == self._checksum(offset, payload) else None
+        return payload if self._found.startswith(self._frame(offset, payload), offset) else None
 
     def _has_frame_after(self, offset: int) -> bool:
         while (offset := self._found.find(self._mark, offset + 1)) >= 0:
@@ -138,8 +138,8 @@ def _check_format(payload: bytes) -> None:
         raise NewerFormat("the log", version)
 
 
-def _join(records: Iterable[bytes]) -> bytes:
-    return b"".join([_LENGTH.pack(len(record)) + record for record in records])
+def packed(record: bytes) -> bytes:
+    return _LENGTH.pack(len(record)) + record
 
 
 def _split(payload: bytes) -> Iterator[bytes]:
