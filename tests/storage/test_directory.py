@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager, suppress
 import pytest
 
 from entlink.model.time import SECOND
-from entlink.storage import log
+from entlink.storage import log, name_filter
 from entlink.storage.interface import DiskError, Filed
 from entlink.storage.ledger import open_ledger
 
@@ -83,6 +83,35 @@ def test_disk_use_stays_flat_under_retention(tmp_path):
             ledger.checkpoint([], now=second * SECOND)
             sizes.append(sum(path.stat().st_size for path in tmp_path.iterdir()))
     assert sizes[-1] < 1.15 * sizes[30]
+
+
+def test_every_kept_order_is_found_through_restarts_refilings_and_forgetting(tmp_path, monkeypatch):
+    monkeypatch.setattr(name_filter, "MAX_NAMES_AT_START", 100)  # which some starts exceed
+    rng, names = random.Random(0), [f"order{number}" for number in range(400)]
+    for _ in range(12):
+        with opened(tmp_path, retention_s=5) as ledger:
+            for second in range(rng.randrange(1, 25)):
+                for name in rng.sample(names, rng.choice((0, 0, 1, 50))):
+                    ledger.file(Filed(name, "a:b", 1, 1, b""))
+                ledger.checkpoint([], now=second * SECOND)
+                kept = ledger.filed_after("a:b", 0, len(names))
+                assert set(filter(None, map(ledger.find, names))) == set(kept)
+
+
+def test_new_names_stay_away_from_sqlite_however_many_have_been_forgotten(tmp_path, monkeypatch):
+    monkeypatch.setattr(name_filter, "_BITS", 8192)
+    with opened(tmp_path, retention_s=2) as ledger:
+        for second in range(60):
+            for number in range(100):
+                ledger.file(Filed(f"{second}-{number}", "a:b", 1, 1, b""))
+            ledger.checkpoint([], now=second * SECOND)
+    queries = 0
+    for number in range(1000):
+        try:
+            ledger.find(f"new{number}")
+        except DiskError:  # the database is closed
+            queries += 1
+    assert queries < 150
 
 
 def test_writes_that_the_file_system_refuses_succeed_on_a_retry(tmp_path):
