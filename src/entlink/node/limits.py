@@ -24,7 +24,10 @@ LINGER_NS = 30 * SECOND
 """How long an ended order stays open for its applications' last acknowledgements."""
 
 HOUSEKEEPING_NS = 2 * SECOND
-"""How often a node syncs what nobody is waiting for."""
+"""How often a node looks over its open orders, and sees whether a checkpoint is due."""
+
+LAZY_SYNC_NS = 2 * SECOND
+"""How long a record that nobody is waiting for may wait for another's sync to carry it."""
 
 CHECKPOINT_NS = 60 * SECOND
 """How long acknowledged outcomes can stay in the log before they are erased."""

@@ -22,7 +22,7 @@ from entlink.node.desk import reports
 from entlink.node.desk.console import Console
 from entlink.node.desk.desk import Desk
 from entlink.node.history.log import Log
-from entlink.node.limits import HOUSEKEEPING_NS
+from entlink.node.limits import HOUSEKEEPING_NS, LAZY_SYNC_NS
 from entlink.node.link import Link
 from entlink.node.links import Links
 from entlink.node.service.clients import Clients
@@ -66,7 +66,6 @@ class Node:
         self._desk = Desk(self._links, self._clients, console)
         self._now = now
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
-        self._tidying = False  # the next sync is one that nobody is waiting for
         self._timers_at = now
         self._sync_began_at: int | None = None
         self._synced: dict[Link, None] = {}  # since they last settled
@@ -124,22 +123,24 @@ class Node:
             if clients.outbox:
                 self._write_to_clients(output, now)
 
-        syncing = output.sync = (log.urgent or self._tidying) and now >= log.retry_at
+        if log.unsynced and log.tidy_at == NEVER:
+            log.tidy_at = now + LAZY_SYNC_NS
+        syncing = output.sync = (log.urgent or now >= log.tidy_at) and now >= log.retry_at
         for link in settled:
             links.wake_at[link] = link.transmit(output.datagrams, now, syncing=syncing)
             if link.end.replica.unsynced:
                 self._unsynced[link] = None
-        wake_at = min([self._housekeeping_at, *links.wake_at.values()])
+        disk_at = log.retry_at if log.trouble else min(log.tidy_at, disk.trial_at)
+        wake_at = min([self._housekeeping_at, disk_at, *links.wake_at.values()])
         if clients.strangers:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
-        wake_at = min(wake_at, log.retry_at if log.trouble else disk.trial_at)
         output.wake_at = self._timers_at = max(wake_at, now)
         return output
 
     def sync(self) -> None:
         """The one call that waits for the disk."""
         log, now = self._log, self._now
-        had_trouble = log.trouble
+        had_trouble, tidying = log.trouble, now >= log.tidy_at
         self._links.stirred.update(self._unsynced)
         has_work = log.unsynced
         if log.sync(now):
@@ -148,12 +149,11 @@ class Node:
                 link.end.replica.synced_here()
             self._synced.update(self._unsynced)
             self._unsynced.clear()
-            if self._tidying and log.wants_checkpoint(now):
+            if tidying and log.wants_checkpoint(now):
                 log.checkpoint(self._links.snapshot(), now)
                 self._sync_began_at = None
         if log.trouble != had_trouble:
             self._links.stir_all()
-        self._tidying = False
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         self._clients.reconfigure(config)
@@ -234,7 +234,8 @@ class Node:
                 link.keep_house(retention_ns, now)
                 if link.end.replica.touched or link.end.replica.unsynced or link.end.alarms:
                     self._links.stirred[link] = None
-        self._tidying = self._log.unsynced or self._log.wants_checkpoint(now)
+        if self._log.wants_checkpoint(now):
+            self._log.tidy_at = now
 
     def _note_deafness(self, now: int) -> None:
         """Clients may have verdicts that this node could not hear, so none counts as lost yet."""

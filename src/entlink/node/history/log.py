@@ -8,7 +8,10 @@ from msgspec import msgpack
 from entlink.model.time import NEVER
 from entlink.node.limits import CHECKPOINT_NS, DISK_RETRY_NS
 from entlink.storage.interface import DiskError, Ledger
-from entlink.wire.records import Entry
+from entlink.wire.records import Entry, Filed
+
+_MAX_UNARCHIVED = 256
+"""A checkpoint does not wait for housekeeping once this many orders are filed, as in a catch-up."""
 
 _logger = logging.getLogger("entlink.node")
 _encode = msgpack.Encoder().encode
@@ -21,10 +24,13 @@ class Log:
         self.unsynced = False
         self.urgent = False
         """Someone is waiting for what is unsynced."""
+        self.tidy_at = NEVER
+        """When to sync although nobody is waiting, and to checkpoint if that is due."""
         self.trouble: str | None = None
         """Why the disk cannot be trusted with new work."""
         self.retry_at = 0
         self.syncs = 0
+        self._unarchived = 0
         self._checkpointed_at = now
         self._changed_since_checkpoint = False
 
@@ -38,9 +44,14 @@ class Log:
         self.ledger.append(_encode((link, entry)))
         self.unsynced = self._changed_since_checkpoint = True
         self.urgent |= urgent
+        if type(entry) is Filed:
+            self._unarchived += 1
+            if self._unarchived >= _MAX_UNARCHIVED:
+                self.tidy_at = 0
 
     def sync(self, now: int) -> bool:
         """Whether everything appended is now on disk."""
+        self.tidy_at = NEVER
         try:
             self.ledger.sync()
         except DiskError as error:
@@ -55,9 +66,10 @@ class Log:
 
     def wants_checkpoint(self, now: int) -> bool:
         stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
-        return stale or self.ledger.wants_checkpoint
+        return stale or self._unarchived >= _MAX_UNARCHIVED or self.ledger.wants_checkpoint
 
     def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
+        self._unarchived = 0
         try:
             self.ledger.checkpoint(map(_encode, entries), now)
         except DiskError as error:

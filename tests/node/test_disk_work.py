@@ -1,0 +1,63 @@
+"""A node does no more disk work than it must, and none of it in large lumps."""
+
+from entlink.model.time import SECOND
+from entlink.node.history.book import Book
+from entlink.node.history.log import Log
+from entlink.node.limits import LAZY_SYNC_NS
+from entlink.storage.ledger import DiskLedger
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from entlink.wire import records
+from tests.support.virtual import ONE_PAIR, link, run_to_end
+
+
+def test_a_busy_node_makes_no_sync_that_nobody_waits_for(monkeypatch):
+    cluster = Cluster([link()], seed=1)
+    awaited, sync = [], Log.sync
+    monkeypatch.setattr(Log, "sync", lambda log, now: awaited.append(log.urgent) or sync(log, now))
+    for _ in range(30):
+        cluster.app("a").order("b", ONE_PAIR)
+        cluster.run(0.5)
+    assert len(awaited) > 60 and all(awaited)
+
+
+def test_a_quiet_node_still_syncs_in_time():
+    cluster = Cluster([link()], seed=1)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(LAZY_SYNC_NS / SECOND + 0.1)
+    cluster.inject("power_cut", "a", for_s=60)
+    ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
+    book = Book("a:b", "a", ledger, {})
+    for name, entry in Log(ledger, 0).recover():
+        if name == book.link:
+            book.apply(entry)
+    assert book.find(order.name).record.verdict.state == "fulfilled"
+
+
+def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch):
+    cluster, count = Cluster([link()], seed=1), 5000
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.inject("wipe", "b", for_s=0.1)
+    ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
+    book, done = Book("a:b", "a", ledger, {}), records.Cursor(1)
+    book.apply(records.Epoch(9, 1, cold=False))
+    for number in range(count):
+        stamp = (9 << records.STAMP_BITS) + 3 * number + 1
+        ticket = records.Ticket(f"a/app/{number}", "app", ONE_PAIR, (), 1.0)
+        record = records.Record(ticket, 0.99, stamp, stamp + 1, 0, "gone", 1, (), True)
+        record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
+        book.apply(records.Filed(stamp + 2, record))
+    Log(ledger, 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+
+    archive, _ = cluster.nodes["b"].disk.open()
+    sizes, commit = [], archive.commit
+
+    def counted(head, entries, forget_before_ns):
+        sizes.append(len(entries))
+        commit(head, entries, forget_before_ns)
+
+    monkeypatch.setattr(archive, "commit", counted)
+    cluster.run(10)
+    assert cluster.app("b").ask(wire.LookUp, order=f"a/app/{count - 1}").state == "fulfilled"
+    assert sum(sizes) > 0.9 * count and max(sizes) < 1000
