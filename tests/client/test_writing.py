@@ -1,5 +1,6 @@
 """When lines are written, and in what order."""
 
+import asyncio
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -7,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from entlink import Client, Credential, StoredPair
+from entlink import AsyncClient, Client, Credential, StoredPair, Terms, now_ns
 from entlink.model.physics import Bell
+from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import KEEP, OWN, Script, stored
 
@@ -70,3 +72,53 @@ def test_lines_stay_whole_and_in_order_when_the_socket_is_full(connected):
         client.release(pair(id_))
         read += [next(lines) for _ in range(4)]
     assert [decode(line).pairs[0] for line in read] == ids
+
+
+class Node(asyncio.Protocol):
+    """Acknowledges an order, and later sends half of its pairs."""
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self.say(wire.Welcome("a", wire.VERSION))
+
+    def say(self, message):
+        self.transport.write(msgspec.json.encode(message) + b"\n")
+
+    def data_received(self, data):
+        if b'"type":"verdict"' in data:
+            self.say(wire.Recorded(OWN))
+        if b'"type":"order"' in data:
+            self.say(wire.Acknowledged(OWN, 0.99))
+            pairs = stored(OWN, 0, 1, now_ns(), within_ns=100 * MS)
+            asyncio.get_running_loop().call_later(0.005, self.say, pairs)
+
+
+def with_async_client(test):
+    async def main():
+        async with await asyncio.get_running_loop().create_server(Node, "127.0.0.1", 0) as node:
+            credential = Credential("alice", "a", *node.sockets[0].getsockname(), "secret")
+            async with AsyncClient(credential) as client, asyncio.timeout(10):
+                await test(client)
+
+    asyncio.run(main())
+
+
+def test_the_first_async_release_of_a_turn_is_written_at_once_and_the_rest_together(monkeypatch):
+    async def test(client):
+        writes = []
+        monkeypatch.setattr(client._connection._transport, "write", writes.append)
+        for id_ in "abc":
+            client.release(pair(id_))
+        assert len(writes) == 1
+        await asyncio.sleep(0)
+        assert [data.count(b"\n") for data in writes] == [1, 2]
+
+    with_async_client(test)
+
+
+def test_pairs_expire_although_the_task_that_they_woke_does_not_take_them():
+    async def test(client):
+        order = await client.create("b", "bob", Terms("keep", 2, 0.9, 60_000), id="1")
+        assert str(await order.outcome()) == "failed: handover_missed"
+
+    with_async_client(test)

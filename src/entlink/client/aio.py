@@ -12,6 +12,7 @@ from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
+from entlink.client.order import Order
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.model.time import NEVER, SECOND
 
@@ -128,7 +129,8 @@ class AsyncClient(BaseClient):
 
     def _act(self, action: Callable[[], object]) -> None:
         action()
-        self._flush()
+        if self._connection.needs_flush:
+            self._connection.hurry()
 
     def _flush(self) -> None:
         if self._session and self._connection.needs_flush:
@@ -138,6 +140,8 @@ class AsyncClient(BaseClient):
         for key in list(self._waiters) if subject is None else (subject,):
             for waiter in self._waiters.get(key, ()):
                 _finish(waiter)
+                if isinstance(key, Order) and key.stream.waiting:
+                    self._connection.leave_timer()
 
     async def _run(self, steps: Steps[T]) -> T:
         try:

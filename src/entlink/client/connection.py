@@ -67,7 +67,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         self._side_door: socket.socket | None = None  # the same connection, for other threads
         self._unwritten = b""
         self._timer = Timer(self._loop, self._wake)
-        self._flush_due = False
+        self._flush_due = self._timer_is_left = False
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
         self._lost = asyncio.Event()
@@ -109,7 +109,9 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
     @property
     def needs_flush(self) -> bool:
         session = self.session
-        return bool(self._unwritten) or session.has_output or session.wake_at < self._timer.at
+        if self._unwritten or self._timer_is_left or session.has_output:
+            return True
+        return session.wake_at < self._timer.at
 
     def write_from_thread(self) -> None:
         """Under the lock, write what can be written without waiting for the loop's thread.
@@ -131,9 +133,20 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
             self._flush_due = True
             self._loop.call_soon(self.flush)
 
+    def hurry(self) -> None:
+        """As `flush_soon`, but the first lines of a turn go at once."""
+        if not (self._flush_due or self.session.has_events):
+            self.flush()
+        self.flush_soon()
+
+    def leave_timer(self) -> None:
+        """From `on_event`: a task that it woke will see to `needs_flush`, so spare it the wait."""
+        self._timer_is_left = True
+
     def flush(self) -> None:
         session = self.session
         self._flush_due = True  # this one covers whatever the callback does
+        self._timer_is_left = False
         with self._lock:
             while event := session.next_event():
                 try:
@@ -146,7 +159,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                 transport.write(data)
                 if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
                     transport.abort()
-            if (wake_at := session.wake_at) != self._timer.at:
+            if not self._timer_is_left and (wake_at := session.wake_at) != self._timer.at:
                 self._timer.set(wake_at)
         self._flush_due = False
         while self._waiters:

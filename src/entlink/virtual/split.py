@@ -9,7 +9,7 @@ from collections import Counter, deque
 from entlink.scenario import Link, Scenario
 
 LINKS_PER_PART = 64
-"""A part of this size stays in the processor's caches, and costs a third less than in a metro."""
+"""A part of this size stays in the processor's caches, and costs a fifth less than in a metro."""
 
 
 def split(scenario: Scenario, parts: int | None = None) -> list[list[Link]]:
