@@ -144,6 +144,39 @@ def test_an_end_that_has_not_noticed_the_reboot_moves_no_deadline(requester, rec
     assert set(run_to_end(cluster, *admitted)) == {"fulfilled"}
 
 
+def open_orders(cluster, node):
+    (only,) = cluster.nodes[node].node._links
+    return list(only.end.book.open.values())
+
+
+def forget_clock_names(cluster, node):
+    """As release 0.1 would have kept its records."""
+    for order in open_orders(cluster, node):
+        order.record.clock = 0
+
+
+def test_an_order_that_a_follower_took_before_its_upgrade_is_filed_at_both_ends():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(1000))
+    cluster.run(0.5)
+    forget_clock_names(cluster, "b")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(100)
+    assert open_orders(cluster, "a") == open_orders(cluster, "b") == []
+
+
+def test_an_order_from_before_an_upgrade_keeps_its_deadline_through_a_reboot():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(4000))
+    cluster.run(0.5)
+    for node in "ab":
+        forget_clock_names(cluster, node)
+    cluster.inject("kill_station", "a:b", for_s=0.1)  # its upgrade
+    cluster.run(1)
+    cluster.inject("power_cut_station", "a:b", for_s=0.3, value=HOUR_MS)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
 def seal_and_pause(cluster, requester, receiver, pause_s):
     """The holder has its pair, and is paused before it can hear that the receiver has too."""
     cluster.inject("pause_app", receiver, for_s=0.05)

@@ -54,7 +54,8 @@ def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
 
 
 def is_outdated(order: Order, clock: RemoteClock) -> bool:
-    return not (order.record.ended or clock.is_named(order.record.clock))
+    """True too of a record from release 0.1, which so gets its clock's name before any reboot."""
+    return not order.record.ended and clock.name not in (0, order.record.clock)
 
 
 def remaining_ns(order: Order, now: int) -> int:

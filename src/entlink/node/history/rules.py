@@ -68,6 +68,8 @@ def merge(one: Record, other: Record) -> Record:
         verdict=_join_verdicts(one.verdict, other.verdict),
         doubted=one.doubted or other.doubted,
     )
+    if one.revision == other.revision:
+        merged.clock = one.clock or other.clock  # an end that ran release 0.1 did not keep it
     _trim(merged)
     return merged
 
