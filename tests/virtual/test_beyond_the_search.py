@@ -11,6 +11,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
+from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, recorded, run_to_end
 
 
@@ -132,3 +133,21 @@ def test_a_new_client_is_told_of_lost_pairs_once_the_order_has_failed(requester,
     assert len(recorded(cluster, records.Lost, receiver)) == 1
     assert len(recorded(cluster, records.Void, requester)) == 1
     audited(cluster)
+
+
+def test_pairs_that_an_earlier_client_was_sent_are_left_alone_whatever_a_later_one_loses():
+    cluster = Cluster([link(emitters=1, success_prob=5e-4, decay_ms=1e9)])
+    cluster.app("b").kill()
+    earlier, later = (RawClient(cluster, "b", "app", name) for name in ("earlier", "later"))
+    earlier.answer_to(earlier.line("accept", ref=1, senders=["*"]))
+    order = cluster.app("a").order("b", Terms("keep", 20, 0.9, 2000, hold_ms=1000))
+    cluster.run_until(lambda: earlier.of_type("stored_pairs"))
+    later.send("resume", order=order.name, peer="a", through=0)
+    cluster.run_until(lambda: later.of_type("stored_pairs"))
+    (sent,) = earlier.of_type("stored_pairs")
+    for count in (len(sent["seqs"]), len(sent["seqs"]) + 1):  # the second run takes in the first
+        run = {"position": 0, "count": count, "first_pair": "", "last_pair": ""}
+        later.send("ack", order=order.name, through=count, lost=[run])
+        cluster.run(0.01)
+    assert cluster.inspect("b").links[0].held_qubits >= len(sent["seqs"])
+    assert cluster.loop.now < sent["deliver_by"]

@@ -30,3 +30,7 @@ def uncovered(run: Lost, known: Runs) -> Iterator[range]:
         start = max(start, other.end)
     if start < end:
         yield range(start, end)
+
+
+def covers(runs: Runs, position: int) -> bool:
+    return any(run.position <= position < run.end for run in runs)

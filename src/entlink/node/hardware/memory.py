@@ -7,7 +7,7 @@ from functools import partial
 
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import MAX_HOLD_MS
-from entlink.model.runs import Runs
+from entlink.model.runs import Runs, covers
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.alarms import Alarms, Ring
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
@@ -53,9 +53,6 @@ class Hold:
     """The client that may hand its pairs over, once they have been sent to one."""
     waived_by: tuple[int, ...] = ()
     """The sides that have lost its pairs for good."""
-
-    def is_among(self, runs: Runs) -> bool:
-        return any(run.position <= self.position < run.end for run in runs)
 
 
 @dataclass(slots=True, eq=False)
@@ -142,15 +139,16 @@ class Memory:
         if hold := self.holds.get(commit.stamp):
             hold.reclaim_at = self._alarms[hold.reclaim] = hold.untouchable_until
 
-    def was_sent_elsewhere(self, commit: Commit, client: str) -> bool:
-        """Whether another client may have these pairs, from this process or an earlier one."""
-        hold = self.holds.get(commit.stamp)
-        return hold is None or hold.sent_to not in ("", client)
+    def may_be_elsewhere(self, order: Order, lost: Runs, client: str) -> bool:
+        """Whether another client may have any of these pairs, from this process or an earlier."""
+        commits = [commit for commit in order.record.commits if covers(lost, commit.position)]
+        return any(commit.stamp not in self.holds for commit in commits) or any(
+            hold.sent_to not in ("", client) for hold in self._holds_among(order, lost)
+        )
 
     def waive(self, order: Order, acked: Acked) -> None:
-        for hold in self.holds.values():
-            if hold.order is order and hold.is_among(acked.cursor.lost):
-                hold.waived_by += (acked.side,)
+        for hold in self._holds_among(order, acked.cursor.lost):
+            hold.waived_by += (acked.side,)
 
     def limit_holds(self, order: Order, now: int) -> None:
         """Once neither end can still hand a pair over, T protects nobody."""
@@ -161,7 +159,9 @@ class Memory:
         for hold in self.holds.values():
             if hold.order is not order or hold.end > acknowledged:
                 continue
-            lost_by = [side for side, c in enumerate(record.cursors) if hold.is_among(c.lost)]
+            lost_by = [
+                side for side, c in enumerate(record.cursors) if covers(c.lost, hold.position)
+            ]
             if all(side in hold.waived_by for side in lost_by):
                 reclaim_at = now if order.side in lost_by else used_until
                 if reclaim_at < hold.reclaim_at:
@@ -222,6 +222,9 @@ class Memory:
             self._forget(operation.measured)
             operation.results = done.results
             operation.answer(done.results)
+
+    def _holds_among(self, order: Order, runs: Runs) -> list[Hold]:
+        return [h for h in self.holds.values() if h.order is order and covers(runs, h.position)]
 
     def _half(self, app: str, pair: str) -> int:
         hold = self._by_pair.get(pair)

@@ -1,6 +1,7 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
 from entlink.model.orders import Lost, Reason
+from entlink.model.runs import covers
 from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines
@@ -44,11 +45,11 @@ class Progress:
             return
         lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
         lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
-        for_good = bool(lost)
+        for_good = False
         if lost:
+            for_good = not end.memory.may_be_elsewhere(order, lost, client_id)
             for commit in record.commits:
-                if any(run.position <= commit.position < run.end for run in lost):
-                    for_good &= not end.memory.was_sent_elsewhere(commit, client_id)
+                if covers(lost, commit.position):
                     end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
         acked = Acked(order.name, order.side, Cursor(through, lost), for_good)
