@@ -88,6 +88,21 @@ def test_a_cancel_does_not_overtake_its_order(cluster, client, peer):
     ]
 
 
+def test_what_a_client_says_just_before_it_hangs_up_is_heard(cluster, client):
+    for order_id in "12":
+        client.answer_to(order_line(client, order_id, "a", pairs=5000))
+    verdict = {"order": "m/raw/2", "peer": "a", "outcome": "failed", "reason": "deadline"}
+    client.write(
+        client.line("cancel", ref=1, order="m/raw/1")
+        + client.line("look_up", ref=2, order="m/raw/2")
+        + client.line("verdict", **verdict)
+    )
+    client.close()
+    cluster.run(0.1)
+    found = [cluster.app("a", "raw").ask(wire.LookUp, order=f"m/raw/{n}") for n in "12"]
+    assert [status.reason for status in found] == ["cancelled", "deadline"]
+
+
 @pytest.mark.parametrize("peer", PEERS)
 def test_a_look_up_finds_a_refusal_and_doubts_while_any_link_catches_up(cluster, client, peer):
     assert client.answer_to(order_line(client, "1", peer, pairs=10**8))["type"] == "refused"

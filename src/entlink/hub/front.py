@@ -133,8 +133,8 @@ class Front:
         self._dismiss(connection)
 
     def _dismiss(self, connection: Connection) -> None:
-        if self._guests.pop(connection.number, None):
-            self._tell_all(messages.Closed(connection.number, connection.rejected))
+        if guest := self._guests.pop(connection.number, None):
+            guest.leave()
 
     def _tell_all(self, message: ToWorker) -> None:
         for outbox in self._outboxes:

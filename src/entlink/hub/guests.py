@@ -37,7 +37,7 @@ class Guest:
         self.sources: dict[str, int] = {}
         """The worker that last sent it pairs of each order placed here. It wants the `ack`."""
         self._reading = reading  # where it says that it should not be read, or should again
-        self._is_ahead = False
+        self._is_ahead = self._has_left = False
         self._outboxes = outboxes
         self._everyone = range(len(outboxes))
         self._waiting = [0] * len(outboxes)  # bytes
@@ -62,6 +62,22 @@ class Guest:
         for worker in sorted(self._pingers) or self._everyone:
             self.tell(worker, line)
         self._pingers.clear()
+
+    def hold(self) -> None:
+        """One of its requests must wait for the workers to say whose it is."""
+        self.connection.park()
+
+    def release(self) -> None:
+        self.connection.parked -= 1
+        if self._has_left:
+            self.leave()
+
+    def leave(self) -> None:
+        """The workers hear of it only after all that the client had said."""
+        self._has_left, connection = True, self.connection
+        if not connection.parked:
+            for outbox in self._outboxes:
+                outbox.append(messages.Closed(connection.number, connection.rejected))
 
     def taken(self, worker: int, size: int) -> None:
         self._waiting[worker] -= size

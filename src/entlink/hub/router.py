@@ -16,7 +16,6 @@ from entlink.hub.messages import ToWorker
 from entlink.hub.shares import worker_of
 from entlink.model.names import link_name, link_of, order_name, origin_of
 from entlink.model.orders import Reason
-from entlink.node.limits import MAX_PARKED
 from entlink.node.refusals import refusal
 from entlink.wire import client_messages as client
 
@@ -85,18 +84,20 @@ class Router:
             return
         subject = search.call.guest.connection.app, search.name
         del self._searches[answer.search], self._by_subject[subject]
-        if _release(search.call):
-            self._conclude(search, worker if answer.found else None)
+        self._conclude(search, worker if answer.found else None)
+        search.call.guest.release()
         while search.later and subject not in self._by_subject:
-            if _release(call := search.later.popleft()):
-                self._route_about(search.name, call)
+            call = search.later.popleft()
+            self._route_about(search.name, call)
+            call.guest.release()
         if search.later:
             self._by_subject[subject].later = search.later
 
     def _route_about(self, name: str, call: _Call) -> None:
         guest, request, line = call
         if search := self._by_subject.get((guest.connection.app, name)):
-            search.later.append(_hold(call))
+            guest.hold()
+            search.later.append(call)
         elif isinstance(request, client.Resume | client.Verdict):
             guest.sources.pop(name, None)
             guest.tell(self._worker_for(request.peer), line)
@@ -116,7 +117,8 @@ class Router:
         question = messages.Seek(next(self._numbers), name)
         for outbox in asked:
             outbox.append(question)
-        search = self._searches[question.search] = _Search(name, _hold(call), len(asked))
+        call.guest.hold()
+        search = self._searches[question.search] = _Search(name, call, len(asked))
         self._by_subject[call.guest.connection.app, name] = search
 
     def _conclude(self, search: _Search, found_at: int | None) -> None:
@@ -139,17 +141,3 @@ class Router:
 
     def _worker_of(self, link: str) -> int:
         return worker_of(link, len(self._outboxes))
-
-
-def _hold(call: _Call) -> _Call:
-    connection = call.guest.connection
-    connection.parked += 1
-    if connection.parked > MAX_PARKED:
-        connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
-    return call
-
-
-def _release(call: _Call) -> bool:
-    """Returns whether its client is still there."""
-    call.guest.connection.parked -= 1
-    return not call.guest.connection.closed

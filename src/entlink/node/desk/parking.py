@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from entlink.node.limits import MAX_PARKED
 from entlink.node.link import Link
 from entlink.node.service.connection import Connection
 from entlink.wire import client_messages as client
@@ -28,9 +27,7 @@ class Parking:
 
     def park(self, name: str, link: Link, connection: Connection, request: _Request) -> None:
         self.orders.setdefault(name, _Parked(link, [])).requests.append((connection, request))
-        connection.parked += 1
-        if connection.parked > MAX_PARKED:
-            connection.reject(client.Error("busy", f"over {MAX_PARKED} requests are waiting"))
+        connection.park()
 
     def take_ready(self, link: Link) -> Iterator[tuple[Connection, _Request]]:
         for name, parked in list(self.orders.items()):

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from entlink.model.time import SECOND
-from entlink.node.limits import ACCEPTS_PER_S, REQUESTS_PER_S
+from entlink.node.limits import ACCEPTS_PER_S, MAX_PARKED, REQUESTS_PER_S
 from entlink.node.service.incoming import Incoming
 from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event, Ping, Request
 from entlink.wire.clock import RemoteClock
@@ -52,6 +52,12 @@ class Connection:
         """Say why, and close."""
         self.send(error)
         self.closed = self.rejected = True
+
+    def park(self) -> None:
+        """Count one more request that must wait."""
+        self.parked += 1
+        if self.parked > MAX_PARKED:
+            self.reject(Error("busy", f"over {MAX_PARKED} requests are waiting"))
 
     def ping(self) -> None:
         if not self.pinged:
