@@ -1,6 +1,6 @@
 """Hours of virtual time on a small, troubled network: does anything that a process keeps grow?
 
-python -m benchmarks.growth [HOURS [SEED]]
+python -m benchmarks.growth [HOURS [SEED [WORKERS]]]
 """
 
 import logging
@@ -13,9 +13,9 @@ SLACK = 40
 """Objects. Counters and recent samples come and go by about that many."""
 
 
-def main(hours: float = 3, seed: int = 1) -> bool:
+def main(hours: float = 3, seed: int = 1, workers: int = 1) -> bool:
     logging.disable()
-    churn, censuses = Churn(seed), []
+    churn, censuses = Churn(seed, workers), []
     print("objects / kB after a rest, without the capped tables + kB in those")
     print(f"{'hours':>5} {'orders':>7}", *(f"{name:>20}" for name in SURVIVORS))
     for _ in range(ROUNDS):
@@ -39,4 +39,4 @@ def _cell(objects: dict[str, int], size: dict[str, int]) -> str:
 
 
 if __name__ == "__main__":
-    sys.exit(not main(*map(float, sys.argv[1:2]), *map(int, sys.argv[2:3])))
+    sys.exit(not main(*map(float, sys.argv[1:2]), *map(int, sys.argv[2:])))

@@ -6,6 +6,8 @@ from collections import Counter, deque
 from random import Random
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
+from entlink.hub.guests import Guest
+from entlink.hub.worker import Worker
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
 from entlink.node.link import Link
@@ -42,9 +44,9 @@ FAULTS = [
 class Churn:
     """Orders with ever-new IDs and terms, clients that come and go, and faults."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, workers=1):
         links = [link("a", "b"), link("b", "c")]
-        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S)
+        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S, workers=workers)
         self.orders = 0
         self._rng = Random(seed)
         self.cluster.inject("loss", "*", for_s=1e9, value=0.01)
@@ -131,12 +133,12 @@ def grown(before, after, slack):
 
 
 def _parts(thing, holder, in_table):
-    """All that a table's entries lead to counts as the table's, but for links and connections."""
+    """All that a table's entries lead to counts as the table's, but for long-lived parts."""
     kind = type(thing)
     if kind is FunctionType:
         return [(cell, holder, in_table) for cell in thing.__closure__ or ()]
     is_table = isinstance(thing, dict | set | list | deque | Recent)
-    in_table = (in_table or is_table) and kind not in (Link, Channel, Connection)
+    in_table = (in_table or is_table) and kind not in (Worker, Guest, Link, Channel, Connection)
     if not in_table and kind.__module__.startswith("entlink."):
         names = {*getattr(thing, "__dict__", ())}
         names.update(*(getattr(base, "__slots__", ()) for base in kind.__mro__))
@@ -148,4 +150,5 @@ def _parts(thing, holder, in_table):
 def _is_foreign(thing):
     module = type(thing).__module__
     shared = isinstance(thing, type | ModuleType | BuiltinFunctionType)
-    return shared or module.startswith(("entlink.virtual", "entlink.storage.memory"))
+    simulated = module.startswith(("entlink.virtual", "entlink.storage.memory"))
+    return shared or (simulated and module != "entlink.virtual.hub")

@@ -1,12 +1,15 @@
 """Nothing that a process keeps grows with time. `benchmarks/growth.py` is the long version."""
 
+import pytest
+
 from tests.support.growth import FAULTS, SURVIVORS, Churn, grown
 
 KEEP_EPOCHS = [fault for fault in FAULTS if fault[0] in ("kill_app", "pause_app", "disconnect")]
 
 
-def test_a_busy_spell_leaves_nothing_behind():
-    churn = Churn(seed=1)
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_busy_spell_leaves_nothing_behind(workers):
+    churn = Churn(seed=1, workers=workers)
     churn.run(15, orders_per_s=10, faults_per_s=0.5)
     churn.rest()
     before = churn.census()
