@@ -43,7 +43,7 @@ decode. System calls are about a third of a node.
 |---|---|---|
 | `mypyc` on `wire/{channel,session,stream,clock}.py` | 0.99, 0.96, 1.01, 0.97, 0.97, 0.98 | 2%, where 12% would justify a compiler and two kinds of wheel |
 | `poll` after each read, in place of the last read's exception | 1.00, 1.00 | Nothing |
-| No look-up of new IDs in the archive: the most that a filter in memory could give | 1.00, 0.96, 1.03 | Sampling gives it 1.7% of a node. A filter needs a scan at each start |
+| No look-up of new IDs in the archive: the most that a filter in memory could give | 1.00, 0.96, 1.03 | Sampling gives it 1.7% of a node. A filter needs a scan at each start. It was [built later](storage.md) |
 | `PYTHONMALLOC=malloc` | 1.01, 1.02 | Nothing |
 | The same, with the heap in huge pages | 0.95, 0.97 | Doubles the memory |
 | Debian's Python 3.11, with profile-guided optimisation | 1.00, 0.97, 0.98 | The operator's choice |

@@ -73,8 +73,8 @@ which held up its other links. With 90,000 entries, three wipes each:
 | 32, 64 KB (**chosen**) | 2.6 to 3.4 s | 8 ms |
 | 16, 48 KB | 3.5 to 3.6 s | 6 ms |
 
-The differences in catch-up time are within the noise. The wiped node still archives what it has
-received in large checkpoints: the longest took 775 ms with 90,000 entries.
+The differences in catch-up time are within the noise. The wiped node then archived what it had
+received in large checkpoints, of up to 775 ms; [storage.md](storage.md) has the cure.
 
 **Start-up.** Importing `entlink order` and exiting took 128 ms, against 87 ms for asyncio, msgspec
 and argparse alone. `gc.freeze()` after the import made it 95 ms, by sparing the collection at exit.

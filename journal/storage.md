@@ -51,6 +51,54 @@ One run showed syncs into a reused log costing 82 µs of CPU against 49 µs in a
 suspected large page-cache folios left by the erasing write. Six more runs, with and without
 splitting that write, showed no such gap.
 
+## What storage costs a real node
+
+The hand-over's and the answer's p99 missed their targets, and I suspected checkpoints and slow syncs.
+So I timed each call inside the nodes of `tidewater`. The old and the new code (4c96c60) ran side by
+side, each at `--scale 0.25` for 20 s. The times include the probe's own, about 5 µs a call.
+
+| Call | For each order | CPU for each order | p50 | p99 |
+|---|---|---|---|---|
+| Awaited sync | 4.7 → 4.8 | 934 → 881 µs | 428 → 414 µs | 849 → 833 µs |
+| of which `pwrite` and `fdatasync` | | 735 → 728 µs | | |
+| Look-up in the archive | 3.9 | 210 → 42 µs | 49 → 8 µs | 163 → 50 µs |
+| Sync that nobody awaits | 0.35 → 0.07 | 72 → 14 µs | 435 → 438 µs | 816 → 771 µs |
+| Housekeeping | 0.41 | 52 → 55 µs | 118 → 124 µs | 271 → 253 µs |
+| Checkpoint | 0.03 | 50 → 54 µs | 2.7 → 2.9 ms | 3.9 → 3.8 ms |
+
+**The suspicion was wrong.** In the whole metro too, a sync's p99 was 0.8 ms, twice its median, with
+`fdatasync` as 0.7 ms of that. A checkpoint does block its node for 2.5 ms, but for 0.01% of the time,
+which cannot reach a p99. Checkpoints anywhere on the machine overlapped 5% of all syncs, and 9% of the
+slowest hundredth. The collector ran a few times in all. What storage adds, it adds to the median.
+
+Without the probe, in one run side by side, the changes below took the median answer from 3.41 to
+3.16 ms, the median hand-over from 2.35 to 2.29 ms, and the CPU to 0.96.
+
+- **Look-ups** were the surprise: 3 µs in a loop, but 50 µs cold, and mostly on the way to an answer.
+  An earlier trial had lost them in the noise of total CPU. Two Bloom filters now take turns, so that
+  forgetting needs no rescan. A start reads the names, which adds up to 50 ms with a large archive.
+  SQLite's cache went from 1 MB to 256 KB, which made no difference to a checkpoint.
+- **Lazy syncs** came at 85% of the housekeeping ticks. Now a record waits its full 2 s, and an awaited
+  sync nearly always takes it first. The bound is the same; on an idle node the mean wait doubles.
+- **The Python around a sync** lost four calls, and about 10 µs of 40.
+- **A catch-up** on 90,000 orders was archived every 2 s, in checkpoints of up to 580 ms. At 256 entries a
+  time they take 4 ms, and at worst 18. The catch-up took 3.1 s against 2.9.
+
+**The flush, again.** I repeated the comparison of methods inside the full metro, with a fifth of the
+nodes on each, and 2,500 syncs a second in all:
+
+| Method | CPU | p50 | p99 |
+|---|---|---|---|
+| **`pwrite` and `fdatasync`** | 153 µs | 379 µs | 654 µs |
+| The same, zeroed 4 KiB at a time, for small folios | 148 µs | 375 µs | 652 µs |
+| `O_DSYNC` | 151 µs | 377 µs | 665 µs |
+| `O_DSYNC` and `O_DIRECT`, 4 KiB | 149 µs | 373 µs | 658 µs |
+| `O_DSYNC` and `O_DIRECT`, 512 bytes | 150 µs | 382 µs | 660 µs |
+
+`/proc/diskstats` showed three requests and 8 KiB for each flush, which fits the data, the inode and the
+flush itself. This ext4 has no journal, and I found no safe way for a program to spare it the inode. A
+journal, or mounting with `lazytime`, might; neither was tried.
+
 ## What was checked
 
 Seeded tests cut the power or fail a write at each step of the simulated disk, and flip 300 bits
