@@ -46,7 +46,12 @@ def shrink(case: Case, kind: str) -> Case:
 
 
 def _simplifications(case: Case) -> Iterator[Case]:
+    """Large steps come first. Small ones alone can end where each part only sets the timing."""
     strikes, requests = case.strikes, case.requests
+    if len(strikes) > 1:
+        yield replace(case, strikes=())
+    if len(requests) > 2:
+        yield from (replace(case, requests=(request,)) for request in requests)
     for i in range(len(requests)):
         yield replace(case, requests=requests[:i] + requests[i + 1 :])
     for i in range(len(strikes)):
