@@ -38,7 +38,7 @@ NO_DELAYS = Delays(0, 0, 0, 0, 0, 0.0, 0)
 DELAYS = {
     "none": NO_DELAYS,
     "default": Delays(),
-    "brisk": Delays(300 * US, 400 * US, 1300 * US, 1700 * US, 3500 * US, 0.25, 0),
+    "brisk": Delays(300 * US, 400 * US, 1400 * US, 2 * MS, 4 * MS, 0.25, 500 * US),
     "slow": Delays(450 * US, 600 * US, 2 * MS, 2500 * US, 5 * MS, 0.25, MS),
 }
 

@@ -20,11 +20,11 @@ from entlink.scenario import builtin
 WORKERS = 8
 DRAIN_NS = 10 * SECOND
 MESSAGE_COSTS_MS = {
-    "reports": 0.2,
-    "timers": 0.1,
+    "reports": 0.5,
+    "timers": 0.25,
     "arms": 0.3,
-    "drops": 0.5,
-    "plans": 0.5,
+    "drops": 1.2,
+    "plans": 1.0,
     "commits": 2.5,
     "batches": 2.5,
 }
