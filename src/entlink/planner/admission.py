@@ -13,7 +13,7 @@ from entlink.planner.interface import Job, View
 from entlink.planner.pacing import SHORT_NS, TURN_AFTER_NS
 from entlink.planner.placement import Placement, Placer
 from entlink.planner.state import LinkState
-from entlink.planner.warmth import BUSY
+from entlink.planner.warmth import BUSY, OVERLOADED
 
 MAX_CHANCE = 0.999
 MIN_ALLOWANCE = 0.0005
@@ -122,6 +122,7 @@ class Admission:
 
     def _judge(self, entry: Entry) -> Verdict:
         state, job, terms = self._state, entry.job, entry.job.terms
+        entry.bold = self._is_bold(entry)
         work_ns = self._forecast.work(entry).mean
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
@@ -164,6 +165,16 @@ class Admission:
             chance = max(chance - extra, terms.confidence)
         miss_risk = self._forecast.miss_risk(entry) + MIN_ALLOWANCE
         return Verdict(chance, reason, entry, placement, standing, cost_ns, miss_risk)
+
+    def _is_bold(self, entry: Entry) -> bool:
+        """Waiting for one more pair costs a fraction of a set, but only if another order waits."""
+        terms = entry.job.terms
+        return (
+            terms.together
+            and terms.pairs > 1
+            and entry.life_ns > 8 * self._forecast.view.slow_handover_ns
+            and self._state.warmth.demand.value(self._now) > OVERLOADED
+        )
 
     def _holding_cost(self, entry: Entry) -> float:
         """Qubits that are away for long slow other orders by more than their number says."""

@@ -34,8 +34,20 @@ class Entry:
     """Whether that is so long ago that its next pair goes before all else."""
     churns: bool = False
     """Whether halves are likely to expire before its set is complete."""
+    bold: bool = False
+    """Whether its set is committed at some risk of a late hand-over, to save the link's time."""
+
+    def usable_ns(self, handover_ns: int, slow_handover_ns: int) -> int:
+        """Up to what age a half is committed to it."""
+        margin_ns = (handover_ns + slow_handover_ns) // 2 if self.bold else slow_handover_ns
+        return usable_life_ns(self.life_ns, margin_ns)
 
     @property
     def stalled(self) -> bool:
         """Whether its readers have no room, so that the link passes it by."""
         return self.job.ready and self.job.credit <= 0
+
+
+def usable_life_ns(life_ns: int, margin_ns: int) -> int:
+    """When hand-overs are so slow that no half is safe, a fresh one is still the best hope."""
+    return max(life_ns - margin_ns, life_ns // 3)

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable
 
 from entlink.model.time import MS, NEVER
-from entlink.planner.backlog import Entry
+from entlink.planner.backlog import Entry, usable_life_ns
 from entlink.planner.interface import Decision, Foregone, View
 from entlink.planner.physics import Source
 from entlink.planner.warmth import Warm
@@ -46,7 +46,7 @@ class Dispatcher:
             wanted = min(job.remaining, job.credit) if job.ready else job.remaining
             if (job.terms.together and wanted < job.remaining) or job.deadline < too_late:
                 continue
-            start = bisect_right(self._free, max(self._oldest_usable(entry.life_ns), job.newest))
+            start = bisect_right(self._free, max(self._oldest_usable(entry), job.newest))
             if (self.head or measuring) and not self._harmless(entry):
                 start = len(self._free)
             halves = self._free[start : start + wanted]
@@ -60,13 +60,13 @@ class Dispatcher:
             elif halves:
                 self._claimed += len(halves)
                 if job.terms.together and self._crowded(len(halves)):
-                    self._wake_when_stale(halves[0], entry.life_ns)
+                    self._wake_in(halves[0] - self._oldest_usable(entry))
             if lacking and self.head is None:
                 self.head = entry
                 decision.report_at = lacking
                 is_first = not measuring and self._claimed <= len(halves)
                 if is_first and job.ready and wanted == job.remaining:
-                    usable_ns = self._view.now - self._oldest_usable(entry.life_ns)
+                    usable_ns = self._view.now - self._oldest_usable(entry)
                     until = job.deadline - (too_late - self._view.now)
                     decision.foregone = Foregone(job, usable_ns, until)
             self._lacking += lacking
@@ -77,7 +77,7 @@ class Dispatcher:
         """Settle what is left. `patience_ns` is how long a success may go unreported."""
         decision, head, source = self.decision, self.head, self._source
         if head is None and warm:
-            self._keep_warm(warm, patience_ns)
+            self._keep_warm(warm, max(patience_ns, MIN_PATIENCE_NS))
             return decision
         if head is None or self._crowded(len(self._free) + self._claimed):
             decision.drop, self._free = self._free, []
@@ -98,18 +98,18 @@ class Dispatcher:
         return decision
 
     def _keep_warm(self, warm: Warm, patience_ns: int) -> None:
-        decision, free = self.decision, self._free
-        oldest = self._oldest_usable(warm.life_ns)
-        if free and free[0] <= oldest:
-            stale = bisect_right(free, oldest + warm.tick_ns)
+        """Drops ride on herald reports. A timer is needed only if those stop."""
+        decision, free, source = self.decision, self._free, self._source
+        oldest = self._view.now - usable_life_ns(warm.life_ns, self._view.slow_handover_ns)
+        # Unreported halves cannot be dropped, and would be in the way of a measured order.
+        within_ns = min(patience_ns, int(0.4 * source.qubits / source.full_rate), warm.life_ns // 2)
+        if free and free[0] <= oldest + within_ns // 4:
+            stale = bisect_right(free, oldest + max(within_ns, warm.tick_ns) // 2)
             decision.drop, free = free[:stale], free[stale:]
         if free:
-            self._wake_when_stale(free[0], warm.life_ns)
-        decision.stock = self._source.qubits
-        decision.report_at = NEVER
-        # Unreported halves cannot be dropped, and would be in the way of a measured order.
-        patience_ns = min(patience_ns, int(self._source.qubits / 4 / self._source.full_rate))
-        decision.report_within_ns = min(max(patience_ns, MIN_PATIENCE_NS), warm.life_ns // 2)
+            self._wake_in(free[0] - oldest + within_ns + int(2 / source.full_rate))
+        decision.stock, decision.report_at = source.qubits, NEVER
+        decision.report_within_ns = within_ns
 
     def _harmless(self, entry: Entry) -> bool:
         """Whether it may take leftovers out of turn: the qubits must be back before they matter."""
@@ -118,16 +118,14 @@ class Dispatcher:
         away_ns = job.hold_ns + self._view.handover_ns
         return 2 * needed <= source.qubits and away_ns * source.emitter_rate < LEFTOVER_COST
 
-    def _oldest_usable(self, life_ns: int) -> int:
+    def _oldest_usable(self, entry: Entry) -> int:
         """A half made after this time can still be handed over."""
-        return self._view.now - usable_life_ns(life_ns, self._view.slow_handover_ns)
+        view = self._view
+        return view.now - entry.usable_ns(view.handover_ns, view.slow_handover_ns)
 
-    def _wake_when_stale(self, half: int, life_ns: int) -> None:
-        stale_at = max(
-            half + usable_life_ns(life_ns, self._view.slow_handover_ns),
-            self._view.now + MIN_TICK_NS,
-        )
-        self.decision.wake_at = min(self.decision.wake_at, stale_at, NEVER)
+    def _wake_in(self, wait_ns: int) -> None:
+        at = self._view.now + max(wait_ns, MIN_TICK_NS)
+        self.decision.wake_at = min(self.decision.wake_at, at)
 
     def _crowded(self, halves: int) -> bool:
         """Whether that many halves, and the head's next ones, keep emitters from attempting."""
@@ -141,7 +139,7 @@ class Dispatcher:
         Dropping them early gains no time, but lets one message do for several.
         """
         source, pairs = self._source, entry.job.remaining
-        oldest = self._oldest_usable(entry.life_ns)
+        oldest = self._oldest_usable(entry)
         doomed = 0
         for half in halves:
             free = source.qubits - len(halves) + doomed
@@ -154,14 +152,6 @@ class Dispatcher:
             doomed += 1
         # Wait until the first has nearly expired: more will have joined it by then.
         return doomed if doomed and halves[0] - oldest < entry.life_ns // 5 else 0
-
-
-def usable_life_ns(life_ns: int, slow_handover_ns: int) -> int:
-    """Up to what age a half is committed.
-
-    When hand-overs get so slow that no half would be safe, a fresh one is still the best hope.
-    """
-    return max(life_ns - slow_handover_ns, life_ns // 3)
 
 
 def earliest_completion(view: View) -> int:

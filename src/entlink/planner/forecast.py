@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
-from entlink.planner.dispatch import earliest_completion, usable_life_ns
+from entlink.planner.dispatch import earliest_completion
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.handovers import Tail
 from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
@@ -162,7 +162,7 @@ class Forecast:
         window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
         miss = min(max(self._tail.beyond(window), (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
-            oldest = max(entry.life_ns - usable_life_ns(entry.life_ns, self._slow), 1)
+            oldest = max(entry.life_ns - entry.usable_ns(self._handover, self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
             miss += marginal * self._tail.beyond(oldest)
             return min(BASE_MISS + miss, 1.0)
@@ -177,7 +177,7 @@ class Forecast:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
             return False, job.remaining, qubits, 0
-        usable_ns = usable_life_ns(entry.life_ns, self._slow) - self._hop
+        usable_ns = entry.usable_ns(self._handover, self._slow) - self._hop
         if job.terms.together or usable_ns <= 0:
             return True, job.remaining, qubits, usable_ns
         return False, job.remaining, qubits, self.occupied_ns(entry) + entry.linger_ns * 2 // 3
@@ -212,7 +212,7 @@ class Forecast:
         """The work of an entry that has first call on `halves`, and the halves that it leaves."""
         now, shape = self.view.now, self._shape(entry)
         together, pairs, qubits, time_ns = shape
-        usable_ns = usable_life_ns(entry.life_ns, self._slow) - (
+        usable_ns = entry.usable_ns(self._handover, self._slow) - (
             0 if entry.job.ready else self._hop * 3
         )
         usable = halves[bisect_right(halves, now - usable_ns) :]

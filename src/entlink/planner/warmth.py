@@ -21,7 +21,7 @@ REACH = 4
 """Warm halves can save an order whose risk is up to this many times what it accepts."""
 MIN_TICK_NS = 10 * MS
 MAX_LIFE_NS = 60 * SECOND
-PATIENCE = 4
+PATIENCE = 6
 """About this many successes may go unreported on a busy link."""
 MAX_PATIENCE_NS = 100 * MS
 
@@ -29,7 +29,7 @@ MAX_PATIENCE_NS = 100 * MS
 class Warm(NamedTuple):
     life_ns: int
     tick_ns: int
-    """With each half that expires go those that would within this long."""
+    """About how often expired halves are dropped, at most."""
 
 
 class Warmth:
