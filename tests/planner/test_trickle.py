@@ -40,6 +40,15 @@ def test_measured_orders_keep_moving_in_a_mixed_overload():
     assert surprise([r for r in requests if r.admitted and r.ended])[0] < 3
 
 
+def test_a_starved_order_does_not_wait_for_a_measured_one_that_goes_before_stored_pairs():
+    keys = [Request(0, f"key{i}", FAR) for i in range(5)]
+    stored = Request(MS, "stored", Terms("keep", 500, 0.8, 60_000))
+    urgent = Request(2 * MS, "urgent", Terms("measure", 2500, 0.9, 14_000))
+    play([*keys, stored, urgent], 20)
+    assert urgent.fulfilled and stored.fulfilled
+    assert longest_silence(keys) < MAX_SILENCE_NS + 200 * MS
+
+
 def test_measured_orders_keep_moving_on_a_flooded_slow_link():
     keys = [Request(0, f"key{i}", FAR) for i in range(5)]
     flood = traffic(120, flood=(ONE_PAIR, 20), samples=(Terms("measure", 15, 0.9, 10_000), 0.5))

@@ -163,12 +163,12 @@ class Pacer:
             in_front &= entry is not head
             if not entry.stored and not entry.stalled:
                 first = job.remaining if in_front else max(job.remaining - entry.turn_until, 0)
-                batch = batch_ns(job, now)
+                weight, batch = self._weights[job], batch_ns(job, now)
                 if job.remaining == entry.first_remaining and not self.is_short(job):
                     batch = min(batch, FIRST_BATCH_NS)  # show that it runs
                 if entry.starved:  # the short batch brings any pair that it has already
-                    first, batch = max(first, 1), MIN_BATCH_NS
-                shares.append(Share(job, self._weights[job], first, batch))
+                    weight, first, batch = FULL_WEIGHT, max(first, 1), MIN_BATCH_NS
+                shares.append(Share(job, weight, first, batch))
         return shares
 
     def _weigh(self, jobs: list[Job], now: int) -> None:
