@@ -122,3 +122,29 @@ def test_restored_orders_are_served_by_deadline():
     policy.restore(late, view())
     policy.restore(soon, view())
     assert [served for served, _ in policy.decide(view(ages_ms=[1])).assign] == [soon]
+
+
+def flooded(policy, orders):
+    """Refuse this many sensing orders over 3 s, for qubits that are held, and return the time."""
+    for i in range(orders):
+        now = NOW + i * 3 * SECOND // orders
+        assert policy.admit(job(SENSING, now), view(now, held=[(500, 20)])).reason
+    return now
+
+
+def test_only_an_overloaded_link_commits_a_set_with_less_than_a_slow_hand_over_left():
+    for orders, commits in (30, False), (150, True):
+        policy = planner()
+        at = view(flooded(policy, orders), ages_ms=[77.5, *range(1, 8)])
+        admitted(policy, SENSING, at)
+        assert bool(policy.decide(at).assign) == commits
+
+
+def test_a_warm_memory_leaves_its_drops_to_the_next_herald_report():
+    policy = planner()
+    now = flooded(policy, 30)
+    decision = policy.decide(view(now, ages_ms=[60, 30]))
+    assert (decision.drop, decision.stock) == ([], 20)
+    assert decision.wake_at > now + 17 * MS + decision.report_within_ns
+    at = view(now, ages_ms=[75, 65, 30])
+    assert policy.decide(at).drop == at.halves[:2]

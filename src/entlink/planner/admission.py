@@ -7,7 +7,7 @@ from typing import NamedTuple
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.planner.backlog import Entry
-from entlink.planner.fairness import Flow, Standing
+from entlink.planner.fairness import BRIEF_HOLD, UNOPPOSED, Flow, Standing
 from entlink.planner.forecast import Forecast, Outlook
 from entlink.planner.interface import Job, View
 from entlink.planner.pacing import SHORT_NS, TURN_AFTER_NS
@@ -47,8 +47,11 @@ class Verdict(NamedTuple):
 
 
 def _chance(forecast: Forecast, entry: Entry, outlook: Outlook) -> float:
-    in_time = 1 - outlook.risk(entry.reserve_ns)
-    return min(in_time * max(1 - forecast.miss_risk(entry) - MIN_ALLOWANCE, 0.0), MAX_CHANCE)
+    return _combined(outlook.risk(), forecast.miss_risk(entry) + MIN_ALLOWANCE)
+
+
+def _combined(late_risk: float, miss_risk: float) -> float:
+    return min((1 - late_risk) * max(1 - miss_risk, 0.0), MAX_CHANCE)
 
 
 class Admission:
@@ -59,7 +62,9 @@ class Admission:
         self._forecast = forecast
         self._now = forecast.view.now
         self._placer = Placer(forecast, state.queue)
-        self._booked = state.pacer.needed(state.queue, self._now)
+        measuring = not all(entry.stored for entry in state.queue)
+        self._booked = state.pacer.needed(state.queue, self._now) if measuring else 0.0
+        self._behind = measuring and state.pacer.behind(self._now)
 
     @property
     def queued(self) -> int:
@@ -71,6 +76,13 @@ class Admission:
         return max((entry.job.deadline for entry in self._state.queue), default=0) - self._now
 
     def judge(self, job: Job) -> Verdict:
+        verdict, terms = self.attempt(job), job.terms
+        if verdict.reason is Reason.OVERLOADED and self.idle_chance(terms) < terms.confidence:
+            return verdict._replace(reason=Reason.HOPELESS)
+        return verdict
+
+    def attempt(self, job: Job) -> Verdict:
+        """The same, except that a hopeless order is called overloaded."""
         entry = self.entry(job)
         if reason := self._impossible(entry):
             return Verdict(0.0, reason, entry)
@@ -126,45 +138,50 @@ class Admission:
         work_ns = self._forecast.work(entry).mean
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
-        standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
-        if self.queued >= (MAX_FLOOD_QUEUE if standing.must_yield else MAX_QUEUE):
-            return Verdict(0.0, Reason.TOO_MANY_ORDERS, entry, None, standing, cost_ns)
         # A brief order with no rival in the queue reserves nothing: that could idle the link.
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))
+        standing = UNOPPOSED
+        if yields or self._behind or state.flows.may_object(job.hold_ns, self._booked, self._now):
+            standing = state.flows.standing(job.flow, job.weight, cost_ns, self._booked, self._now)
+        if self.queued >= (MAX_FLOOD_QUEUE if standing.must_yield else MAX_QUEUE):
+            return Verdict(0.0, Reason.TOO_MANY_ORDERS, entry, None, standing, cost_ns)
         if yields:
             entry.reserve_ns = self._reserve_ns(entry, standing)
         placement = self._placer.place(entry, 1 - terms.confidence, greedy=standing.must_yield)
-        chance = _chance(self._forecast, entry, placement.outlook)
-        if standing.modest and chance < terms.confidence:  # it need not be refused for others' sake
+        miss_risk = self._forecast.miss_risk(entry) + MIN_ALLOWANCE
+        chance = _combined(placement.outlook.risk(entry.reserve_ns), miss_risk)
+        if must_reserve := bool(entry.reserve_ns) and chance < terms.confidence:
             entry.reserve_ns = 0.0
-            chance = _chance(self._forecast, entry, placement.outlook)
-        # On an empty link it waits only until a warm memory has most of its pairs, if at all.
-        in_the_way = yields or (standing.may_idle and placement.outlook.finish.mean > work_ns / 3)
+            chance = _combined(placement.outlook.risk(), miss_risk)
         reason = None
-        if chance < terms.confidence:
-            entry.reserve_ns = 0.0
-            chance = _chance(self._forecast, entry, placement.outlook)
-            if chance >= terms.confidence:
-                reason = Reason.OVER_SHARE
-            elif self.idle_chance(terms) < terms.confidence:
-                reason = Reason.HOPELESS
-            else:
-                reason = Reason.OVERLOADED
-        elif not entry.stored and not self._placer.affords_trickle(entry, placement):
+        if chance < terms.confidence or not (
+            entry.stored or self._placer.affords_trickle(entry, placement)
+        ):
             reason = Reason.OVERLOADED
         elif (
-            self._overbooks(entry, work_ns)
-            or self._hoards(entry, standing)
+            (must_reserve and not standing.modest)  # a modest flow is not refused for reserves
+            or self._overbooks(entry, work_ns)
             or self._holds_back_keys(entry, standing)
-            or (in_the_way and self._crowds_out(entry, placement, standing))
+            or (standing.underserved and self._is_unfair(entry, placement, standing, yields))
         ):
             reason = Reason.OVER_SHARE
         elif terms.deadline_ns > state.wanting_deadline_ns:
             extra = min(state.wanted_allowance.value(self._now), chance - terms.confidence)
             entry.allowance += extra
             chance = max(chance - extra, terms.confidence)
-        miss_risk = self._forecast.miss_risk(entry) + MIN_ALLOWANCE
         return Verdict(chance, reason, entry, placement, standing, cost_ns, miss_risk)
+
+    def _is_unfair(
+        self, entry: Entry, placement: Placement, standing: Standing, yields: bool
+    ) -> bool:
+        # On an empty link it waits only until a warm memory has most of its pairs, if at all.
+        in_the_way = yields or (
+            standing.may_idle
+            and placement.outlook.finish.mean > self._forecast.work(entry).mean / 3
+        )
+        return self._hoards(entry, standing) or (
+            in_the_way and self._crowds_out(entry, placement, standing)
+        )
 
     def _is_bold(self, entry: Entry) -> bool:
         """Waiting for one more pair costs a fraction of a set, but only if another order waits."""
@@ -212,10 +229,9 @@ class Admission:
 
     def _holds_back_keys(self, entry: Entry, standing: Standing) -> bool:
         """Whether measured orders are owed the time that it would take beyond its share."""
-        pacer = self._state.pacer
         blameless = standing.modest and standing.contended
         over_share = standing.greedy or (standing.ahead and not blameless)
-        return over_share and pacer.competes(entry) and pacer.behind(self._now)
+        return over_share and self._behind and self._state.pacer.competes(entry)
 
     def _overbooks(self, entry: Entry, work_ns: float) -> bool:
         if entry.job.deadline - self._now < BOOKING_NS:
@@ -231,9 +247,9 @@ class Admission:
         if not entry.stored:
             return False
         hold_ns = entry.job.hold_ns
-        flows = [f for f, _ in standing.underserved if hold_ns > f.terms.deadline_ns / 4]
+        flows = [f for f, _ in standing.underserved if hold_ns > f.terms.deadline_ns * BRIEF_HOLD]
         for probe in self._probes(flows):
-            brief_ns = probe.job.terms.deadline_ns / 4
+            brief_ns = probe.job.terms.deadline_ns * BRIEF_HOLD
             taken = sum(n for until, n in self._forecast.view.held if until - self._now > brief_ns)
             for other in (*self._state.queue, entry):
                 if other.stored and other.job.hold_ns > brief_ns:

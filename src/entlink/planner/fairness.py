@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.planner.fading import Fading
 
 DEMAND_WINDOW_NS = 3 * SECOND
@@ -24,6 +24,8 @@ LEAST_USE = 0.6
 IDLE_PER_OWED = 5
 """A link that is used less than `LEAST_USE` stands idle for flows at most this many times as long
 as they would use it."""
+BRIEF_HOLD = 0.25
+"""A hold within this part of a flow's deadline does not hoard qubits from it."""
 MAX_FLOWS = 128
 MAX_CHARGE_NS = DEMAND_WINDOW_NS
 """One order adds at most a whole link's worth of demand."""
@@ -78,6 +80,9 @@ class Standing:
         return self.greedy and self.contended and self.ahead and bool(self.underserved)
 
 
+UNOPPOSED = Standing(1.0, False, True, False, False, [], False)
+
+
 def _left_over(weight: float, asks: list[tuple[float, float]], capacity: float) -> float:
     """A flow's max-min fair part of `capacity`, beside others' (demand, weight)."""
     weights = weight + sum(other for _, other in asks)
@@ -97,7 +102,14 @@ class Flows:
     def __init__(self) -> None:
         self._flows: dict[str, Flow] = {}  # least recently seen first
         self._as_of = 0
+        self._demand = Fading(DEMAND_WINDOW_NS)  # of all flows, as a fraction of the link
+        self._least_deadline_ns = NEVER
         self._use = Fading(DEMAND_WINDOW_NS)
+
+    def may_object(self, hold_ns: int, booked: float, now: int) -> bool:
+        """Whether any standing could count against an order that has no rival in the queue."""
+        demand = booked + self._demand.value(now)
+        return demand > CONTENDED or hold_ns > self._least_deadline_ns * BRIEF_HOLD
 
     def standing(
         self, name: str, weight: float, cost_ns: float, booked: float, now: int
@@ -143,17 +155,20 @@ class Flows:
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
     ) -> None:
         demand_fade, usage_fade = self._fading(now)
-        self._as_of = now
+        self._as_of, self._least_deadline_ns = now, terms.deadline_ns
         for flow in self._flows.values():
+            self._least_deadline_ns = min(self._least_deadline_ns, flow.terms.deadline_ns)
             flow.demand_ns *= demand_fade
             flow.usage_ns *= usage_fade
         flow = self._flows.pop(name, Flow(weight, terms, cost_ns, now))
         flow.longest_pause_ns = max(flow.longest_pause_ns, now - flow.last_seen)
         flow.weight, flow.terms, flow.work_ns, flow.last_seen = weight, terms, cost_ns, now
-        flow.demand_ns += min(cost_ns, MAX_CHARGE_NS)
+        charge_ns = min(cost_ns, MAX_CHARGE_NS)
+        flow.demand_ns += charge_ns
+        self._demand.add(charge_ns / DEMAND_WINDOW_NS, now)
         if admitted:
             flow.usage_ns += min(cost_ns, USAGE_WINDOW_NS)
-            self._use.add(min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS, now)
+            self._use.add(charge_ns / DEMAND_WINDOW_NS, now)
         self._flows[name] = flow
         oldest = next(iter(self._flows))
         if len(self._flows) > MAX_FLOWS or now - self._flows[oldest].last_seen > FORGET_AFTER_NS:

@@ -112,6 +112,8 @@ class Forecast:
                 following = step.next[entry] = self._step(step, entry)
             step = following
             outlooks.append(step.outlook)
+        if len(queue) == 1:
+            return outlooks
         interruptions = interruptions_ns(queue, self.source.full_rate, self.view.now)
         for index, lost_ns in enumerate(interruptions):
             if lost_ns:

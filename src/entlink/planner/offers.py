@@ -47,10 +47,13 @@ class Refusals:
             )
             return Quote(verdict.chance, verdict.reason, None, offers)
         flooding = verdict.standing is not None and verdict.standing.must_yield
-        later = offerer.later(job.terms, verdict, _STRETCHES if thorough else int(not flooding))
+        tries = _STRETCHES if thorough else int(not flooding)
+        overloaded = verdict.reason is Reason.OVERLOADED
+        late_ns = _lateness_ns(verdict) if tries or overloaded else 0.0
+        later = offerer.later(job.terms, verdict, tries, late_ns)
         others = offerer.smaller() if thorough else []
         offers = tuple(offer for offer in (later, *others) if offer)
-        wait_ns = _lateness_ns(verdict) if verdict.reason is Reason.OVERLOADED else verdict.cost_ns
+        wait_ns = late_ns if overloaded else verdict.cost_ns
         wait_ns = min(max(wait_ns, MS), max(admission.drained_ns, SECOND))
         return Quote(verdict.chance, verdict.reason, round(wait_ns / MS, 1), offers)
 
@@ -108,11 +111,15 @@ class _Offerer:
                     break
         return tuple(near or far)
 
-    def later(self, terms: Terms, verdict: Verdict, tries: int) -> CounterOffer | None:
+    def later(
+        self, terms: Terms, verdict: Verdict, tries: int, late_ns: float | None = None
+    ) -> CounterOffer | None:
         for attempt in range(tries):
             if verdict.placement is None:
                 return None
-            needed_ms = (terms.deadline_ms + max(_lateness_ns(verdict), 0) / MS) * 1.04 + 1
+            if attempt or late_ns is None:
+                late_ns = _lateness_ns(verdict)
+            needed_ms = (terms.deadline_ms + max(late_ns, 0) / MS) * 1.04 + 1
             if attempt or verdict.reason is Reason.OVER_SHARE:
                 needed_ms = max(needed_ms, terms.deadline_ms / MAX_BOOKED * (1 + attempt))
             if needed_ms > MAX_DEADLINE_MS:
@@ -139,7 +146,8 @@ class _Offerer:
         return found
 
     def _judge(self, terms: Terms) -> Verdict:
-        return self._admission.judge(self._admission.job(terms, self._job.flow, self._job.weight))
+        job = self._admission.job(terms, self._job.flow, self._job.weight)
+        return self._admission.attempt(job)
 
     def _offer(self, terms: Terms, verdict: Verdict) -> CounterOffer | None:
         return None if verdict.reason else CounterOffer(terms, verdict.chance)
@@ -167,13 +175,11 @@ def _lateness_ns(verdict: Verdict) -> float:
 
 def _largest(low: int, high: int, works: Callable[[int], bool]) -> int | None:
     """The largest number that works, to within 3% if it is large, given that smaller ones do."""
-    if high < low or not works(low):
-        return None
-    high += 1
-    while high - low > 1 + (low >> 7) * 4:
-        middle = math.isqrt(low * high) if high > 8 * low else (low + high) // 2
-        low, high = (middle, high) if works(middle) else (low, middle)
-    return low
+    good, bad = low - 1, high + 1
+    while bad - good > 1 + (good >> 7) * 4:
+        middle = math.isqrt((good + 1) * bad) if bad > 8 * (good + 1) else (good + bad) // 2
+        good, bad = (middle, bad) if works(middle) else (good, middle)
+    return good if good >= low else None
 
 
 def _tidy(ms: float) -> float:

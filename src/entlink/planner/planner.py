@@ -36,6 +36,7 @@ class Planner:
         self._refusals = Refusals(calibration.fidelity, calibration.qubits)
         self._storing: Storing | None = None
         self._rebuff: _Rebuff | None = None
+        self._pacing = False  # the last decision may have had measured orders to account for
 
     def quote(self, job: Job, view: View) -> Quote:
         admission = Admission(self._state, self._forecast(view))
@@ -50,8 +51,9 @@ class Planner:
         self._note(verdict, view)
         if verdict.reason is None:
             assert verdict.placement is not None
-            charge(verdict.placement)
-            self._end_turn_for(verdict.entry, verdict.placement.outlook)
+            if self._state.queue:
+                charge(verdict.placement)
+                self._end_turn_for(verdict.entry, verdict.placement.outlook)
             self._state.queue.insert(verdict.placement.position, verdict.entry)
         quote = self._answer(admission, job, verdict, view.now)
         if quote.retry_after_ms and verdict.standing and verdict.standing.must_yield:
@@ -71,6 +73,11 @@ class Planner:
 
     def decide(self, view: View) -> Decision:
         state, now = self._state, view.now
+        state.handovers.observe(view)
+        warm = None if view.strained else state.warmth.warm(now)
+        if not (state.queue or warm or self._pacing):
+            self._storing = None
+            return Decision(drop=view.halves)
         unheard_ns = self._storing.unheard_ns(view) if self._storing else 0
         doomed = self._doomed(view, unheard_ns)
         queue = [entry for entry in state.queue if entry not in doomed] if doomed else state.queue
@@ -80,20 +87,21 @@ class Planner:
         dispatcher = Dispatcher(state.source, view, unheard_ns)
         dispatcher.serve(active)
         head = dispatcher.head
-        state.handovers.observe(view)
-        warm = None if view.strained else state.warmth.warm(now)
         if warm and measuring and not state.pacer.spares_gaps(active, now):
             warm = None
-        state.pacer.account(queue, now, blocked=bool(head or warm))
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
-        decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
+        if doomed:
+            decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
         self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
-        starves_at = mark_starved(queue, state.source.full_rate, now)
-        if measuring:
-            if now >= state.pacer.turn_at:
-                self._grant_turn(view)
-            decision.shares = state.pacer.shares(active, head, now)
-            decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
+        if self._pacing or stored < len(queue):
+            self._pacing = stored < len(queue)
+            state.pacer.account(queue, now, blocked=bool(head or warm))
+            starves_at = mark_starved(queue, state.source.full_rate, now)
+            if measuring:
+                if now >= state.pacer.turn_at:
+                    self._grant_turn(view)
+                decision.shares = state.pacer.shares(active, head, now)
+                decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
         return decision
 
     def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
