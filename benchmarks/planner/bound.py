@@ -60,6 +60,9 @@ class Oracle:
     def remove(self, job: Job) -> None:
         self._queue.remove(job)
 
+    def missed(self, flow: str, now: int) -> None:
+        pass
+
     def decide(self, view: View) -> Decision:
         decision, halves, pairs = Decision(stock=LINK.qubits), view.halves, SENSING.pairs
         while halves:

@@ -32,6 +32,8 @@ class Delays:
     """Of its logarithm."""
     release_ns: int = 400 * US
     """From an application's release until its qubit attempts again."""
+    unseen_ns: int = 0
+    """The mean of a further, exponential delay in the applications, which the lead cannot time."""
 
 
 NO_DELAYS = Delays(0, 0, 0, 0, 0, 0.0, 0)
@@ -90,7 +92,7 @@ class LinkModel:
         self._requests: dict[Job, Request] = {}
         self._halves: list[int] = []
         self._held: list[tuple[int, int]] = []
-        self._heard = self._heard_until = self._missed = 0
+        self._heard = self._heard_until = 0
         self._wake_at = NEVER
         self._plan: tuple[int, dict[Job, tuple[int, int, int, int]]] = (0, {})
         self._reporting = (0, 0)
@@ -194,7 +196,6 @@ class LinkModel:
             self._held.copy(),
             delays.handover_ns,
             delays.slow_handover_ns,
-            self._missed,
         )
 
     def _arrive(self, request: Request) -> None:
@@ -276,11 +277,13 @@ class LinkModel:
         job.newest = halves[-1]
         self._take(halves)
         took_ns, delays = self._handover_ns(), self._delays
+        if delays.unseen_ns:
+            took_ns += int(self._luck.expovariate(1 / delays.unseen_ns))
         away_ns = job.terms.hold_ns + delays.release_ns
         self._held.append((self._now + delays.handover_ns + away_ns, len(halves)))
         self._at(self._now + took_ns + away_ns, self._free, len(halves))
         if self._now + took_ns > halves[0] + self._link.life_ns(job.terms.min_fidelity):
-            self._missed += 1
+            self._policy.missed(job.flow, self._now)
             self._end(job)
         else:
             self._commit(job, len(halves), took_ns)

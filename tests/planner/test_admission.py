@@ -177,10 +177,25 @@ def test_an_unknown_policy_is_named_with_the_choices():
     assert policies.NAMES[0] == "entlink"
 
 
+def test_a_slow_application_lowers_its_own_chances_most_and_one_stall_counts_once():
+    def risks(gap_ms):
+        policy = planner(hardware(12, 12, 7, 50))
+        policy.remove(admitted(policy, ONE_PAIR, flow="a/slow"))
+        for i in range(5):
+            policy.missed("a/slow", NOW + i * gap_ms * MS)
+        at = view(NOW + 5 * gap_ms * MS)
+        return [1 - policy.quote(job(ONE_PAIR, at.now, f), at).chance for f in ("a/slow", "a/b")]
+
+    own, others = risks(gap_ms=500)
+    assert own > 0.05 > 0.01 > others
+    assert risks(gap_ms=1)[0] < 0.005
+
+
 def test_missed_hand_overs_lower_the_chances_for_a_while():
     policy, terms = planner(hardware(12, 12, 7, 50)), replace(ONE_BY_ONE, pairs=12)
     calm = policy.quote(job(terms), view()).chance
     troubled, later = view(), view(NOW + 100_000 * MS)
-    troubled.missed = later.missed = 5
+    for ago_ms in range(500, 0, -100):
+        policy.missed("a/other", NOW - ago_ms * MS)
     assert 1 - policy.quote(job(terms), troubled).chance > 4 * (1 - calm)
     assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from benchmarks.planner.calibration import KINDS, random_trial, surprise
 from benchmarks.planner.fairness import RIVALS, motley
-from benchmarks.planner.link_model import Request
+from benchmarks.planner.link_model import Delays, LinkModel, Request
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.planner import policies
 from tests.support.planning import (
     CAPACITY,
@@ -20,6 +20,7 @@ from tests.support.planning import (
     fulfilled,
     hardware,
     kept,
+    planner,
     play,
     share_fulfilled,
     traffic,
@@ -158,6 +159,13 @@ def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memo
     play(requests, 41, hardware(20, 20, 55))
     assert share_fulfilled(requests, "modest") > 0.7
     assert fulfilled(requests) / 40 > 9
+
+
+def test_chances_allow_for_applications_that_are_slower_than_the_lead_can_see():
+    link, slow = hardware(12, 12, 7, 50), Delays(unseen_ns=5 * MS // 4)
+    requests = traffic(200, one=(ONE_PAIR, 3), eight=(replace(SENSING, together=False), 1))
+    LinkModel(link, planner(link), 1, slow).run(requests, 201 * SECOND)
+    assert surprise([r for r in requests if r.admitted and r.ended])[0] < 3
 
 
 def test_the_same_seed_gives_the_same_answers():

@@ -1,5 +1,6 @@
 """Whether one order can be admitted: its chance, and what it would leave for others."""
 
+import math
 from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
@@ -30,6 +31,10 @@ MAX_BOOKED = 0.75
 MAX_LINGER_NS = 30 * MS
 MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
+BOLD_MARGIN = 0.75
+"""On an overloaded link, waiting for another pair costs the next order a sixth of a set or so."""
+TOLERABLE_SURPRISE = 3.0
+MAX_MARGIN = 2.0
 MAX_PROBES = 3
 RESERVE_SLACK = 1.25
 
@@ -86,7 +91,12 @@ class Admission:
         entry = self.entry(job)
         if reason := self._impossible(entry):
             return Verdict(0.0, reason, entry)
-        if job.terms.mode == "keep" and not job.terms.together and job.terms.pairs > 1:
+        if entry.stored:
+            entry.surprise = self._state.handovers.surprise.value(self._now)
+            if flow := self._state.flows.get(job.flow):
+                entry.surprise = max(entry.surprise, flow.surprise.value(self._now))
+            entry.margin = self._margin(entry)
+        if entry.stored and not job.terms.together and job.terms.pairs > 1:
             lingering = replace(entry, linger_ns=self._linger_ns(entry))
             if lingering.linger_ns:
                 verdict = self._judge(lingering)
@@ -134,7 +144,6 @@ class Admission:
 
     def _judge(self, entry: Entry) -> Verdict:
         state, job, terms = self._state, entry.job, entry.job.terms
-        entry.bold = self._is_bold(entry)
         work_ns = self._forecast.work(entry).mean
         entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
@@ -183,15 +192,18 @@ class Admission:
             in_the_way and self._crowds_out(entry, placement, standing)
         )
 
-    def _is_bold(self, entry: Entry) -> bool:
-        """Waiting for one more pair costs a fraction of a set, but only if another order waits."""
+    def _margin(self, entry: Entry) -> float:
+        """Weighs a late hand-over against the wait for another pair."""
+        if entry.surprise > TOLERABLE_SURPRISE:
+            return min(round(4 * math.cbrt(entry.surprise / TOLERABLE_SURPRISE)) / 4, MAX_MARGIN)
         terms = entry.job.terms
-        return (
+        bold = (
             terms.together
             and terms.pairs > 1
             and entry.life_ns > 8 * self._forecast.view.slow_handover_ns
             and self._state.warmth.demand.value(self._now) > OVERLOADED
         )
+        return BOLD_MARGIN if bold else 1.0
 
     def _holding_cost(self, entry: Entry) -> float:
         """Qubits that are away for long slow other orders by more than their number says."""

@@ -34,13 +34,13 @@ class Entry:
     """Whether that is so long ago that its next pair goes before all else."""
     churns: bool = False
     """Whether halves are likely to expire before its set is complete."""
-    bold: bool = False
-    """Whether its set is committed at some risk of a late hand-over, to save the link's time."""
+    surprise: float = 1.0
+    """How many times likelier a late hand-over is for it than the link's times suggest."""
+    margin: float = 1.0
+    """How many slow hand-overs' worth of life a half must have left to be committed to it."""
 
-    def usable_ns(self, handover_ns: int, slow_handover_ns: int) -> int:
-        """Up to what age a half is committed to it."""
-        margin_ns = (handover_ns + slow_handover_ns) // 2 if self.bold else slow_handover_ns
-        return usable_life_ns(self.life_ns, margin_ns)
+    def usable_ns(self, slow_handover_ns: int) -> int:
+        return usable_life_ns(self.life_ns, int(self.margin * slow_handover_ns))
 
     @property
     def stalled(self) -> bool:

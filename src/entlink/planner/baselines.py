@@ -46,6 +46,9 @@ class _AdmitEverything:
     def remove(self, job: Job) -> None:
         self._queue = [entry for entry in self._queue if entry.job is not job]
 
+    def missed(self, flow: str, now: int) -> None:
+        pass
+
     def _enqueue(self, entry: Entry) -> None:
         self._queue.append(entry)
 

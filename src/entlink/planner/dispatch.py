@@ -120,8 +120,7 @@ class Dispatcher:
 
     def _oldest_usable(self, entry: Entry) -> int:
         """A half made after this time can still be handed over."""
-        view = self._view
-        return view.now - entry.usable_ns(view.handover_ns, view.slow_handover_ns)
+        return self._view.now - entry.usable_ns(self._view.slow_handover_ns)
 
     def _wake_in(self, wait_ns: int) -> None:
         at = self._view.now + max(wait_ns, MIN_TICK_NS)

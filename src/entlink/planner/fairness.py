@@ -1,11 +1,12 @@
 """Who has been asking for how much of a link, and for whom an order must leave room."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.planner.fading import Fading
+from entlink.planner.handovers import OF_FLOW, Surprise
 
 DEMAND_WINDOW_NS = 3 * SECOND
 USAGE_WINDOW_NS = 20 * SECOND
@@ -43,6 +44,7 @@ class Flow:
     demand_ns: float = 0.0
     usage_ns: float = 0.0
     longest_pause_ns: int = 0
+    surprise: Surprise = field(default_factory=lambda: Surprise(OF_FLOW))
 
     def is_awaited(self, now: int) -> bool:
         return now - self.last_seen < min(AWAITED_NS + 3 * self.longest_pause_ns, FORGET_AFTER_NS)
@@ -106,6 +108,9 @@ class Flows:
         self._least_deadline_ns = NEVER
         self._use = Fading(DEMAND_WINDOW_NS)
 
+    def get(self, name: str) -> Flow | None:
+        return self._flows.get(name)
+
     def may_object(self, hold_ns: int, booked: float, now: int) -> bool:
         """Whether any standing could count against an order that has no rival in the queue."""
         demand = booked + self._demand.value(now)
@@ -153,14 +158,14 @@ class Flows:
 
     def asked(
         self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
-    ) -> None:
+    ) -> Flow:
         demand_fade, usage_fade = self._fading(now)
         self._as_of, self._least_deadline_ns = now, terms.deadline_ns
         for flow in self._flows.values():
             self._least_deadline_ns = min(self._least_deadline_ns, flow.terms.deadline_ns)
             flow.demand_ns *= demand_fade
             flow.usage_ns *= usage_fade
-        flow = self._flows.pop(name, Flow(weight, terms, cost_ns, now))
+        flow = self._flows.pop(name) if name in self._flows else Flow(weight, terms, cost_ns, now)
         flow.longest_pause_ns = max(flow.longest_pause_ns, now - flow.last_seen)
         flow.weight, flow.terms, flow.work_ns, flow.last_seen = weight, terms, cost_ns, now
         charge_ns = min(cost_ns, MAX_CHARGE_NS)
@@ -173,6 +178,7 @@ class Flows:
         oldest = next(iter(self._flows))
         if len(self._flows) > MAX_FLOWS or now - self._flows[oldest].last_seen > FORGET_AFTER_NS:
             del self._flows[oldest]
+        return flow
 
     def _fading(self, now: int) -> tuple[float, float]:
         age = max(now - self._as_of, 0)

@@ -9,7 +9,7 @@ from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import earliest_completion
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
-from entlink.planner.handovers import Tail
+from entlink.planner.handovers import beyond
 from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
@@ -85,7 +85,7 @@ class Forecast:
         view: View,
         shapes: dict[Shape, Duration],
         storing: Storing | None = None,
-        tail: Tail | None = None,
+        slowest_ns: float = 0.0,
     ) -> None:
         self.source = source
         self.view = view
@@ -93,12 +93,12 @@ class Forecast:
         self._storing = storing
         self._handover = _round_up(view.handover_ns)
         self._slow = _round_up(view.slow_handover_ns)
-        self._tail = tail or Tail(self._slow)
+        self._slowest = slowest_ns or self._slow
         self._hop = self._handover // 4  # one message: a plan, a herald or a release
         # From an order's last success until its requester hears that it is complete.
         self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
-        spread = max(self._handover / 2, (self._tail.slowest_ns - self._handover) / 3)
+        spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
         self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, {})
@@ -162,11 +162,12 @@ class Forecast:
             return BASE_MISS
         terms = entry.job.terms
         window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
-        miss = min(max(self._tail.beyond(window), (self._handover / window) ** 6 / 2), 1.0)
+        tail = entry.surprise * beyond(self._slowest, window)
+        miss = min(max(tail, (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
-            oldest = max(entry.life_ns - entry.usable_ns(self._handover, self._slow), 1)
+            oldest = max(entry.life_ns - entry.usable_ns(self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
-            miss += marginal * self._tail.beyond(oldest)
+            miss += marginal * entry.surprise * beyond(self._slowest, oldest)
             return min(BASE_MISS + miss, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
         return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
@@ -179,7 +180,7 @@ class Forecast:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
             return False, job.remaining, qubits, 0
-        usable_ns = entry.usable_ns(self._handover, self._slow) - self._hop
+        usable_ns = entry.usable_ns(self._slow) - self._hop
         if job.terms.together or usable_ns <= 0:
             return True, job.remaining, qubits, usable_ns
         return False, job.remaining, qubits, self.occupied_ns(entry) + entry.linger_ns * 2 // 3
@@ -214,9 +215,7 @@ class Forecast:
         """The work of an entry that has first call on `halves`, and the halves that it leaves."""
         now, shape = self.view.now, self._shape(entry)
         together, pairs, qubits, time_ns = shape
-        usable_ns = entry.usable_ns(self._handover, self._slow) - (
-            0 if entry.job.ready else self._hop * 3
-        )
+        usable_ns = entry.usable_ns(self._slow) - (0 if entry.job.ready else self._hop * 3)
         usable = halves[bisect_right(halves, now - usable_ns) :]
         if len(usable) >= pairs:
             return INSTANT, usable[pairs:]

@@ -1,4 +1,7 @@
-"""What a link's recent hand-overs say about the chance that the next comes too late."""
+"""What a link's recent hand-overs say about the chance that the next comes too late.
+
+The lead times a hand-over only as far as the disks. It learns of slow applications from misses.
+"""
 
 from typing import NamedTuple
 
@@ -10,19 +13,51 @@ NORMAL_NS = 1_300_000
 FIBRE_NS_PER_KM = 5_000
 SLOWER_SHARE = 0.004
 """How many hand-overs are slower than the slowest that the link has lately expected."""
-MAX_SURPRISE = 8.0
-"""Misses raise that share at most this much: one stalled application must not close a link."""
 MEMORY_NS = 10 * SECOND
+STALL_NS = 50 * MS
+"""Misses this close together have one cause, and count once."""
 _PRIOR_MISSES = 0.5
 
 
-class Tail(NamedTuple):
-    slowest_ns: float
-    share: float = SLOWER_SHARE
+class Evidence(NamedTuple):
+    """How misses are weighed."""
 
-    def beyond(self, window_ns: float) -> float:
-        """The chance of taking longer. The tail is long: it falls with the third power."""
-        return self.share * (self.slowest_ns / window_ns) ** 3
+    memory_ns: int
+    most: float
+
+
+OF_LINK = Evidence(MEMORY_NS, 8.0)
+"""One stalled application must not close a link."""
+OF_FLOW = Evidence(60 * SECOND, 300.0)
+
+
+class Surprise:
+    """How many times more hand-overs have been missed than their times alone would suggest."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self._most = evidence.most
+        self._stall_ends = 0
+        self._missed = Fading(evidence.memory_ns)
+        self._expected = Fading(evidence.memory_ns)
+
+    def value(self, now: int) -> float:
+        if not (missed := self._missed.value(now)):
+            return 1.0
+        prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one may be bad luck, but several are not
+        return min(max((missed + prior) / (self._expected.value(now) + prior), 1.0), self._most)
+
+    def expect(self, risk: float, now: int) -> None:
+        self._expected.add(risk, now)
+
+    def missed(self, now: int) -> None:
+        if now >= self._stall_ends:
+            self._missed.add(1, now)
+            self._stall_ends = now + STALL_NS
+
+
+def beyond(slowest_ns: float, window_ns: float) -> float:
+    """The chance of taking longer, with no surprise. It falls with the third power."""
+    return SLOWER_SHARE * (slowest_ns / window_ns) ** 3
 
 
 class Handovers:
@@ -31,27 +66,13 @@ class Handovers:
         self.at_best = (usual_ns, 2 * usual_ns + MS // 2)
         """The usual and the slow time when nothing is in trouble."""
         self.slowest = Fading(MEMORY_NS)
-        self._missed = Fading(MEMORY_NS)
-        self._expected = Fading(MEMORY_NS)
-        self._seen = 0
+        self.surprise = Surprise(OF_LINK)
 
     def observe(self, view: View) -> None:
         self.at_best = min(self.at_best, (view.handover_ns, view.slow_handover_ns))
         self.slowest.raise_to(view.slow_handover_ns, view.now)
-        if view.missed > self._seen:
-            self._missed.add(view.missed - self._seen, view.now)
-            self._seen = view.missed
 
-    def expect(self, miss_risk: float, now: int) -> None:
-        """An order has been admitted with this risk, as `tail` gave it."""
-        self._expected.add(miss_risk / self._surprise(now), now)
-
-    def tail(self, view: View) -> Tail:
-        # A bad spell counts for a while, but must not stop a link that has recovered.
+    def slowest_ns(self, view: View) -> float:
+        """A bad spell counts for a while, but must not stop a link that has recovered."""
         slow_ns = view.slow_handover_ns
-        slowest_ns = min(max(self.slowest.value(view.now), slow_ns), 2 * slow_ns)
-        return Tail(slowest_ns, SLOWER_SHARE * self._surprise(view.now))
-
-    def _surprise(self, now: int) -> float:
-        missed, expected = self._missed.value(now), self._expected.value(now)
-        return min(max((missed + _PRIOR_MISSES) / (expected + _PRIOR_MISSES), 1.0), MAX_SURPRISE)
+        return min(max(self.slowest.value(view.now), slow_ns), 2 * slow_ns)

@@ -50,8 +50,6 @@ class View:
     """The usual time from a commit until both applications have its pairs."""
     slow_handover_ns: int
     """The same for nearly the slowest recent ones."""
-    missed: int = 0
-    """How many stored orders have failed by a late hand-over since the policy was made."""
     strained: bool = False
     """Whether the lead's machine has no CPU to spare for pairs that nobody has ordered."""
 
@@ -115,6 +113,9 @@ class Policy(Protocol):
 
     def remove(self, job: Job) -> None:
         """The job has all its pairs, or has failed."""
+
+    def missed(self, flow: str, now: int) -> None:
+        """A stored order of this flow has failed by a late hand-over."""
 
     def decide(self, view: View) -> Decision:
         """Called after anything changes, and at `wake_at`.

@@ -71,6 +71,11 @@ class Planner:
     def remove(self, job: Job) -> None:
         self._state.queue[:] = [entry for entry in self._state.queue if entry.job is not job]
 
+    def missed(self, flow: str, now: int) -> None:
+        self._state.handovers.surprise.missed(now)
+        if known := self._state.flows.get(flow):
+            known.surprise.missed(now)
+
     def decide(self, view: View) -> Decision:
         state, now = self._state, view.now
         state.handovers.observe(view)
@@ -118,7 +123,8 @@ class Planner:
         state.handovers.observe(view)
         if view.now - state.shapes_since > SHAPES_KEPT_NS:
             state.shapes, state.shapes_since = {}, view.now
-        return Forecast(state.source, view, state.shapes, self._storing, state.handovers.tail(view))
+        slowest_ns = state.handovers.slowest_ns(view)
+        return Forecast(state.source, view, state.shapes, self._storing, slowest_ns)
 
     def _answer(self, admission: Admission, job: Job, verdict: Verdict, now: int) -> Quote:
         if verdict.reason is None:
@@ -136,11 +142,14 @@ class Planner:
         if verdict.reason is Reason.HOPELESS:
             return
         admitted = verdict.reason is None
-        state.flows.asked(job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted)
+        flow = state.flows.asked(
+            job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted
+        )
         if entry.stored:
             state.warmth.asked(verdict.cost_ns, now)
             if admitted:
-                state.handovers.expect(verdict.miss_risk, now)
+                for surprise in state.handovers.surprise, flow.surprise:
+                    surprise.expect(verdict.miss_risk / entry.surprise, now)
         flooding = verdict.standing.greedy and verdict.standing.contended
         if verdict.placement and not admitted and not flooding:
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)

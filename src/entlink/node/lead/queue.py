@@ -39,8 +39,6 @@ class Queue:
         """Something has changed since the policy last decided."""
         self.postponed = False
         """The same, but the decision can wait until a hand-over is out of the way."""
-        self.missed = 0
-        """Stored orders that have failed by a late hand-over."""
         self.wake_at = NEVER
         self._end = end
         self._epochs = epochs
@@ -105,6 +103,10 @@ class Queue:
             job.newest = self._newest.get(order.name, 0)
             self._jobs[order.name] = job
             self._policy.restore(job, self._view(now))
+
+    def missed(self, order: Order, now: int) -> None:
+        """A stored order has failed by a late hand-over."""
+        self._policy.missed(order.flow, self._end.clock.at_least(now))
 
     def heralded(self, message: Stored | Measured, now: int) -> None:
         attempts = self.attempts
@@ -231,7 +233,6 @@ class Queue:
             attempts.heard_until(link_now),
             self.occupancy.forecast(link_now),
             *self.delays.estimate(end.peer.rtt_ns, now),
-            self.missed,
             end.strain.ration.applies,
         )
 
