@@ -225,6 +225,15 @@ def test_a_restarted_node_may_wait_for_a_killed_requester(
     assert run.found() == {found}
 
 
+def test_one_restarted_node_does_not_wait_for_the_holder_of_an_order_that_lacks_pairs(run):
+    run.submit(SECOND, SENSING)
+    run.history.append(r.Killed(DEADLINE, "a", "x"))
+    run.fault("kill", "a", DEADLINE / SECOND, END / SECOND - 4.001)
+    assert run.found() == {"receiver_not_told"}
+    run.fault("kill", "b", DEADLINE / SECOND, END / SECOND - 4.001)
+    assert run.found() == {"receiver_outcomes_outstanding?"}
+
+
 def test_only_the_loss_of_both_disks_erases_an_order(run):
     run.failed_order(reason="history_lost")
     run.fault("wipe", "a", 1.05, 1.1)

@@ -239,10 +239,19 @@ def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Findi
     holder_lost = disruptions.killed(requester, story.submitted)
     due = story.deadline if holder_lost else story.open_until
     grace_ns = HOLDER_GRACE_NS
-    if holder_lost and disruptions.requesters_node_restarted(story):
+    if holder_lost and _may_await_silent_holder(story, disruptions):
         due, grace_ns = due + SILENT_HOLDER_NS, SILENT_HOLDER_NS
     still_awaited = holder_lost and disruptions.blocked_in_last(RESTART_NS + grace_ns, story)
     if still_awaited or disruptions.unsettled(story, due) or disruptions.history_lost(story):
         findings.doubt(Doubt.RECEIVER_OUTCOME)
     else:
         findings.violation(Kind.RECEIVER_NOT_TOLD, "the receiver learnt no outcome", story.name)
+
+
+def _may_await_silent_holder(story: Story, disruptions: Disruptions) -> bool:
+    """The nodes fail an order that lacks pairs by themselves, unless both have restarted."""
+    assert story.terms is not None and story.receiver is not None
+    may_be_sealed = len(story.receiver.reported) >= story.terms.pairs
+    return disruptions.both_restarted(story) or (
+        may_be_sealed and disruptions.requesters_node_restarted(story)
+    )

@@ -10,9 +10,10 @@ from entlink.client.order import Order
 from entlink.model.names import link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
-from entlink.node.limits import LINGER_NS, SILENT_HOLDER_NS
+from entlink.node.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.injector import NODE_KILLS
 from entlink.virtual.search.case import Case
 from entlink.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.virtual.search.strikes import both_disks_lost
@@ -62,7 +63,7 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
 def drains(cluster: Cluster, case: Case) -> list[Failure]:
     """In the end no qubit is in use, and both ends can say how each order ended."""
     _wait_for_outcomes(cluster)
-    limit = _last_deadline(cluster, case) + SILENT_HOLDER_NS + LINGER_NS + DRAIN_SLACK_NS
+    limit = _all_decided_by(cluster, case) + LINGER_NS + DRAIN_SLACK_NS
     wait_s = 2.0
     while True:
         cluster.run(wait_s)
@@ -108,13 +109,18 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
 
 
-def _last_deadline(cluster: Cluster, case: Case) -> int:
-    """An order whose deadline is lost with its station's clock and its holder gets it anew."""
-    now = cluster.loop.now
-    if {"power_cut_station", "kill_app"} <= {strike.fault.action for strike in case.strikes}:
-        return now + max((request.terms.deadline_ns for request in case.requests), default=0)
-    deadlines = (r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted))
-    return max([now, *deadlines])
+def _all_decided_by(cluster: Cluster, case: Case) -> int:
+    """A node that restarted may have missed a holder's death. It waits longer for that order.
+
+    If the station's clock was lost too, the order may get its whole time anew.
+    """
+    now, actions = cluster.loop.now, {strike.fault.action for strike in case.strikes}
+    deadlines = [r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted)]
+    if "kill_app" not in actions or not actions & NODE_KILLS:
+        return max([now, *deadlines]) + VERDICT_GRACE_NS
+    if "power_cut_station" in actions:
+        deadlines += [now + request.terms.deadline_ns for request in case.requests]
+    return max([now, *deadlines]) + SILENT_HOLDER_NS
 
 
 def _was_busy(probe: Order) -> bool:
