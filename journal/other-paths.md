@@ -82,7 +82,7 @@ Also turning the collector off while importing gave 97 ms, and was left out. My 
 worse because `PYTHONDONTWRITEBYTECODE` was set, so every start compiled the package.
 
 **`--virtual`** on 60 s of `tidewater-serial` took 178 s in one process (an earlier commit), and 50 s
-with `--parts 4`, audit included. [seed-search.md](seed-search.md) has its profile.
+with `--parts 4`, audit included. It is now split by default: [virtual-parts.md](virtual-parts.md).
 
 ## CPU for a pair
 

@@ -163,5 +163,6 @@ which points to cold caches. Turning the collector off gave 2.9 s a virtual seco
 3.1. Nothing there is worth a factor of three.
 
 Links meet only in their nodes, so `--parts` deals them out to processes. Eight take 27 s. The two
-runs agree: 681,785 and 681,783 pairs, and a hand-over p99 of 1.89 and 1.88 ms. It is not the
-default, because a hub's links no longer wait for each other's syncs.
+runs agree: 681,785 and 681,783 pairs, and a hand-over p99 of 1.89 and 1.88 ms. It was not the
+default at first, because a hub's links no longer waited for each other's syncs.
+[virtual-parts.md](virtual-parts.md) has the split that is.
