@@ -43,6 +43,55 @@ system calls and the event loop. uvloop in the blocking client's thread gave 1.0
 A blocking client with no thread was not built: it could not answer a ping, or keep a deadline, while
 the application computes.
 
+## The client's part of each wait
+
+Nodes noted the time of every read and write, and we matched those to the history. Medians in µs, in 6 s runs
+with the machine to themselves, on the same service with the old client and generator and with the new.
+Each includes a system call of about 40 µs and the waking of a process.
+
+| | `overload` | `tidewater` |
+|---|---|---|
+| Node's write of pairs, to delivery | 129 → 108 | 167 → 111 |
+| Delivery, to the node's read of the receiver's `ack` | 152 → 148 | 200 → 138 |
+| End of the hold, to the node's read of `release` | 200 → 138 | 225 → 141 |
+| Due time, to the node's read of `order` | 272 → 259 | 345 → 277 |
+| Node's write of `acknowledged`, until it is seen | 106 → 97 | 138 → 104 |
+
+The session now runs less code for each line (34 µs an order when hot, from 48), timers are set after the
+write, and a release overtakes the reports that waited for it. The rest of the gain is the
+[generator's](load-generator.md). In all the client is 0.4 ms of an answer and 0.1 ms of a hand-over.
+
+The two clients, called as an application would, with a hold of 5 ms:
+
+| | Async | Blocking | Blocking, then computing |
+|---|---|---|---|
+| Node's write of pairs, to delivery | 385 → 311 | 573 → 380 | |
+| `release`, to the node's read | 349 → 212 | 594 → 219 | 5,577 → 254 |
+| CPU an order | 1,191 → 1,215 | 2,028 → 1,415 | |
+
+- The blocking client left its writes to its thread, which waits 5 ms for the interpreter if the caller goes
+  on computing. The caller now writes, except over TLS, whose state belongs to the loop.
+- Asyncio mapped, shrank and unmapped 256 KiB for each read in that thread. A read buffer ends that.
+- An async release is written at once. The price: an order placed straight after it is a second write, and
+  reaches the node 0.3 ms later, while the qubits are free 0.14 ms sooner.
+
+## The margin of a verdict
+
+Each millisecond of the 4 ms margin costs 0.001 of `overload`'s capacity, so we asked whether a better timer
+could do with 3. These are timers of 9 to 15 ms: 500 on an idle core, and 2,000 on cores shared with one
+or three busy processes.
+
+| Timer | Idle, p50 | Shared: over 3 ms late | over 4 ms |
+|---|---|---|---|
+| The event loop's | 0.72 ms | 56 | 31 |
+| **The loop's, then a `timerfd` for the last 3 ms** | 0.14 ms | 54 | 16 |
+| The loop's, then spinning for the last 2 ms | 0.00 ms | 63 | 37 |
+
+A process that wakes on a busy core can wait for the scheduler's next tick, 4 ms here, and one that spins uses
+up its turn. So no timer keeps promise 3 as surely in 3 ms as the old one did in 4, and the margin stays. A
+margin that followed the lateness seen so far was not built: it would be smallest just when a quiet machine
+becomes busy. The `timerfd` was kept, as it halves the late outcomes.
+
 ## Checking input
 
 The node hangs up on a malformed line, and the client repeats its orders when it reconnects, so one

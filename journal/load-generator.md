@@ -33,7 +33,8 @@ to 0.8 s a process, by `/proc/self/schedstat`. So each record is written at once
 
 A client remembers its last 256 orders, and a process holds hundreds of clients, so full
 collections are off and the start-up heap is frozen. With the default young threshold of 700, the
-longest collection in that run still took 2.1 ms of CPU, so the threshold is 250.
+longest collection in that run still took 2.1 ms of CPU. At 250 they took 0.05 to 0.08 ms and at most
+0.34, but fell in the middle of about one turn in twelve. They now run at the end of a timer's turn.
 
 ## Priority: tried, not kept
 
@@ -55,6 +56,35 @@ and figures would then depend on who ran the command.
 ## Where its CPU goes
 
 About 1.1 ms an order for both ends, at 300 orders a second in one process. Under `cProfile`, 29% is
-inside the connection's `flush`, where the socket write wakes the node; recording is 5%. Processes
-are therefore added until each is mostly idle: one for every 1,000 hand-overs a second, 800
-connections, or 16 orders that fall due in the same millisecond.
+inside the connection's `flush`, where the socket write wakes the node; recording is 5%.
+
+Sampled again at 600 orders a second, it is as flat: socket writes 16%, waking and reading 15%, encoding
+and writing records 7% (the write itself 3%), the loop's timers 4%. So records are still written one at
+a time, and before the line that depends on them.
+
+## How many processes
+
+The first rule added processes until each was mostly idle, so that applications would not wait for each
+other. That was a wrong guess. An idle process runs cold, which costs more than the queueing, and each
+has a watchdog that wakes 500 times a second. Single runs of 4 to 6 s, with the machine to themselves:
+
+| Scenario | Processes | Cores | Node's write to delivery, p50 | p99 | Answer p99 |
+|---|---|---|---|---|---|
+| `overload` | 8 | 0.69 | 147 µs | 350 µs | 5.8 ms |
+| | **2** | 0.37 | 114 µs | 388 µs | 5.6 ms |
+| `tidewater` | the first rule's | 1.12 | 149 µs | 387 µs | 6.3 ms |
+| | **3** | 0.67 | 112 µs | 447 µs | 5.8 ms |
+| A quarter of it at `--load 10` | 4 | 1.51 | 129 µs | 583 µs | 7.0 ms |
+| | **2** | 1.04 | 117 µs | 719 µs | 6.8 ms |
+
+Sharing does show in the p99 of a delivery, by about 0.1 ms, but not in those of whole answers and
+hand-overs. There is now one process for every 3,000 hand-overs a second, 2,000 connections, or 16 orders
+that fall due in the same millisecond: 4 for the metro where there were 8, and 10 at `--load 10` where
+there were 16. From the last two rows, those 10 should take 4 to 5 cores.
+
+## Releasing on time
+
+A release was written about 0.1 ms after its hold: half for the timer, and half to make the line. The
+generator now starts that much sooner, and waits out any remainder before it writes, so it is never early.
+A fixed head start would be spent spinning on a faster or warmer core, so it follows what it has needed.
+Submissions are not prepared ahead: an order's answer time should include the library's work.

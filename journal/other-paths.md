@@ -104,6 +104,22 @@ An order of up to 100 pairs costs 8 to 15 ms. So the target of 50 µs for a meas
 orders of 1,000 and missed by those of 100; that of 1 ms for a stored pair is met by streams, is
 borderline for sets of 8, and is missed by single pairs.
 
+The benchmark was later checked for what it charges. The idle service takes 0.005 cores, at most 3% of any
+row but the first (9%), and start-up and the first second are left out. It also keeps several orders open at
+once, which shares turns and syncs. These are from 1a125a8, 1.5 s a row, with the machine to itself:
+
+| Order | At once | µs a pair | Nodes | Station | Clients |
+|---|---|---|---|---|---|
+| 50,000 measured | 1 | 5.5 | 2.5 | 2.1 | 0.9 |
+| 1,000 measured | 1 | 20 | 11 | 5 | 4 |
+| 100 measured | 1; 32 | 122; 88 | 78; 49 | 22; 26 | 22; 13 |
+| 1,000 stored, one by one | 1 | 453 | 293 | 91 | 70 |
+| 8 stored together | 1; 8 | 642; 560 | 446; 365 | 73; 88 | 123; 106 |
+| 1 stored | 1; 32 | 5,258; 2,185 | 3,619; 1,506 | 467; 210 | 1,171; 469 |
+
+Sets of 8 now meet their target. Single stored pairs and orders of 100 measured ones would miss theirs with
+clients that cost nothing: they pay for a whole order's admission, syncs and verdict.
+
 SimulaQron is 4.1.2 with its stabilizer backend, and netqasm 2.1.1; with netqasm 2.3.0, which pip
 picks, its measured pairs fail. Its stored pairs are measured to free them, where ours are released.
 It has no heralding, decay, encryption or disk.
