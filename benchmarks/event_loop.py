@@ -65,7 +65,7 @@ def on_our_loop(work: Work, drain: bool = True) -> None:
     read_one = lambda _: work.receive(*work.port.recvfrom(2048))  # noqa: E731
     loop.watch(work.port.fileno(), work.drain if drain else read_one)
     while work.wake_at < work.until:
-        loop.wait(work.wake_at, exact=True)
+        loop.wait(work.wake_at)
         work.advance()
 
 

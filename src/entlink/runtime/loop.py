@@ -1,6 +1,7 @@
-"""A bare event loop: one epoll, and a precise timer for those who need it.
+"""A bare event loop: one epoll and one precise timer.
 
-A part spends most of its CPU on waking up. journal/event-loop.md has the measurements.
+A part spends most of its CPU on waking up, and asyncio's timers are rounded to a millisecond.
+journal/event-loop.md has the measurements.
 """
 
 import os
@@ -10,12 +11,15 @@ from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
 from entlink.libc import TimerFd
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.linux import now_ns
 
 MAX_EVENTS = 64
 """Handled in one turn. The kernel serves the rest first in the next."""
-MAX_SLEEP_NS = 3600 * SECOND
+MAX_SLEEP_NS = 2 * SECOND
+"""epoll's timeout may run 0.1% over, and stands still while the machine is suspended."""
+_LAST_STRETCH_NS = MS + MS // 10
+"""It is also rounded up to a millisecond."""
 
 Handler = Callable[[int], None]
 """Takes the epoll events that are ready."""
@@ -51,23 +55,23 @@ class Loop:
             signal.signal(number, lambda *_: None)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, signals)
 
-    def wait(self, until: int, exact: bool = False) -> None:
+    def wait(self, until: int) -> None:
         """Sleep until that time or until something is ready, and run the handlers.
 
-        Unless `exact`, which costs a system call for each new time, it may oversleep by 1 ms and
-        0.1%, and it does not count a suspension of the machine.
+        Most sleeps are cut short, so the costly precise timer is set only for the last stretch.
         """
-        if exact:
-            timeout_s = None
+        poll, ready = self._epoll.poll, None
+        while not ready and (rough_ns := until - now_ns() - _LAST_STRETCH_NS) > 0:
+            ready = poll(
+                (rough_ns if rough_ns < MAX_SLEEP_NS else MAX_SLEEP_NS) / SECOND, MAX_EVENTS
+            )
+        if not ready:
             if until != self._timer_at:
                 self._timer_at = until
                 self._timer.set(until)
-        elif (left_ns := until - now_ns()) > 0:
-            timeout_s = (left_ns if left_ns < MAX_SLEEP_NS else MAX_SLEEP_NS) / SECOND
-        else:
-            timeout_s = 0
+            ready = poll(None, MAX_EVENTS)
         handlers = self._handlers
-        for fd, events in self._epoll.poll(timeout_s, MAX_EVENTS):
+        for fd, events in ready:
             if handler := handlers.get(fd):
                 handler(events)
 

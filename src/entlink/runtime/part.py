@@ -11,7 +11,6 @@ from typing import Protocol
 
 import msgspec
 
-from entlink.model.time import NEVER
 from entlink.runtime import control, files, linux, locks
 from entlink.runtime.control import PartOptions, Schedule, Status
 from entlink.runtime.errors import NetworkError
@@ -111,11 +110,10 @@ class _Part:
         log.info("started", extra={"pid": os.getpid()})
 
         signals, wait, turn = self._signals, loop.wait, host.turn
-        udp, heralds = host.udp, is_station(self._name)
         while not signals & control.STOP:
             self._obey(host)
             while not signals:
-                wait(turn(), heralds or udp.wake_at != NEVER)  # An injected delay is exact too.
+                wait(turn())
         host.stop()
         log.info("stopped")
 
