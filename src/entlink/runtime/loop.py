@@ -11,15 +11,10 @@ from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
 from entlink.libc import TimerFd
-from entlink.model.time import MS, NEVER, SECOND
-from entlink.runtime.linux import now_ns
+from entlink.model.time import NEVER
 
 MAX_EVENTS = 64
 """Handled in one turn. The kernel serves the rest first in the next."""
-MAX_SLEEP_NS = 2 * SECOND
-"""epoll's timeout may run 0.1% over, and stands still while the machine is suspended."""
-_LAST_STRETCH_NS = MS + MS // 10
-"""It is also rounded up to a millisecond."""
 
 Handler = Callable[[int], None]
 """Takes the epoll events that are ready."""
@@ -56,22 +51,12 @@ class Loop:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, signals)
 
     def wait(self, until: int) -> None:
-        """Sleep until that time or until something is ready, and run the handlers.
-
-        Most sleeps are cut short, so the costly precise timer is set only for the last stretch.
-        """
-        poll, ready = self._epoll.poll, None
-        while not ready and (rough_ns := until - now_ns() - _LAST_STRETCH_NS) > 0:
-            ready = poll(
-                (rough_ns if rough_ns < MAX_SLEEP_NS else MAX_SLEEP_NS) / SECOND, MAX_EVENTS
-            )
-        if not ready:
-            if until != self._timer_at:
-                self._timer_at = until
-                self._timer.set(until)
-            ready = poll(None, MAX_EVENTS)
+        """Sleep until that time or until something is ready, and run the handlers."""
+        if until != self._timer_at:
+            self._timer_at = until
+            self._timer.set(until)
         handlers = self._handlers
-        for fd, events in ready:
+        for fd, events in self._epoll.poll(None, MAX_EVENTS):
             if handler := handlers.get(fd):
                 handler(events)
 
