@@ -8,6 +8,7 @@ import msgspec
 
 from entlink.model.time import SECOND, US
 from entlink.wire.channel import Channel
+from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 
 SECRET = b"s" * 32
@@ -42,6 +43,7 @@ class End:
             dials=self.dials,
             decoder=msgspec.msgpack.Decoder(Note),
             random_bytes=rng.randbytes,
+            clock=RemoteClock(),
             keepalive_ns=self.keepalive_ns,
         )
 

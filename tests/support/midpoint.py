@@ -11,6 +11,7 @@ from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore
 from entlink.wire.channel import Channel, channel_id, device_channel_name, station_channel_name
+from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 from entlink.wire.device_messages import Begin, Done, FromDevice, Operate, Outcomes, SetBases
 from entlink.wire.station_messages import Arm, FromStation, Measured, Plan, Stored, Stream
@@ -91,6 +92,7 @@ class Rig:
             dials=True,
             decoder=msgspec.msgpack.Decoder(messages),
             random_bytes=self._random_bytes,
+            clock=RemoteClock(),
         )
         self.exchange()
         assert self.channels[kind, end].session

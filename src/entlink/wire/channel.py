@@ -75,7 +75,8 @@ class Channel:
     ) -> None:
         self.name = name
         self.route = route
-        self.clock = clock or RemoteClock()
+        self.clock = clock
+        """Bounds on the other end's clock, for a caller that wants them kept."""
         self._prefix = channel_prefix(name)
         self.id = channel_id(self._prefix)
         self._dials = dials
@@ -91,7 +92,7 @@ class Channel:
         self.clock_name = 0
         """What the other end called its clock when the session began."""
         self.wake_at = 0
-        """When to call `transmit` again, or 0 if something has happened since the last call."""
+        """When to call `transmit` again, or 0 if something may have changed since the last call."""
         self.silent_since = NEVER
         """Since when an answer has been owed, or when one will be."""
         self.heard_at = 0
@@ -137,7 +138,8 @@ class Channel:
                 raise Rejected("there is no session")
             if (messages := session.receive(number, datagram, now)) is None:
                 return []
-            self.wake_at = 0
+            if self.wake_at != NEVER or session.must_send or session.outbound.lost:
+                self.wake_at = 0
             self.silent_since = session.silent_since
             self.heard_at = session.heard_at
             self.rtt_ns = session.rtt_ns

@@ -30,6 +30,7 @@ _SEEN_BITS = 64
 _SEEN_MASK = (1 << _SEEN_BITS) - 1
 _TAG_BYTES = 16
 _HEADER_BYTES = HEADER.size
+_CLEAR, _SEALED = slice(_HEADER_BYTES), slice(_HEADER_BYTES, None)
 _NONCE = slice(_HEADER_BYTES - 12, _HEADER_BYTES)
 
 _FRAME = struct.Struct("!qqqQQQQ?")
@@ -61,7 +62,7 @@ class Session:
         self,
         prefix: bytes,
         agreement: Agreement,
-        clock: RemoteClock,
+        clock: RemoteClock | None,
         decode: Callable[[bytes], Any],
         now: int,
         *,
@@ -95,7 +96,7 @@ class Session:
 
         # What is due.
         self._hurried = self._urgent = False  # By the pace of what is unsent.
-        self._must_ask = self._must_send = False
+        self._must_ask = self.must_send = False
         self._retry_at = NEVER
         self._retry_ns = 0
         self._busy_since = 0  # With no keep-alives: since when there has been something to repeat.
@@ -104,9 +105,10 @@ class Session:
 
         *_, stamp, echo_stamp, echo_receipt, clock_name = agreement.greeting
         self.rtt_ns = max(0, now - echo_stamp - (stamp - echo_receipt))
-        clock.clear(clock_name)
-        clock.sent_at(stamp, now)
-        clock.received_at(echo_stamp, echo_receipt)
+        if clock is not None:
+            clock.clear(clock_name)
+            clock.sent_at(stamp, now)
+            clock.received_at(echo_stamp, echo_receipt)
 
     def send(self, message: bytes, pace: Pace) -> None:
         self.outbound.add(message)
@@ -120,8 +122,8 @@ class Session:
 
     def repeat(self, sent_before: int) -> bool:
         """Whether a datagram is now due."""
-        self._must_send |= self._last_unacknowledged_at < sent_before
-        return self._must_send
+        self.must_send |= self._last_unacknowledged_at < sent_before
+        return self.must_send
 
     def receive(self, number: int, datagram: bytes, now: int) -> list[Any] | None:
         """The messages that a datagram completes. None if it came before, or is too old to tell."""
@@ -129,15 +131,16 @@ class Session:
         if advance <= 0 and (-advance >= _SEEN_BITS or self._seen >> -advance & 1):
             return None
         try:
-            frame = self._open(datagram[_NONCE], datagram[_HEADER_BYTES:], datagram[:_HEADER_BYTES])
+            frame = self._open(datagram[_NONCE], datagram[_SEALED], datagram[_CLEAR])
             stamp, echo_stamp, echo_receipt, newest, seen, acked, offset, prompt = (
                 _FRAME.unpack_from(frame)
             )
         except (InvalidTag, struct.error):
             raise Rejected("it is not sealed with this session's key") from None
 
-        self._clock.sent_at(stamp, now)
-        self._clock.received_at(echo_stamp, echo_receipt)
+        if (clock := self._clock) is not None:
+            clock.sent_at(stamp, now)
+            clock.received_at(echo_stamp, echo_receipt)
         if advance > 0:
             self._seen = (self._seen << advance | 1) & _SEEN_MASK if advance < _SEEN_BITS else 1
             self._newest = number
@@ -157,13 +160,13 @@ class Session:
             self._seen |= 1 << -advance
 
         if prompt:
-            self._must_send = True
+            self.must_send = True
         inbound, segment = self._inbound, frame[_FRAME_BYTES:]
         if not segment or offset + len(segment) <= inbound.offset:
             return []
         messages = inbound.add(offset, segment)
         if inbound.early:
-            self._must_send = True  # Tell the peer of the hole.
+            self.must_send = True  # Tell the peer of the hole.
         return messages
 
     def transmit(self, now: int) -> list[bytes]:
@@ -185,7 +188,7 @@ class Session:
             self.wake_at = NEVER
 
         datagrams = []
-        if self._hurried or self._must_send or self._must_ask or outbound.lost:
+        if self._hurried or self.must_send or self._must_ask or outbound.lost:
             small = len(outbound.buffer) <= REPEAT_BYTES
             datagrams = self._send_all(now) if small else self._burst(now)
         if self._prompt_number:
@@ -200,7 +203,7 @@ class Session:
         datagram = self._datagram(outbound.take_all(self._number), outbound.buffer, prompt, now)
         if prompt:
             self._await_answer(now)
-        self._must_ask = self._must_send = self._hurried = self._urgent = False
+        self._must_ask = self.must_send = self._hurried = self._urgent = False
         self._last_unacknowledged_at = now if outbound.buffer else NEVER
         return [datagram, datagram] if doubled else [datagram]
 
@@ -209,7 +212,7 @@ class Session:
         outbound = self.outbound
         doubled = self._hurried and outbound.can_advance
         prompt = self._must_ask
-        if not (doubled or prompt or self._must_send or outbound.lost):
+        if not (doubled or prompt or self.must_send or outbound.lost):
             return []
 
         datagrams: list[bytes] = []
@@ -221,7 +224,7 @@ class Session:
 
         if prompt:
             self._await_answer(now)
-        self._must_ask = self._must_send = False
+        self._must_ask = self.must_send = False
         self._hurried = outbound.has_unsent
         self._urgent &= self._hurried
         self._last_unacknowledged_at = now if outbound.in_flight else NEVER
