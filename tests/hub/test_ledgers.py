@@ -14,6 +14,7 @@ from entlink.model.time import SECOND
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.hub.disk import ledger_folders
 from entlink.storage import directory
+from entlink.storage.disk import NewerFormat
 from entlink.storage.interface import Filed
 from entlink.storage.ledger import open_ledger
 from entlink.virtual.cluster import Cluster
@@ -77,6 +78,21 @@ def test_a_change_can_stop_at_any_step(disk, configs, before, after, tmp_path, m
             folders = ledger_folders(copy, configs["a"], workers)
         assert_whole(folders)
     assert stop_at > 10
+
+
+def test_a_release_without_workers_refuses_their_folder(disk, configs):
+    ledger_folders(disk, configs["a"], 2)
+    with pytest.raises(NewerFormat, match="upgrade entlink"):
+        open_ledger(disk, 1)
+    assert_whole(ledger_folders(disk, configs["a"], 2))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_node_whose_workers_ledgers_were_removed_starts_empty(disk, configs, workers):
+    shutil.rmtree(ledger_folders(disk, configs["a"], 2)[0].parent)
+    for folder in ledger_folders(disk, configs["a"], workers):
+        with closing(open_ledger(folder, 1)) as ledger:
+            assert ledger.recover() == []
 
 
 def fail_from_step(patch, stop_at):

@@ -6,7 +6,8 @@ change in the number of workers can be interrupted anywhere.
 
 import logging
 import shutil
-from contextlib import ExitStack, closing
+import sqlite3
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from entlink.hub.ledgers import redistribute
@@ -20,6 +21,10 @@ from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
 
 _SCRATCH = "moving"
+_HUB_FORMAT = 1000
+"""Of an empty archive beside `workers-N`. Release 0.1 refuses it, and so does not start afresh."""
+_FORMAT_OFFSET = 60
+"""Of `user_version`, in an SQLite file."""
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +43,7 @@ def _rearrange(disk: Path, config: NodeConfig, workers: int) -> None:
     before = workers if workers in found else max(found, default=1)
     scratch = disk / _SCRATCH
     shutil.rmtree(scratch, ignore_errors=True)
-    if found:
+    if found or _is_marked_as_hub(disk):
         _remove_single_ledger(disk)
     if before != workers:
         sources = [each for each in _folders(_home(disk, before), before) if each.exists()]
@@ -53,6 +58,21 @@ def _rearrange(disk: Path, config: NodeConfig, workers: int) -> None:
     for stale in set(found) - {workers}:
         _rename(_home(disk, stale), scratch)
         shutil.rmtree(scratch)
+    if workers > 1:
+        _mark_as_hub(disk)
+
+
+def _mark_as_hub(disk: Path) -> None:
+    with closing(sqlite3.connect(":memory:")) as empty, suppress(OSError):  # on a full disk
+        empty.execute(f"PRAGMA user_version = {_HUB_FORMAT}")
+        files.write(disk / ARCHIVE, empty.serialize(), files.PRIVATE)
+
+
+def _is_marked_as_hub(disk: Path) -> bool:
+    with suppress(FileNotFoundError), (disk / ARCHIVE).open("rb") as archive:
+        archive.seek(_FORMAT_OFFSET)
+        return int.from_bytes(archive.read(4)) == _HUB_FORMAT
+    return False
 
 
 def _copy(sources: list[Path], targets: list[Path], config: NodeConfig) -> None:
