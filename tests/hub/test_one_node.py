@@ -122,6 +122,18 @@ def test_another_applications_look_ups_do_not_hold_an_order_up(cluster, client):
     assert len(client.of_type("status")) == 2000
 
 
+@pytest.mark.parametrize("requester", [HUB, "a"])
+def test_naming_anothers_order_on_a_dead_link_does_it_no_harm(cluster, requester):
+    dead = next(p for p in "xyz" if worker_of(f"m:{p}", WORKERS) != worker_of("a:m", WORKERS))
+    cluster.inject("pause", dead, for_s=30)
+    cluster.inject("kill", HUB, for_s=0.1)
+    cluster.run(1)
+    RawClient(cluster, HUB, "raw").send("resume", order=f"{requester}/app/1", peer=dead, through=0)
+    cluster.run(0.1)
+    order = cluster.app(requester).order("a" if requester == HUB else HUB, key(50), id="1")
+    assert run_to_end(cluster, order, within_s=20) == ["fulfilled"]
+
+
 def test_a_client_that_does_not_say_hello_is_dismissed(cluster):
     stranger = RawClient(cluster, HUB)
     cluster.run(5.01)

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from entlink.model.names import flow_of, link_name, link_of, order_name
+from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.node.desk import reports
@@ -96,7 +96,7 @@ class Desk:
             link = self._link_of(name)
         else:
             link = self._links.use(link_name(self._node, request.peer))
-        if link and must_wait(link, name):
+        if link and must_wait(link, name) and self._could_be_its_own(connection, name, link):
             self.parking.park(name, link, connection, request)
             return
 
@@ -141,6 +141,11 @@ class Desk:
             connection.send(client.Ok(ref))
         else:
             connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
+
+    def _could_be_its_own(self, connection: Connection, name: str, link: Link) -> bool:
+        """A request that waits draws those about the same order to its link, whoever sends them."""
+        comes_over_link = origin_of(name) == link.end.config.peer
+        return comes_over_link or flow_of(name) == f"{self._node}/{connection.app}"
 
     def _link_of(self, name: str) -> Link | None:
         parked = self.parking.orders.get(name)
