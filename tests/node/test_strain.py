@@ -43,7 +43,8 @@ class Machine:
                     if self._random.random() < rate * STEP_NS / SECOND:
                         asked[app] += 1
                         node.read(self.now)
-                        passed[app] += not node.ration.refuses(self.request(app), self.now)
+                        request, hurried = self.request(app), "patient" not in app
+                        passed[app] += not node.ration.refuses(request, self.now, hurried=hurried)
             self._admitted = [*self._admitted[1:], passed.total() - before]
         return {app: passed[app] / asked[app] for app in asked}
 
@@ -81,6 +82,15 @@ def test_those_that_ask_most_are_refused_and_weights_count():
     assert passed["modest"] > 0.97
     assert passed["flood"] < 0.15
     assert passed["favoured"] == pytest.approx(3 * passed["flood"], rel=0.2)
+
+
+def test_patient_orders_are_refused_only_in_a_flood():
+    machine = Machine(10, {"patient": 3, "patient flood": 90, "hurried": 10}, capacity=150)
+    machine.run(3)
+    passed = machine.run(8)
+    assert passed["patient"] == 1
+    assert passed["patient flood"] < 0.2
+    assert passed["hurried"] < 0.2
 
 
 def test_refusals_stop_soon_after_the_overload():

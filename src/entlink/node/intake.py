@@ -58,10 +58,12 @@ class Intake:
             self._proceed(request, end.peer.session, now)
 
     def _is_beyond_ration(self, request: Request, now: int) -> bool:
-        end = self._end
-        end.strain.read(now)
-        hurried = is_hurried(request.ticket.terms, end.config.calibration)
-        return hurried and request.holder is not None and end.strain.ration.refuses(request, now)
+        strain = self._end.strain
+        strain.read(now)
+        if request.holder is None:
+            return False
+        hurried = is_hurried(request.ticket.terms, self._end.config.calibration)
+        return strain.ration.refuses(request, now, hurried=hurried)
 
     def _proceed(self, request: Request, session: int, now: int) -> None:
         end = self._end

@@ -1,4 +1,4 @@
-"""Refusing enough hurried orders to keep a machine just short of full, where it does most.
+"""Refusing enough orders to keep a machine just short of full, where it does most.
 
 Past that point hand-overs come too late, and the CPU goes on orders that fail. So each node limits
 how often any one application may order: tighter for as long as its machine is over full, and
@@ -24,6 +24,8 @@ _GRACE = 1.0
 """Nothing is refused up to this tightness. Each 1 beyond it divides the limit by about e."""
 _TIGHTEST = 7.5
 _SCALE_PER_S = 30
+_PATIENT_PER_S = 10
+"""Orders that slowness would not fail are limited only in a flood, which takes others' CPU."""
 _DEMAND_NS = 2 * SECOND
 _DRAWS = 1009
 
@@ -46,8 +48,8 @@ class Ration:
         if tightness <= 0:
             self._demand.clear()
 
-    def refuses(self, request: Request, now: int) -> bool:
-        """Count a hurried order, and say whether it is beyond its application's limit."""
+    def refuses(self, request: Request, now: int, *, hurried: bool) -> bool:
+        """Count an order, and say whether it is beyond its application's limit."""
         if not self._tightness:
             return False
         ticket = request.ticket
@@ -56,6 +58,8 @@ class Ration:
         if not self.applies:
             return False
         limit_per_s = ticket.weight * _SCALE_PER_S / math.expm1(self._tightness - _GRACE)
+        if not hurried:
+            limit_per_s = max(limit_per_s, _PATIENT_PER_S)
         # The deadline's nanoseconds are as good as random, and the same at both ends. So an order
         # that passes through two strained nodes runs the risk only once.
         draw = request.deadline % _DRAWS / _DRAWS

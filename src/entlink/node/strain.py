@@ -16,7 +16,7 @@ from entlink.node.samples import Samples
 from entlink.planner.fading import Fading
 
 _PATIENT_NS = SECOND
-_READ_EVERY_NS = 50 * MS
+_READ_EVERY_NS = 25 * MS
 _MEMORY_NS = SECOND // 2
 _PRIOR_RUNS = 8
 """So many runs without a wait are assumed, as a quiet node has too few of its own to go by."""
@@ -47,7 +47,7 @@ class CpuUse(NamedTuple):
 
 
 def is_hurried(terms: Terms, calibration: Calibration) -> bool:
-    """Whether a slow node would fail the order. Others are never refused for strain."""
+    """Whether a slow node would fail the order."""
     life_ns = calibration.life_ns(terms.min_fidelity)
     decays = terms.mode == "keep" and life_ns < _PATIENT_NS
     return life_ns >= 0 and (decays or terms.deadline_ns < _PATIENT_NS)

@@ -33,6 +33,8 @@ MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
 BOLD_MARGIN = 0.75
 """On an overloaded link, waiting for another pair costs the next order a sixth of a set or so."""
+STRAINED_SURPRISE = 4.0
+"""That of a full machine. Each link has too few misses to learn it in time."""
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 MAX_PROBES = 3
@@ -96,6 +98,8 @@ class Admission:
             if flow := self._state.flows.get(job.flow):
                 entry.surprise = max(entry.surprise, flow.surprise.value(self._now))
             entry.margin = self._margin(entry)
+            if self._forecast.view.strained:
+                entry.surprise = max(entry.surprise, STRAINED_SURPRISE)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:
             lingering = replace(entry, linger_ns=self._linger_ns(entry))
             if lingering.linger_ns:

@@ -51,7 +51,7 @@ class View:
     slow_handover_ns: int
     """The same for nearly the slowest recent ones."""
     strained: bool = False
-    """Whether the lead's machine has no CPU to spare for pairs that nobody has ordered."""
+    """Whether the lead's machine is full: it has no CPU to spare, and stalls more often."""
 
 
 class Share(NamedTuple):
