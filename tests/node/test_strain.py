@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from entlink.model.time import MS, SECOND, US
+from entlink.node.ration import Ration
 from entlink.node.strain import CpuUse, Strain
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import Ticket
@@ -134,3 +135,16 @@ def test_a_node_that_never_rests_sets_a_ration_on_an_idle_machine():
     for now in range(0, SECOND, STEP_NS):
         strain.read(now)
     assert strain.ration.applies
+
+
+def test_an_order_that_passes_two_full_nodes_runs_the_risk_once():
+    ends, machine, passed = (Ration(), Ration()), Machine(0, {}, 1), Counter()
+    for ration in 2 * ends:
+        ration.follow(9, 250 * MS)
+    for now in range(0, 1000 * SECOND, 2 * SECOND):
+        request = machine.request("app")
+        for ration in ends:
+            if ration.refuses(request, now, hurried=True):
+                break
+            passed[ration] += 1
+    assert 10 < passed[ends[1]] == passed[ends[0]] < 100

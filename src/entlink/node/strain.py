@@ -25,7 +25,7 @@ _USUAL_WAITS = 10
 _SLOW_WAITS = 60
 """What a usual and a slow hand-over take, as multiples of the mean wait beyond a harmless one."""
 
-_FULL_WAIT_NS = 250 * US
+_FULL_WAIT_NS = 180 * US
 """The mean wait for a CPU at which a machine has no more to give."""
 _BLAMELESS_SHARE = 0.15
 """A node that uses less of its share than this is not why the machine is full."""

@@ -1,0 +1,56 @@
+"""Nodes, stations and applications that share too few CPUs."""
+
+from random import Random
+
+from entlink.model.orders import Terms
+from entlink.model.time import US
+from entlink.virtual.cluster import Cluster
+from tests.support.virtual import audited, key, link, run_to_end
+
+FOUR_PAIRS = Terms("keep", 4, 0.9, 200, hold_ms=5)
+LINKS = [link(f"n{n}", f"n{n + 1}", decay_ms=260) for n in range(8)]
+"""Their pairs last 30 ms."""
+
+
+def offer(cluster, per_link_s, for_s, links=LINKS):
+    """Returns the orders, from either end of each link, once they are over."""
+    random, orders = Random(1), []
+
+    def place(node, peer):
+        orders.append(cluster.app(node).order(peer, FOUR_PAIRS))
+
+    for _ in range(round(per_link_s * for_s * len(links))):
+        each = random.choice(links)
+        at_s = cluster.now_s + random.uniform(0, for_s)
+        cluster.at(at_s, place, *random.sample((each.a, each.b), 2))
+    cluster.run(for_s + 0.3)
+    return orders
+
+
+def share_fulfilled(orders):
+    return sum(str(order.outcome) == "fulfilled" for order in orders) / len(orders)
+
+
+def test_a_full_machine_refuses_more_and_keeps_what_it_admits():
+    cluster = Cluster(LINKS)
+    cpus = cluster.confine(2, turn_ns=600 * US)
+    orders = offer(cluster, 40, for_s=3)
+    admitted = [order for order in orders if order.chance]
+    assert len(admitted) > 50
+    assert share_fulfilled(admitted) > 0.95
+    assert run_to_end(cluster, cluster.app("n0").order("n1", key(20))) == ["fulfilled"]
+
+    cpus.turn_ns = 20 * US
+    cluster.run(2)
+    assert share_fulfilled(offer(cluster, 20, for_s=0.5)) > 0.95
+    audited(cluster)
+
+
+def test_a_slow_link_closes_none_of_its_nodes_others():
+    slow, quick = link("a", "b"), link("a", "c")
+    cluster = Cluster([slow, quick])
+    cluster.confine(4, turn_ns=100 * US)
+    cluster.inject("delay", "a:b", for_s=10, value=12)
+    offer(cluster, 20, for_s=1, links=[slow])
+    orders = offer(cluster, 20, for_s=1, links=[slow, quick])
+    assert share_fulfilled([order for order in orders if "c" in (order.name[0], order.peer)]) == 1
