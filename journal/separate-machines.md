@@ -115,6 +115,8 @@ trips were 2.4 to 3.2 ms. No run had a violation. CPU is the service's, for each
   includes its own handshake work, so they can all time out together and begin again. With dials paced
   (7f0ed06), the next run started at once. The client library has since taken that job over:
   an event loop starts 16 dials a turn. Of 4,000 clients at once, none connected before, and now all do.
+  Blocking clients have a loop each, so this does not help them: after a restart of their node, 1,000 were
+  back in 4 s, but of 2,000 on two cores only half were after 33 s.
 
 ## Following the deployment page
 
