@@ -7,6 +7,9 @@ entlink scenario tidewater soak --seconds 1800
 entlink bench soak --out run --retention 60      # report.json has a row for each minute
 ```
 
+`benchmarks/soak.py run` prints the table and a verdict. The first two runs predate the changes under
+[what grew](#what-grew).
+
 **Latency and CPU are flat. Disk levels off, at 0.87 MB a node. Memory has not levelled off after 30
 minutes**: it still rises by about 7 kB a node a minute, and ever more slowly. No run had a violation.
 
@@ -55,7 +58,7 @@ The first report of this run had the median answer falling to 0.2 ms. Each host 
 its own clock, and those drifted milliseconds apart. Since 75840e5 such runs time each order from its
 submission; the table is from the same records, merged again.
 
-## Why memory still rises
+## Why memory still rose
 
 A 60-node soak (`--scale 0.15`, b77a735) showed it first: 573 MB at minute 10, 581 at 20 and 586 at 30.
 
@@ -69,3 +72,50 @@ A 60-node soak (`--scale 0.15`, b77a735) showed it first: 573 MB at minute 10, 5
 
 The rise on one machine fell from 3.6 MB a minute in minutes 10 to 20 to 2.9 in the next ten, which fits
 bounded tables filling. I have not shown that they explain all of it: that needs a run of many hours.
+
+## What grew
+
+`python -m benchmarks.growth` runs three nodes for 3.3 virtual hours: 16,000 orders with ever-new IDs and
+terms, a fault every 20 s, and clients that are killed. One node, one station and two clients are never
+restarted. Six times, after a rest, it counts all that each process keeps alive, by attribute.
+
+Nothing leaked. But four tables in a node were bounded by their length alone, and filled for hours:
+
+| Table | Its bound | Now forgotten after |
+|---|---|---|
+| `Tally.refusals` | 256 for each link end, 0.9 kB each | the retention time |
+| `Memory._recent`, the qubit operations | 1,024 for each link end, 1.2 kB each | the same, but at least 2 min |
+| `Overstays._commits` | 256 for each link | 30 s |
+| The planner's cache of shapes | 512 for each link | 30 s |
+
+I had blamed the first, and missed the last, whose keys follow the measured delays: in real nodes it took
+8 kB in the first minute. A miss costs 37 µs. Four small tables by application, which grew as
+applications were added and removed, are now pruned or capped too.
+
+Since 0761f86 the node has 606, 616, 617, 619, 620 and 618 objects at the six counts, in 75 to 78 kB. A hub's
+front and workers are as flat. Four tables keep a cap alone: a client's last 256 orders (345 kB), a simulated
+device's last 256 results, a station's last 64 epochs, and a link's last 64 hopeless terms.
+`tests/virtual/test_growth.py` is the short version, and fails without any one of the four changes.
+
+## What a real process adds
+
+**Its memory had not levelled off after 14 minutes.** These are the means of 12 nodes (`--scale 0.03`), with
+the code before and after side by side, as slopes over minutes 10 to 14:
+
+| In a minute | Before | After |
+|---|---|---|
+| Private memory | 23 kB | 11 kB |
+| of which pages that were shared since the fork | 4 kB | 3 kB |
+| Python's allocated blocks | 223 | 53 |
+| In use from `malloc` | 4 kB | 2 kB |
+| of which SQLite, at 0.2 MB in all | 1 kB | 1 kB |
+
+Proportional set size is of no use on a busy machine: it moved by 100 kB as other programs came and went.
+
+- The blocks that remain are not reachable, and are not cycles: 800 orders made no garbage. They are
+  probably CPython's free lists of tuples, which grew steadily in the virtual cluster. `tuple(generator)`
+  and `_replace` allocate at one size and free at another, and only a full collection empties the lists.
+  Each stops at 2,000 tuples, so about 0.5 MB in all. A full collection each minute should cure it, and
+  was not tried.
+- The rest fits high-water marks: the allocators' heaps, and shared pages copied at their first write. It
+  slows, but I have not seen it stop.
