@@ -40,11 +40,18 @@ def main(run: Path) -> bool:
     for size, label in SIZES.items():
         kb = [1000 * minute["footprint"][size] / report["nodes"] for minute in minutes]
         slopes = [_slope(part) for part in (kb[:third], kb[third:-third], kb[-third:])]
-        level &= slopes[-1] < LEVEL_KB
-        verdict = "level" if slopes[-1] < LEVEL_KB else "STILL RISING"
+        level &= abs(slopes[-1]) < LEVEL_KB
+        verdict = _verdict(slopes[-1])
         print(f"{label:27}", *(f"{slope:7.2f}" for slope in slopes), f" {verdict}")
     print(f"\n{report['violations']} violations")
     return level and not report["violations"]
+
+
+def _verdict(slope: float) -> str:
+    """Other programs that share a node's libraries lower its proportional set size."""
+    if abs(slope) < LEVEL_KB:
+        return "level"
+    return "STILL RISING" if slope > 0 else "UNCLEAR: it fell, so was the machine otherwise idle?"
 
 
 def _slope(values: list[float]) -> float:
