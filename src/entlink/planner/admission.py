@@ -37,6 +37,8 @@ STRAINED_SURPRISE = 4.0
 """That of a full machine. Each link has too few misses to learn it in time."""
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
+REGULAR = 0.06
+"""A flow that is owed this much of the link comes often enough to be worth more room."""
 MAX_PROBES = 3
 RESERVE_SLACK = 1.25
 
@@ -279,17 +281,21 @@ class Admission:
 
     def _crowds_out(self, entry: Entry, placement: Placement, standing: Standing) -> bool:
         """Whether an underserved flow's next order would be refused, were it to come now."""
-        if not standing.must_yield:
+        if not standing.must_yield and (standing.modest or not standing.contended):
             return False
+        regular = {flow.terms for flow, owed in standing.underserved if owed > REGULAR}
+        flows = [f for f, _ in standing.underserved if standing.must_yield or f.terms in regular]
         queue = self._state.queue.copy()
         queue.insert(placement.position, entry)
         placer = Placer(self._forecast, queue)
-        for probe in self._probes([flow for flow, _ in standing.underserved]):
-            confidence = probe.job.terms.confidence
-            if _chance(self._forecast, probe, self._forecast.alone(probe)) < confidence:
+        for probe in self._probes(flows):
+            terms = probe.job.terms
+            best = _chance(self._forecast, probe, self._forecast.alone(probe))
+            if best < terms.confidence:
                 continue  # no room would help it
-            outlook = placer.place(probe, 1 - confidence).outlook
-            if _chance(self._forecast, probe, outlook) < confidence:
+            # Those in front of it may be unlucky before it comes, so a regular flow gets more.
+            least = terms.confidence + (best - terms.confidence) / 2 * (terms in regular)
+            if _chance(self._forecast, probe, placer.place(probe, 1 - least).outlook) < least:
                 return True
         return False
 
