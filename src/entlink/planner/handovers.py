@@ -28,7 +28,7 @@ class Evidence(NamedTuple):
 
 OF_LINK = Evidence(MEMORY_NS, 8.0)
 """One stalled application must not close a link."""
-OF_FLOW = Evidence(60 * SECOND, 300.0)
+OF_FLOW = Evidence(60 * SECOND, 10_000.0)
 
 
 class Surprise:
@@ -44,7 +44,8 @@ class Surprise:
         if not (missed := self._missed.value(now)):
             return 1.0
         prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one may be bad luck, but several are not
-        return min(max((missed + prior) / (self._expected.value(now) + prior), 1.0), self._most)
+        ratio = (missed + _PRIOR_MISSES) / (self._expected.value(now) + prior)
+        return min(max(ratio, 1.0), self._most)
 
     def expect(self, risk: float, now: int) -> None:
         self._expected.add(risk, now)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Quote, Reason
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER
-from entlink.planner.admission import MAX_ALLOWANCE, Admission, Verdict
+from entlink.planner.admission import MAX_ALLOWANCE, TOLERABLE_SURPRISE, Admission, Verdict
 from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import Dispatcher, earliest_completion
 from entlink.planner.duration import stages
@@ -72,8 +72,11 @@ class Planner:
         self._state.queue[:] = [entry for entry in self._state.queue if entry.job is not job]
 
     def missed(self, flow: str, now: int) -> None:
-        self._state.handovers.surprise.missed(now)
-        if known := self._state.flows.get(flow):
+        """Once a flow is known to be slow, its misses say nothing more of the link."""
+        known = self._state.flows.get(flow)
+        if not known or known.surprise.value(now) <= TOLERABLE_SURPRISE:
+            self._state.handovers.surprise.missed(now)
+        if known:
             known.surprise.missed(now)
 
     def decide(self, view: View) -> Decision:

@@ -16,6 +16,7 @@ class Order:
         "hand_over_by",
         "holder_left",
         "left_at",
+        "miss_noted",
         "name",
         "outcomes",
         "quiet_since",
@@ -53,6 +54,8 @@ class Order:
         """Whether this process has had a sign, other than silence, that the holder is gone."""
         self.left_at = 0
         """When a client of this end last stopped reading the order."""
+        self.miss_noted = False
+        """Whether the lead's policy knows that it failed by a late hand-over."""
         self.quiet_since: int | None = None
         """When housekeeping first found that the order had ended."""
 

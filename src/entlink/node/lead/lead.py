@@ -142,7 +142,7 @@ class Lead:
             return  # every order is reviewed once the next epoch is safe
         record = order.record
         if not record.ended and order.name in self._end.book.open:
-            self._end_if_over(order, now)
+            self._end_if_over(order)
         if queue := self.queue:
             if record.failure and order in queue:
                 self._waste.charge(order.flow, now)
@@ -171,15 +171,13 @@ class Lead:
                 else:
                     self._unattended.add(name)
 
-    def _end_if_over(self, order: Order, now: int) -> None:
+    def _end_if_over(self, order: Order) -> None:
         record = order.record
         lost_runs = max(len(record.cursors[0].lost), len(record.cursors[1].lost))
         if record.verdict:
             self.epochs.end(order, record.verdict.reason or Reason.HISTORY_LOST)
         elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
             self.epochs.end(order, Reason.HANDOVER_MISSED)
-            if self.queue and order.stored:
-                self.queue.missed(order, now)
         elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
             self.epochs.end(order, None)
 

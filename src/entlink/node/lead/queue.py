@@ -20,7 +20,7 @@ from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
 from entlink.planner.interface import Decision, Foregone, Job, Policy, View
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Drop, Request
-from entlink.wire.records import Commit, Committed, Epoch, Known, Record, Ticket
+from entlink.wire.records import STAMP_BITS, Commit, Committed, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Measured, Stored
 
 _UNHEARD_NS = 100 * MS
@@ -81,6 +81,9 @@ class Queue:
             self._newest.pop(order.name, None)
             self.unschedule(order)
             self.attempts.measured.pop(record.opened, None)
+            reason = record.verdict.reason if record.verdict else record.failure
+            if reason is Reason.HANDOVER_MISSED:
+                self._note_miss(order, now)
             return
         self.stale |= order.name not in self._running
         self._running[order.name] = order
@@ -104,9 +107,12 @@ class Queue:
             self._jobs[order.name] = job
             self._policy.restore(job, self._view(now))
 
-    def missed(self, order: Order, now: int) -> None:
-        """A stored order has failed by a late hand-over."""
-        self._policy.missed(order.flow, self._end.clock.at_least(now))
+    def _note_miss(self, order: Order, now: int) -> None:
+        """A late hand-over in an earlier epoch shows a fault, and says nothing of the next."""
+        recent = order.record.opened >> STAMP_BITS == self.attempts.epoch.number
+        if order.stored and recent and not order.miss_noted:
+            order.miss_noted = True
+            self._policy.missed(order.flow, self._end.clock.at_least(now))
 
     def heralded(self, message: Stored | Measured, now: int) -> None:
         attempts = self.attempts
