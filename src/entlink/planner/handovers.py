@@ -28,7 +28,7 @@ class Evidence(NamedTuple):
 
 OF_LINK = Evidence(MEMORY_NS, 8.0)
 """One stalled application must not close a link."""
-OF_FLOW = Evidence(60 * SECOND, 10_000.0)
+OF_FLOW = Evidence(120 * SECOND, 10_000.0)
 
 
 class Surprise:
