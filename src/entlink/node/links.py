@@ -24,7 +24,7 @@ class Links:
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
         self.strain = strain
-        self.turns = Turns()
+        self.turns = Turns(strain.cpu_use)
         self.draining = False
         self._by_name: dict[str, Link] = {}
         self._link_of_order: dict[str, str] = {}

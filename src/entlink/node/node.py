@@ -190,6 +190,8 @@ class Node:
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
+        if now >= links.turns.rush_ends_at:
+            links.turns.end_rush(now)
         if now >= self._housekeeping_at:
             self._keep_house(now)
         self._clients.dismiss_strangers(now)

@@ -61,7 +61,7 @@ class Strain:
         self.least_handover_ns = (0, 0)
         """What a usual and a slow one take at least, given the waits for a CPU."""
         self.ration = Ration()
-        self._cpu_use = cpu_use
+        self.cpu_use = cpu_use
         self._totals = CpuUse()
         self._read_at: int | None = None
         self._recent = [Fading(_MEMORY_NS) for _ in CpuUse._fields]
@@ -72,7 +72,7 @@ class Strain:
         read_at, before = self._read_at, self._totals
         if read_at is not None and now - read_at < _READ_EVERY_NS:
             return
-        self._read_at, self._totals = now, self._cpu_use()
+        self._read_at, self._totals = now, self.cpu_use()
         if read_at is None:
             return  # the totals so far are those of starting up
         use = CpuUse(*[new - old for new, old in zip(self._totals, before, strict=True)])
