@@ -7,7 +7,6 @@ from msgspec import msgpack
 from entlink.model.config import LinkEnd
 from entlink.model.names import link_name
 from entlink.model.orders import Reason, Terms
-from entlink.model.time import SECOND
 from entlink.node.alarms import Alarms
 from entlink.node.hardware.hardware import Hardware
 from entlink.node.hardware.memory import Memory
@@ -73,12 +72,11 @@ class End:
             self.memory.begin(nonce)
             self.readout.begin(nonce)
 
-    def book_turn(self, terms: Terms, patience: float, now: int) -> int | None:
-        """When this node has time for an order that can wait this share of its deadline."""
+    def book_turn(self, terms: Terms, patience_ns: int, now: int) -> int | None:
+        """When this node has time for an order that can wait this long."""
         if not is_hurried(terms, self.config.calibration):
             return now
-        latest = now + int(min(terms.deadline_ns, SECOND) * patience)
-        return self.turns.book_turn(self.link, latest, now)
+        return self.turns.book_turn(self.link, now + patience_ns, now)
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

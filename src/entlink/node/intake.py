@@ -12,7 +12,7 @@ from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
 from entlink.node.strain import is_hurried
-from entlink.node.turns import PATIENCE
+from entlink.node.turns import patience_ns
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
 
@@ -49,7 +49,8 @@ class Intake:
         if self._is_beyond_ration(request, now):
             self._reply(request, refusal(Reason.OVERLOADED), now)
             return
-        turn_at = end.book_turn(request.ticket.terms, PATIENCE, now) if request.holder else now
+        terms = request.ticket.terms
+        turn_at = end.book_turn(terms, patience_ns(terms), now) if request.holder else now
         if turn_at is None:
             self._reply(request, refusal(Reason.OVERLOADED), now)
         elif turn_at > now:

@@ -6,13 +6,15 @@ else runs there and on the orders, so it is measured in each rush.
 
 from collections.abc import Callable
 
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.samples import Samples
 from entlink.node.strain import CpuUse
+from entlink.planner.physics import Source
 
-PATIENCE = 0.4
-"""The share of its deadline, or of a second if that is less, that an order can wait for a turn."""
-
+_PATIENCE = 0.4
+_HANDOVER_NS = 5 * MS
 _AT_ONCE_NS = 64 * MS
 """So much work can start together, as the orders' pairs then come at different times."""
 _TURN_LASTS_NS = 80 * MS
@@ -25,6 +27,22 @@ _RUSH_TURNS = 5
 """With fewer, the process's other work would weigh too much in the measurement."""
 _ORDER_LASTS_NS = 120 * MS
 _LONGEST_RUSH_NS = SECOND // 2
+
+
+def patience_ns(terms: Terms) -> int:
+    """How long an order can wait for a turn, before the lead works out its chance."""
+    return int(min(terms.deadline_ns, SECOND) * _PATIENCE)
+
+
+def spare_ns(terms: Terms, link: Calibration, chance: float, remaining_ns: int) -> int:
+    """How long it can wait once admitted, and keep its chance, if it has the link to itself."""
+    source = Source(link)
+    if terms.mode == "keep" and terms.together:
+        work = source.together(terms.pairs, link.qubits, link.life_ns(terms.min_fidelity))
+    else:
+        work = source.one_by_one(terms.pairs, link.qubits, terms.hold_ns + _HANDOVER_NS)
+    needed_ns = int(work.quantile(1 - chance)) + _HANDOVER_NS
+    return min(max(remaining_ns - needed_ns, 0), patience_ns(terms))
 
 
 class Turns:

@@ -2,18 +2,16 @@
 
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Reason
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER
 from entlink.node.end import End
+from entlink.node.history import deadlines
 from entlink.node.history.order import Order
 from entlink.node.service.clients import Clients
 from entlink.node.service.readers import Readers
-from entlink.node.turns import PATIENCE
+from entlink.node.turns import spare_ns
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import RECEIVER, STAMP_BITS, Accepted, Acked, Cursor
-
-_ADMITTED_PATIENCE = 0.1
-"""The lead has already stated the chance, so a deadline under a second can spare very little."""
 
 
 class Receiving:
@@ -55,13 +53,21 @@ class Receiving:
     def _has_turn(self, order: Order, now: int) -> bool:
         """Whether the order's turn at this node has come. If it will, it is reviewed then."""
         end, terms = self._end, order.record.ticket.terms
-        patience = PATIENCE if terms.deadline_ns >= SECOND else _ADMITTED_PATIENCE
-        turn_at = end.book_turn(terms, patience, now)
+        turn_at = end.book_turn(terms, 0, now)
+        if turn_at is None and self._has_link_to_itself(order):
+            chance, remaining_ns = order.record.chance, deadlines.remaining_ns(order, now)
+            patience_ns = spare_ns(terms, end.config.calibration, chance, remaining_ns)
+            turn_at = end.book_turn(terms, patience_ns, now)
         if turn_at is None:
             end.cancel(order, Reason.OVERLOADED)
         elif turn_at > now:
             end.alarms[lambda _: end.replica.touched.setdefault(order)] = turn_at
         return turn_at == now
+
+    def _has_link_to_itself(self, order: Order) -> bool:
+        """Otherwise only the lead could tell how long it can wait."""
+        others = (other for other in self._end.book.open.values() if other is not order)
+        return not any(other.stored and not other.record.ended for other in others)
 
     def adopt_orphans(self, left_before: int = NEVER) -> None:
         """Give the orders that nobody is reading to a client of their receiver."""
