@@ -47,9 +47,8 @@ We had assumed that a long deadline made an order safe. It does not: its pair st
 waits behind a hundred admissions. Taking turns cures that, and the planner then sees the time that is
 really left.
 
-The aim, that such a hub meets every 200 ms deadline, is missed by a factor of four. Links are independent,
-so a hub could be split over several processes; that needs a front end to route its clients, and is not built.
-The 4 ms is a constant measured here, and too cautious for a faster machine.
+That missed the aim, that such a hub meets every 200 ms deadline, by a factor of four, and the 4 ms was a constant
+measured on one machine. [hubs.md](hubs.md) goes on from here.
 
 ## A slow disk and no decisions yet
 

@@ -19,12 +19,15 @@ class Process:
     def burst(self, links, ran_ms=0, waited_ms=0):
         """Returns how many can start within 80 ms. Each then costs this much."""
         self.now += SECOND
-        asked = (self.turns.book_turn(str(n), self.now + 80 * MS, self.now) for n in range(links))
-        started = sum(at is not None for at in asked)
+        latest = self.now + 80 * MS
+        turns = {str(n): self.turns.book_turn(str(n), latest, self.now) for n in range(links)}
+        started = sum(
+            self.turns.book_turn(name, latest, at) == at for name, at in turns.items() if at
+        )
         ran_ns, waited_ns, *_ = self.use
         self.use = CpuUse(ran_ns + started * ran_ms * MS, waited_ns + started * waited_ms * MS)
         if self.turns.rush_ends_at < self.now + SECOND:
-            self.turns.end_rush(self.turns.rush_ends_at)
+            self.turns.woke(self.turns.rush_ends_at, self.turns.rush_ends_at)
         return started
 
 
@@ -50,6 +53,16 @@ def test_a_few_orders_are_no_measure():
     process = Process()
     process.burst(4, ran_ms=50)
     assert process.burst(500) == Process().burst(500)
+
+
+def test_a_link_queues_afresh_if_the_process_is_behind_when_its_turn_comes():
+    turns, now, patient = Turns(CpuUse), SECOND, 2 * SECOND
+    *_, hasty, waits, last = [turns.book_turn(str(n), patient, now) for n in range(25)]
+    assert now < hasty < waits < last
+    turns.woke(due_at=hasty, now=waits)
+    assert turns.book_turn("22", last, waits) is None
+    assert (again := turns.book_turn("23", patient, waits)) > last
+    assert turns.book_turn("23", patient, again) == again
 
 
 def burst_at_a_follower(terms):

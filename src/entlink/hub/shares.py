@@ -13,7 +13,7 @@ LINKS_PER_WORKER = 10
 MAX_WORKERS = 32
 
 
-def workers_for(links: int, cores: int) -> int:
+def workers_for(links: int, cores: float) -> int:
     """1 stands for no front at all. Powers of two, as each change costs a copy of the ledger."""
     if links <= LINKS_IN_ONE_PROCESS:
         return 1

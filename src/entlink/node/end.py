@@ -72,11 +72,11 @@ class End:
             self.memory.begin(nonce)
             self.readout.begin(nonce)
 
-    def book_turn(self, terms: Terms, patience_ns: int, now: int) -> int | None:
-        """When this node has time for an order that can wait this long."""
+    def book_turn(self, terms: Terms, latest: int, now: int) -> int | None:
+        """When this node has time for an order that can wait until `latest`."""
         if not is_hurried(terms, self.config.calibration):
             return now
-        return self.turns.book_turn(self.link, now + patience_ns, now)
+        return self.turns.book_turn(self.link, latest, now)
 
     def cancel(self, order: Order, reason: Reason) -> None:
         """Ask the lead to fail the order. The link asks again in each epoch until it has ended."""

@@ -49,14 +49,19 @@ class Intake:
         if self._is_beyond_ration(request, now):
             self._reply(request, refusal(Reason.OVERLOADED), now)
             return
-        terms = request.ticket.terms
-        turn_at = end.book_turn(terms, patience_ns(terms), now) if request.holder else now
+        self._take_turn(request, end.peer.session, now + patience_ns(request.ticket.terms), now)
+
+    def _take_turn(self, request: Request, session: int, latest: int, now: int) -> None:
+        end = self._end
+        if session != end.peer.session:
+            return  # it is asked again, once in step
+        turn_at = end.book_turn(request.ticket.terms, latest, now) if request.holder else now
         if turn_at is None:
             self._reply(request, refusal(Reason.OVERLOADED), now)
         elif turn_at > now:
-            end.alarms[partial(self._proceed, request, end.peer.session)] = turn_at
+            end.alarms[partial(self._take_turn, request, session, latest)] = turn_at
         else:
-            self._proceed(request, end.peer.session, now)
+            self._proceed(request, now)
 
     def _is_beyond_ration(self, request: Request, now: int) -> bool:
         strain = self._end.strain
@@ -66,10 +71,7 @@ class Intake:
         hurried = is_hurried(request.ticket.terms, self._end.config.calibration)
         return strain.ration.refuses(request, now, hurried=hurried)
 
-    def _proceed(self, request: Request, session: int, now: int) -> None:
-        end = self._end
-        if session != end.peer.session:
-            return  # it is asked again, once in step
+    def _proceed(self, request: Request, now: int) -> None:
         if self._lead is None:
             self._forward(request)
             return

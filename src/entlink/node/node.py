@@ -131,7 +131,8 @@ class Node:
             if link.end.replica.unsynced:
                 self._unsynced[link] = None
         disk_at = log.retry_at if log.trouble else min(log.tidy_at, disk.trial_at)
-        wake_at = min([self._housekeeping_at, disk_at, *links.wake_at.values()])
+        own_at = min(self._housekeeping_at, disk_at, links.turns.rush_ends_at)
+        wake_at = min([own_at, *links.wake_at.values()])
         if clients.strangers:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
         output.wake_at = self._timers_at = max(wake_at, now)
@@ -190,8 +191,8 @@ class Node:
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
-        if now >= links.turns.rush_ends_at:
-            links.turns.end_rush(now)
+        if links.turns.rush_ends_at != NEVER:
+            links.turns.woke(self._timers_at, now)
         if now >= self._housekeeping_at:
             self._keep_house(now)
         self._clients.dismiss_strangers(now)

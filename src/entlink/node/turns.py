@@ -19,11 +19,14 @@ _AT_ONCE_NS = 64 * MS
 """So much work can start together, as the orders' pairs then come at different times."""
 _TURN_LASTS_NS = 80 * MS
 """For this long, a link's further orders share the turn of its first."""
+_PUNCTUAL_NS = MS
+_CATCH_UP_NS = 10 * MS
+"""After a timer that is not punctual, no link that has waited starts for this long."""
 _FIRST_GUESS_NS = 4 * MS
-_TURN_RANGE_NS = (MS // 2, 32 * MS)
+_SHORTEST_TURN_NS, _LONGEST_TURN_NS = MS // 2, 32 * MS
 _FULL = 0.8
 """A process that is busier than this keeps hand-overs waiting."""
-_RUSH_TURNS = 5
+_RUSH_LINKS = 5
 """With fewer, the process's other work would weigh too much in the measurement."""
 _ORDER_LASTS_NS = 120 * MS
 _LONGEST_RUSH_NS = SECOND // 2
@@ -48,42 +51,71 @@ def spare_ns(terms: Terms, link: Calibration, chance: float, remaining_ns: int) 
 class Turns:
     def __init__(self, cpu_use: Callable[[], CpuUse]) -> None:
         self.rush_ends_at = NEVER
-        """When to call `end_rush`."""
+        """Until then, the node reports its timers to `woke`."""
         self._cpu_use = cpu_use
-        self._costs = Samples(3, 60 * SECOND, least=1)
-        self._turns: dict[str, int] = {}  # each link's latest
-        self._booked_until = 0
-        self._rush_turns = 0  # since the process last had none booked
-        self._rush_began = (0, 0)  # the time, and `_busy_ns`
+        self._costs = Samples(3, 3600 * SECOND, least=1)
+        self._begun: dict[str, int] = {}  # when each link's latest turn did
+        self._waiting: dict[str, int] = {}  # when these links' turns will
+        self._booked_until = self._behind_until = 0
+        self._asked = self._given = 0  # turns, since there was last none booked
+        self._rush_began_at = self._busy_before_ns = 0
 
     def book_turn(self, link: str, latest: int, now: int) -> int | None:
-        """When the node can start on a hurried order; None if that would be after `latest`."""
-        at = self._turns.get(link)
-        if at is not None and at + _TURN_LASTS_NS > now:
-            return max(at, now) if at <= latest else None
-        at = max(now, self._booked_until - _AT_ONCE_NS)
+        """When the node can start on a hurried order; None if that would be after `latest`.
+
+        If that is not now, ask again then. Should the node be behind, the link queues afresh.
+        """
+        if now < self._begun.get(link, -NEVER) + _TURN_LASTS_NS:
+            return now
+        at = self._waiting.get(link)
+        if at is not None and at > now:
+            return at if at <= latest else None
+        if at is not None:
+            del self._waiting[link]
+        if at is None or now < self._behind_until or now > at + _TURN_LASTS_NS:
+            earliest = now if at is None else self._behind_until
+            if (at := self._queue(earliest, latest, now)) is None:
+                return None
+        if at > now:
+            self._waiting[link] = at
+            return at
+        self._begun[link] = now
+        self._given += 1
+        return now
+
+    def woke(self, due_at: int, now: int) -> None:
+        if now - due_at > _PUNCTUAL_NS:
+            self._behind_until = now + _CATCH_UP_NS
+        if now >= self.rush_ends_at:
+            self._end_rush(now)
+
+    def _queue(self, earliest: int, latest: int, now: int) -> int | None:
+        at = max(now, earliest, self._booked_until - _AT_ONCE_NS)
+        self._note_rush(min(at, latest), now)
         if at > latest:
             return None
-        self._count_towards_rush(at, now)
         turn_ns, _ = self._costs.summary(now) or (_FIRST_GUESS_NS, 0)
-        self._turns[link], self._booked_until = at, max(self._booked_until, now) + turn_ns
+        self._booked_until = max(self._booked_until, now) + turn_ns
         return at
 
-    def end_rush(self, now: int) -> None:
-        _, busy_before_ns = self._rush_began
-        if cost_ns := (self._busy_ns() - busy_before_ns) // self._rush_turns:  # else, no meter
-            shortest_ns, longest_ns = _TURN_RANGE_NS
-            self._costs.add(now, min(max(int(cost_ns / _FULL), shortest_ns), longest_ns))
-        self.rush_ends_at, self._rush_turns = NEVER, 0
+    def _note_rush(self, at: int, now: int) -> None:
+        if self._booked_until <= now and self._asked < _RUSH_LINKS:
+            self._asked = self._given = 0
+        self._asked += 1
+        if self._asked == _RUSH_LINKS:
+            self._rush_began_at, self._busy_before_ns = now, self._busy_ns()
+            self.rush_ends_at = now
+        if self._asked >= _RUSH_LINKS:
+            ends_at = max(self.rush_ends_at, at + _ORDER_LASTS_NS)
+            self.rush_ends_at = min(ends_at, self._rush_began_at + _LONGEST_RUSH_NS)
 
-    def _count_towards_rush(self, at: int, now: int) -> None:
-        if self._booked_until <= now and self.rush_ends_at == NEVER:
-            self._rush_turns = 0
-        self._rush_turns += 1
-        if self._rush_turns == _RUSH_TURNS:
-            self._rush_began = now, self._busy_ns()
-        if self._rush_turns >= _RUSH_TURNS:
-            self.rush_ends_at = min(at + _ORDER_LASTS_NS, self._rush_began[0] + _LONGEST_RUSH_NS)
+    def _end_rush(self, now: int) -> None:
+        """Refusals and other work count towards the cost, as they leave less for the turns."""
+        busy_ns = self._busy_ns() - self._busy_before_ns
+        if busy_ns and self._given:
+            cost_ns = int(busy_ns / self._given / _FULL)
+            self._costs.add(now, min(max(cost_ns, _SHORTEST_TURN_NS), _LONGEST_TURN_NS))
+        self.rush_ends_at, self._asked, self._given = NEVER, 0, 0
 
     def _busy_ns(self) -> int:
         use = self._cpu_use()

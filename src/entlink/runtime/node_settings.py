@@ -1,6 +1,5 @@
 """What a node's process reads from the network's files."""
 
-import os
 import ssl
 from typing import NamedTuple
 
@@ -46,6 +45,6 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
         config,
         listening_address(entry),
         server_context(keyring.identities[0]) if entry.tls else None,
-        entry.workers or workers_for(len(config.links), len(os.sched_getaffinity(0))),
+        entry.workers or workers_for(len(config.links), usable_cpus()),
         usable_cpus() / count_nodes_on(layout, entry.host),
     )

@@ -16,6 +16,7 @@ SCENARIOS: dict[str, Callable[[random.Random, float, float, float], Scenario]] =
     "crowded": reference.crowded,
     "storm": reference.storm,
     "hub": others.hub,
+    "busy-hub": others.busy_hub,
     "fast-link": others.fast_link,
     "bursts": others.bursts,
     "patchwork": others.patchwork,

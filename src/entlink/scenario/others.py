@@ -13,14 +13,18 @@ HUB_BURST_EVERY_S = 0.5
 
 def hub(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
     """120 links on one node, with a sensing order on all of them at once, twice a second."""
-    spokes = scaled(120, scale)
-    centre = spokes // 2  # so that it leads half of its links and follows on the others
-    others = (n for n in range(spokes + 1) if n != centre)
-    links = [make_link(centre, n, 20, 20, 80, rng.randint(2, 40)) for n in others]
+    links = _spokes(rng, scale)
     every_s = HUB_BURST_EVERY_S / load
     bursts = [(n + 0.5) * every_s for n in range(round(seconds / every_s))]
     orders = [order(rng, at_s, "sense", link, SENSING) for at_s in bursts for link in links]
-    return Scenario(links, [*orders, *blocks.keys(rng, links, round(0.1 * spokes))])
+    return Scenario(links, [*orders, *blocks.keys(rng, links, round(0.1 * len(links)))])
+
+
+def busy_hub(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """120 links on one node, each with five sensing orders a second."""
+    links = _spokes(rng, scale)
+    orders = traffic(rng, seconds, 5 * load * len(links), "sense", links, SENSING, skew=0)
+    return Scenario(links, [*orders, *blocks.keys(rng, links, round(0.1 * len(links)))])
 
 
 def fast_link(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
@@ -82,6 +86,13 @@ def demo(rng: random.Random, seconds: float, load: float, scale: float) -> Scena
         order(rng, 0.5, "hopeless", poor, SENSING),
     ]
     return Scenario([*good, poor], orders, [Fault(round(seconds / 3, 3), "kill", good[0].b, 1)])
+
+
+def _spokes(rng: random.Random, scale: float) -> list[Link]:
+    spokes = scaled(120, scale)
+    centre = spokes // 2  # so that it leads half of its links and follows on the others
+    others = (n for n in range(spokes + 1) if n != centre)
+    return [make_link(centre, n, 20, 20, 80, rng.randint(2, 40)) for n in others]
 
 
 def _odd_link(rng: random.Random, a: int, b: int) -> Link:

@@ -53,11 +53,11 @@ class Receiving:
     def _has_turn(self, order: Order, now: int) -> bool:
         """Whether the order's turn at this node has come. If it will, it is reviewed then."""
         end, terms = self._end, order.record.ticket.terms
-        turn_at = end.book_turn(terms, 0, now)
+        turn_at = end.book_turn(terms, now, now)
         if turn_at is None and self._has_link_to_itself(order):
             chance, remaining_ns = order.record.chance, deadlines.remaining_ns(order, now)
-            patience_ns = spare_ns(terms, end.config.calibration, chance, remaining_ns)
-            turn_at = end.book_turn(terms, patience_ns, now)
+            latest = now + spare_ns(terms, end.config.calibration, chance, remaining_ns)
+            turn_at = end.book_turn(terms, latest, now)
         if turn_at is None:
             end.cancel(order, Reason.OVERLOADED)
         elif turn_at > now:
