@@ -2,31 +2,81 @@
 
 The planner knows its link. It does not know that its process is short of CPU, or that a hundred other
 links are about to want it. Both made stated chances false. All runs are on real processes, on a 32-core
-virtual machine that other work kept at a load of 15 to 25.
+virtual machine. In the later sections, other work kept it at a load of 15 to 25.
 
 ## No CPU left
 
-`tidewater --scale 0.125 --load 10` needs about 8 cores with its load generator. We confined it to 4.
+### The first rule, and why it went
 
-| The lead refuses at random when… | Fulfilled a second | Kept |
-|---|---|---|
-| (not confined) | 442 | 98.8% |
-| its timers are usually 1 to 4 ms late (1a9b4ce) | 155 | 79% |
-| they are 0.5 to 1.5 ms late | 139, 145 | 84%, 89% |
-| that, or decisions take 4 to 12 ms to become safe | 173 | 93% |
-| **the same, but only while some timers are late** (34a404c) | 162 | 91% |
+The lead refused a random share while its timers ran late (34a404c). `tidewater --load 10` needs about 50
+cores. On 32, that rule fulfilled 916 stored orders a second and kept 71%, less than `--load 3` gave. The
+kernel favours a process that has slept, so timers run late only once the machine is far past full, and a rule
+with no memory lets go as soon as it works.
 
-With no shedding, the full metro at ten times its load, on a host that withheld most of its CPU, kept 0 to
-2% of what it admitted; with the first rule, 2 to 18%.
+### Where the CPU goes
 
-We chose the last rule over the slightly better one because slow decisions alone also come from one
-delayed link, and that must not make a node refuse orders on its others. We had expected timer lateness
-to be enough. It is not, as the kernel favours a process that has slept; the waits are in the syncs and in
-the applications. 91% is still short of the 98% aimed at, and a refusal itself costs about a fifth of an
-order, so at several times the machine's capacity refusing is not enough.
+We admitted a fixed share of the stored orders, raised every 2 s, and read each process's wait for a CPU from
+`/proc/PID/schedstat`.
 
-The first version also shed key orders on an idle network that had only just started. Only orders that a
-slow hand-over would fail are shed now, and the first half second is ignored.
+| Admitted | Fulfilled a second | Kept | Hand-over p50 / p99 | Cores, with applications | Mean wait: node / station |
+|---|---|---|---|---|---|
+| none | 0 | | | 8.7 | 0.003 / 0.003 ms |
+| 15% | 673 | 99.4% | 3.0 / 6 ms | 16.8 | 0.01 / 0.01 ms |
+| 25% | 1,076 | 99.2% | 3.3 / 9 ms | 22.8 | 0.09 / 0.09 ms |
+| 35% | 1,326 | 96.4% | 5.6 / 32 ms | 25.8 | 0.29 / 0.33 ms |
+| 45% | 994 | 68% | 19 / 66 ms | 27.1 | 0.84 / 1.8 ms |
+| 65% | 520 | 35% | 29 / 81 ms | 28.0 | 1.7 / 2.6 ms |
+
+- We had guessed that the machine could do 2,000 a second. It can do about 1,300: measured orders, refusals
+  and the load generator take 9 cores first, and waits grow while 5 are still idle.
+- The stated chance was 0.99 in every row. Two thirds of the failures were missed hand-overs.
+- The mean wait rises tenfold across the peak, and eight nodes in ten see it to within 30%. So it is the signal.
+  `/proc/pressure/cpu` would be smoother, but it is blind to which CPUs a process may use.
+- The disk is not the limit: a sync's median is 1.3 ms at the peak.
+
+### The ration
+
+Each node integrates its excess wait into a limit on each application's rate (`node/ration.py`), and the same
+wait sets a floor under the hand-over time that its chances assume. Runs of 12 to 30 s at full size follow.
+Other work took up to 4 cores at times, so goodput varies by 15% between like runs.
+
+| Variant | After the first 2 s: fulfilled a second | Kept | Hand-over p99 |
+|---|---|---|---|
+| Full at 0.55 ms; chances allow for 25 waits | 890 | 84% | 60 ms |
+| Full at 0.35 ms; the same | 740 | 96% | 41 ms |
+| Full at 0.25 ms; 60 waits, and no warm memories (b6c69d5) | 940 | 98.1% | 36 ms |
+| That, expecting 8 times the late hand-overs | 1,210 | 99.6%, against 98.7% stated | 29 ms |
+| That, with 40 station processes and more generators | 1,030 | 99.9% | 26 ms |
+| Expecting 4 times (ce737df) | 1,040 | 99.4%, against 98.9% | 31 ms |
+| That, full at 0.12 ms | 960 | 99.8% | 15 ms |
+| **That, full at 0.18 ms** (93530cd), after 5 s | 1,110 | 99.1%, against 99.2% | 25 ms |
+
+The whole of that last run of 30 s fulfilled 1,105 a second and kept 98.5%, with 99.6% of key orders on pace.
+We did not take 0.12 ms, because a hub's bursts and small machines both have longer waits than that when well.
+
+The first version did not ask who caused the waits. With busy loops on all its cores, a light `tidewater`
+had 64% of its orders refused, which could not shorten them. Now a node that uses under 15% of its share
+leaves it to the chances. 35% are then refused, nearly all sensing orders, and 98.8% kept; the first rule refused
+33% and kept 96.7%. With loops on half of 16 cores, `overload` is as before: 283 a second.
+
+### What it costs, and what is left
+
+- **Small machines do less.** Their waits rise early and gently, so the first rule got more from them, by
+  breaking its chances. We chose true chances. A threshold that rises as CPUs get fewer is untried.
+
+  | | First rule | Ration |
+  |---|---|---|
+  | `tidewater --scale 0.125 --load 10` on 4 cores | 183 a second, 93.8% kept | 101, 98.7% |
+  | `overload` on 2 cores | 162, 95.7% | 101, 98.9% |
+
+- **The first second.** From idle to five times capacity, a quarter to a third of its admitted orders fail. A
+  node has no reading until its second order. An earlier one would count the waits of starting up as strain.
+- **A modest application with a marginal order.** `checks/independent` passes on 3 cores, with the modest
+  application at 69%. On 2 its chances hold (1 failure, 12 allowed for; before, 28 and 10), but that application
+  gets nothing (before, 7%). The check's idle applications alone take 0.8 cores, and the waits that remain put
+  its orders below their confidence.
+- `Cluster.confine` tests the logic, but cannot set the constants. Its queue is first come, first served, so its
+  waits have no long tail, and 3 ms is harmless there where 0.8 ms is ruin on Linux.
 
 ## A hub's burst
 
