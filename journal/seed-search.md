@@ -154,6 +154,36 @@ assumes a hand-over of 1.5 ms, where the truth was about 10. The same three orde
 
 Nodes now time their syncs ([first-chances.md](first-chances.md)).
 
+## Reviewing the changes since 0.1.0
+
+Each change to a test, the audit or the search from a2db86f on was read in the same way.
+
+| Check | Verdict |
+|---|---|
+| A receiver's outcome may take 61 s, not 4 s, if the requester was killed and its node restarted | Justified, as that node cannot tell a lost holder from a paused one. But it was too wide: it covered orders that lack pairs, which the lead fails at their deadline. The receiver must now have every pair, or both nodes must have restarted. |
+| The search waits 57 s longer for the last order | Too wide: it did so in every case. It now needs an application's kill and a node's. 4,030 seeds with the first kind pass. |
+| It waits a whole deadline more after a station's power cut and an application's kill | Justified, but too wide, as a node that keeps running knows the deadline. It now needs a node's kill too. |
+| A host that restarts records a `kill` of its nodes | Justified. They were killed, and the chances hold only while both ends run. The record covers 2 s from the restart, which is less than the outage. |
+| `unconfirmed` for a requester frozen 3 s; stored pairs `lost` to a new client; wrong wall clocks in the draw | All three became stricter. |
+| A hub's test lets a close arrive before the next `accept` | Justified. Two connections have no order between them, and the assertion is the same. |
+| A new test of pacing asks for 240 sensing orders, where it first asked for 270 | Justified: 0.1.0 fulfils 210, and still fails it. |
+| Tests that follow a new signature, or run with workers too | As strict as before. |
+
+Reading the new code found six faults that the search cannot reach. Each has a test that failed first.
+
+| Fault | Why the search misses it |
+|---|---|
+| A client lost pairs that its predecessor had been sent, and then one more. The second report took in the first, and the qubits were reset before T. | It never has two live clients of one application. |
+| A request that waited on a dead link drew another application's acknowledgements there, which stalled that order. 0.1.0 has this too. | Its applications name only their own orders. |
+| A hub dropped a `cancel`, and a verdict behind it, if the client hung up at once. | The library lingers. |
+| A follower of 0.1.0 dropped the clock's name, so once upgraded it never closed the order. An order with no name was failed by a reboot that 0.1.0 would have corrected. | It runs one release. |
+| 0.1.0 started on a hub's folder as on an empty disk, and said nothing. | The same. |
+| A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets all 30. | Its requests take no CPU. |
+
+The two releases were also mixed on real processes: a station and both ends upgraded one at a time, in
+two sequences, and a node of 26 links made a hub, each under a key order from a client of 0.1.0. Every
+order was fulfilled, as were those of `order.mjs` between the steps.
+
 ## Replaying the metro
 
 The aim was `tidewater-serial` faster than real time in one process. It takes 188 s for 60 s. The
