@@ -180,6 +180,12 @@ Reading the new code found six faults that the search cannot reach. Each has a t
 | 0.1.0 started on a hub's folder as on an empty disk, and said nothing. | The same. |
 | A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets all 30. | Its requests take no CPU. |
 
+The search from 8,000,000 found one more. In 8015720 a receiver heard that its order was cancelled,
+the holder's node was cut off before it could say so, and both ends then lost their disks. The order ran
+again, and was fulfilled. The receiver's client now repeats such a failure as a `cancel`. That is a race,
+which it can lose. The full cure is to report no failure before the holder's verdict, and then a cancelled
+key order whose holder is lost would stay `running` for days.
+
 The two releases were also mixed on real processes: a station and both ends upgraded one at a time, in
 two sequences, and a node of 26 links made a hub, each under a key order from a client of 0.1.0. Every
 order was fulfilled, as were those of `order.mjs` between the steps.

@@ -263,3 +263,27 @@ def test_a_pair_that_is_lost_does_not_keep_its_qubit_from_the_next_order(late):
     order = cluster.app("a", "next").order("b", Terms("keep", 1, 0.9, 30))
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("has_pairs", [False, True])
+def test_a_receiver_repeats_a_failure_that_both_disks_have_lost(requester, receiver, has_pairs):
+    cluster = Cluster([link()])
+    cluster.run(1)
+    order = cluster.app(requester).order(receiver, key(20))
+    cluster.run_until(lambda: order.chance)
+    cluster.inject("pause_app", requester, for_s=3)
+    if not has_pairs:
+        cluster.inject("dark", "a:b", for_s=1)
+    cluster.run(0.5)
+    old_disks = {node: cluster.nodes[node].disk.snapshot() for node in "ab"}
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run_until(lambda: recorded(cluster, records.Outcome, receiver))
+    cluster.inject("disconnect", requester, for_s=0)  # so the holder never reads of it
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.1)
+        cluster.run(0.001)
+        cluster.nodes[node].disk.restore(old_disks[node])
+    run_to_end(cluster, order)
+    cluster.run(5)
+    assert {told.state for told in recorded(cluster, records.Outcome)} == {"failed"}

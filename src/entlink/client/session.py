@@ -90,9 +90,13 @@ class Session:
         out, orders, who = self._out, self._orders, self.credential
         out.online = True
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, now=now))
+        doubted_since = self._disconnected_at - ACK_DOUBT_NS
         for order in orders.finished.values():
-            fulfilled = order.outcome is not None and order.outcome.fulfilled
-            if not fulfilled and order.acked_at > self._disconnected_at - ACK_DOUBT_NS:
+            outcome = order.outcome
+            failed_lately = outcome and outcome.state == "failed" and outcome.at_ns > doubted_since
+            if failed_lately and not order.is_requester:
+                self._send_cancel(order, now)  # two old disks would have it running again
+            if not (outcome and outcome.fulfilled) and order.acked_at > doubted_since:
                 order.repeat(now)
         for order in orders.open.values():
             order.repeat(now)
