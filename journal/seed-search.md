@@ -178,7 +178,7 @@ Reading the new code found six faults that the search cannot reach. Each has a t
 | A hub dropped a `cancel`, and a verdict behind it, if the client hung up at once. | The library lingers. |
 | A follower of 0.1.0 dropped the clock's name, so once upgraded it never closed the order. An order with no name was failed by a reboot that 0.1.0 would have corrected. | It runs one release. |
 | 0.1.0 started on a hub's folder as on an empty disk, and said nothing. | The same. |
-| A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets all 30. | Its requests take no CPU. |
+| A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets all 30 beside six flooding connections, and about half beside ten. | Its requests take no CPU. |
 
 The search from 8,000,000 found one more. In 8015720 a receiver heard that its order was cancelled,
 the holder's node was cut off before it could say so, and both ends then lost their disks. The order ran

@@ -137,10 +137,27 @@ def test_a_node_that_never_rests_sets_a_ration_on_an_idle_machine():
     assert strain.ration.applies
 
 
+@pytest.mark.parametrize("flood_per_s", [0, 100])
+def test_a_node_that_refusing_cannot_relieve_still_serves_a_modest_application(flood_per_s):
+    machine = Machine(1, {"flood": flood_per_s, "modest": 4}, capacity=1000)
+    machine.nodes = [Strain(lambda: CpuUse(ran_ns=machine.now, runs=1, share_ns=machine.now))]
+    machine.run(3)
+    passed = machine.run(10)
+    assert passed["modest"] > 0.95
+    assert passed.get("flood", 0) < 0.6
+
+
+def test_no_share_of_a_huge_flood_slips_through():
+    ration, machine = Ration(), Machine(0, {}, 1)
+    ration.follow(9, 250 * MS, now=0)
+    refused = [ration.refuses(machine.request("app"), 0, hurried=True) for _ in range(20_000)]
+    assert all(refused[10_000:])
+
+
 def test_an_order_that_passes_two_full_nodes_runs_the_risk_once():
     ends, machine, passed = (Ration(), Ration()), Machine(0, {}, 1), Counter()
     for ration in 2 * ends:
-        ration.follow(9, 250 * MS)
+        ration.follow(9, 250 * MS, now=0)
     for now in range(0, 1000 * SECOND, 2 * SECOND):
         request = machine.request("app")
         for ration in ends:

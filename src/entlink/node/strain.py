@@ -85,7 +85,9 @@ class Strain:
 
         to_blame = ran_ns > _BLAMELESS_SHARE * share_ns
         machine_load = use.waited_ns / max(use.runs, 1) / _FULL_WAIT_NS if to_blame else 0
-        self.ration.follow(max(machine_load, _own_load(use, span_ns), self._disk_load()), span_ns)
+        load = max(machine_load, _own_load(use, span_ns), self._disk_load())
+        busy = max(use.ran_ns / span_ns, ran_ns / _MEMORY_NS)
+        self.ration.follow(load, span_ns, now, busy)
 
     def _disk_load(self) -> float:
         """A disk that is always slow is not full, and refusing orders would not speed it up."""
