@@ -117,6 +117,12 @@ def test_a_set_of_fleeting_halves_is_stored_for_without_pause():
     assert policy.decide(view()).stock == 48
 
 
+def test_a_half_is_dropped_on_time_if_the_rest_of_its_set_will_need_the_qubit():
+    policy = planner(hardware(20, 5, 11, 500))
+    admitted(policy, replace(SENSING, pairs=18))
+    assert policy.decide(view(ages_ms=[5, 4, 3])).wake_at < NOW + 4 * MS
+
+
 def test_restored_orders_are_served_by_deadline():
     policy, late, soon = planner(), job(ONE_PAIR, NOW + SECOND), job(ONE_PAIR)
     policy.restore(late, view())

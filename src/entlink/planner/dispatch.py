@@ -59,7 +59,7 @@ class Dispatcher:
                 decision.assign.append((job, halves))
             elif halves:
                 self._claimed += len(halves)
-                if job.terms.together and self._crowded(len(halves)):
+                if job.terms.together and self._crowded(len(halves) + lacking):
                     self._wake_in(halves[0] - self._oldest_usable(entry))
             if lacking and self.head is None:
                 self.head = entry
