@@ -161,8 +161,8 @@ Each change to a test, the audit or the search from a2db86f on was read in the s
 | Check | Verdict |
 |---|---|
 | A receiver's outcome may take 61 s, not 4 s, if the requester was killed and its node restarted | Justified, as that node cannot tell a lost holder from a paused one. But it was too wide: it covered orders that lack pairs, which the lead fails at their deadline. The receiver must now have every pair, or both nodes must have restarted. |
-| The search waits 57 s longer for the last order | Too wide: it did so in every case. It now needs an application's kill and a node's. 4,030 seeds with the first kind pass. |
-| It waits a whole deadline more after a station's power cut and an application's kill | Justified, but too wide, as a node that keeps running knows the deadline. It now needs a node's kill too. |
+| The search waits 57 s longer for the last order | Too wide: it did so in every case. It now needs an application's kill and a node's, or the loss of both disks. The first narrowing forgot the last, and seed 8032307 failed it. |
+| It waits a whole deadline more after a station's power cut and an application's kill | Justified, but too wide, as a node that keeps running knows the deadline. It now applies only where the wait above does. |
 | A host that restarts records a `kill` of its nodes | Justified. They were killed, and the chances hold only while both ends run. The record covers 2 s from the restart, which is less than the outage. |
 | `unconfirmed` for a requester frozen 3 s; stored pairs `lost` to a new client; wrong wall clocks in the draw | All three became stricter. |
 | A hub's test lets a close arrive before the next `accept` | Justified. Two connections have no order between them, and the assertion is the same. |
@@ -178,7 +178,7 @@ Reading the new code found six faults that the search cannot reach. Each has a t
 | A hub dropped a `cancel`, and a verdict behind it, if the client hung up at once. | The library lingers. |
 | A follower of 0.1.0 dropped the clock's name, so once upgraded it never closed the order. An order with no name was failed by a reboot that 0.1.0 would have corrected. | It runs one release. |
 | 0.1.0 started on a hub's folder as on an empty disk, and said nothing. | The same. |
-| A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets all 30 beside six flooding connections, and about half beside ten. | Its requests take no CPU. |
+| A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets 22 to 30 beside six flooding connections, and about half beside ten. | Its requests take no CPU. |
 
 The search from 8,000,000 found one more. In 8015720 a receiver heard that its order was cancelled,
 the holder's node was cut off before it could say so, and both ends then lost their disks. The order ran

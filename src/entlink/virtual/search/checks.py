@@ -110,13 +110,14 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
 
 
 def _all_decided_by(cluster: Cluster, case: Case) -> int:
-    """A node that restarted may have missed a holder's death. It waits longer for that order.
+    """A node waits longer for a holder if it may have missed its death, or lost its verdict.
 
     If the station's clock was lost too, the order may get its whole time anew.
     """
     now, actions = cluster.loop.now, {strike.fault.action for strike in case.strikes}
     deadlines = [r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted)]
-    if "kill_app" not in actions or not actions & NODE_KILLS:
+    death_unseen = "kill_app" in actions and actions & NODE_KILLS
+    if not (death_unseen or any(both_disks_lost(case.strikes, link) for link in cluster.links)):
         return max([now, *deadlines]) + VERDICT_GRACE_NS
     if "power_cut_station" in actions:
         deadlines += [now + request.terms.deadline_ns for request in case.requests]
