@@ -77,6 +77,62 @@ time. Writing with `O_DIRECT` and then flushing the device through another, clea
 In a quieter run it took 134 µs of CPU and 0.28 ms, against 181 µs and 0.39 ms. It was rejected
 because nothing promises that it is durable, and on a copy-on-write file system it is not.
 
+## How soon code goes cold
+
+One piece of Python, which takes 31 µs in a loop:
+
+| After | µs |
+|---|---|
+| A sleep of 0.5 ms | 55 |
+| A sleep of 3 ms | 157 to 212 |
+| A sleep of 10 ms | 293 to 322 |
+| Spinning for 10 ms | 237 to 283 |
+
+Reading all of the interpreter's code and the heap first brought 350 µs down to 214, at a cost of
+1,074. So memory is about a third of it, and we take the rest to be branch prediction, which no
+counter here can confirm. A turn costs what distinct code it runs, and warm timings mislead.
+
+Single calls after a sleep of 12 ms, in µs, less the 7.5 of an empty one:
+
+| Call | | Call | |
+|---|---|---|---|
+| `recv` | 18 | `sendto` | 37 |
+| `recv` that raises `BlockingIOError` | 37 | the same, twice | 44 |
+| `poll` on an empty socket | 12 | both copies by `UDP_SEGMENT` | 55 |
+| Setting a timerfd through ctypes | 40 | `send` on a connected socket | 31 |
+| AES-GCM, 200 bytes | 26 | ChaCha20-Poly1305 | 34 |
+
+## A second round, on a quiet machine
+
+The aim was a sixth off nodes and a third off stations. Variants of `tidewater` at a scale of 0.12 or
+0.15 ran side by side, in most cases twice and in mirrored order, with 48 to 60 links a station process. Figures are
+CPU over the control's, and 2% is noise.
+
+| Change | Nodes | Stations | Verdict |
+|---|---|---|---|
+| **`poll` in place of the last read's exception** (658d2b5) | 0.98 | 0.95 | Kept. The busy machine had hidden it |
+| The same, with timers on epoll's timeout and a cheaper ctypes call | 0.94 | 0.94 | The cheaper call was kept |
+| All socket and timer calls in C, with `recvmmsg` and `sendmmsg` | 0.93 | 0.89 | 7% of the service, and 2% better than the row above. Not worth a compiler; not committed |
+| Nodes' timers on epoll's timeout, up to 1 ms late (b8c2b1b) | 0.975 | 1.00 | It delays each drop of a stale half, which by estimate costs `overload` 0.0004 |
+| The timerfd only for a sleep's last millisecond (d89ee81) | 0.99 | 1.04 | The second wake-up eats the gain |
+| **No clock bounds or idle transmits where nobody needs them** (3f7eb87) | 0.99 | 0.98 | Kept, though within the noise |
+| All that was kept, with [station-timing.md](station-timing.md) | 0.98 | 1.04 | |
+
+In single runs of the whole metro, a scheduler slice of 0.3 ms took 5.47 cores and `SCHED_BATCH` 5.38,
+against 5.16. The hand-over's p99 was 3.7 and 3.5 ms against 3.2.
+Fewer station processes later took a tenth off stations ([processes.md](processes.md)).
+
+These were priced from a trace, and not built:
+
+- A second copy costs its sender 7 µs and its receiver about as much, and almost never a wake-up.
+  Sending the device's commands once would save under 0.5%, and real loss would then idle qubits.
+- Keep-alives, probes and bare acknowledgements are about 2 of an order's 21 node turns and 0.7 of its
+  8.6 station turns, and about 3% of the CPU. They keep the clock bounds tight and find double losses.
+
+`perf` gives 62% of both kinds of process to the interpreter, and 25% or so to the kernel, mostly for
+waking the receiver, being woken and syncing. The aim was out of reach without moving the channel
+itself to C.
+
 ## What is left
 
 Even if these layers' Python cost nothing, the metro would not fit in 4 cores on this machine. That

@@ -35,7 +35,21 @@ over three runs of 12 s.
 | CPU, all three runs | 9.7 s | 11.8 s | 13.1 s |
 
 Sharing is cheaper, but a process has one core. The metro's stations took 1.7 cores, and should carry
-ten times its traffic, so the default is 16 processes, with 4 to 75 links each.
+ten times its traffic, so the first default was 16 processes, with 4 to 75 links each.
+
+We measured again on the whole metro, on a quiet machine, in single runs of 10 s. The nodes' CPU is the
+control for the machine's drift.
+
+| Processes | 16 | **8** | 4 |
+|---|---|---|---|
+| Stations' cores | 0.75 | 0.65 | 0.62 |
+| The same, over the nodes' | 0.201 | 0.182 | 0.156 |
+| Hand-over p50 and p99, ms | 1.72, 2.78 | 1.71, 2.80 | 1.88, 2.96 |
+| Stations' cores in 7 s at `--load 10`, which filled the machine | 2.6 | 2.3 | |
+| Stored orders fulfilled a second there | 1,188 | 1,362 | |
+
+Nodes take five times the stations' CPU, so 32 cores are full before eight station processes are. The
+default is now 8, with 4 to 150 links each. The price is that one process's crash darkens twice as many links.
 
 ## One network file
 

@@ -196,7 +196,7 @@ def test_stations_keep_to_their_size_and_to_their_leads_host(size):
         assert network.stations[link.station].host == network.nodes[name[:3]].host
     assert len(network.links) == len(links)
     assert ["n02:n05"] in loads.values()
-    assert all(1 <= len(load) <= (size or 5) for load in loads.values())
+    assert all(1 <= len(load) <= (size or 9) for load in loads.values())  # an eighth of 66
 
 
 @pytest.mark.parametrize("seed", range(5))

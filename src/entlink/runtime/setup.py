@@ -29,8 +29,8 @@ from entlink.runtime.vault import issue_secrets, save_credentials, save_keyrings
 DEFAULT_POLICY = "entlink"
 DEFAULT_RETENTION_S = 3600
 # Links that share a process share its wake-ups, but also its one core.
-STATION_PROCESSES = 16
-LINKS_PER_STATION = (4, 75)
+STATION_PROCESSES = 8
+LINKS_PER_STATION = (4, 150)
 
 
 def create_network(
