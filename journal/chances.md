@@ -91,3 +91,34 @@ confidences the errors are on the safe side and large (0.59 stated, 0.66 to 0.76
 - Late hand-overs on short-lived memories were several times commoner than stated. Their tail is a
   guess (a third power), so real misses now raise it, by at most 8 times. On a machine with no
   idle core the stated chances can still be too high.
+
+## Misses that nobody counted
+
+Five runs of `checks/independent` side by side failed 179 orders on its link with 6 ms of life, where
+the chances allowed for 82. Its applications got their pairs after 4 ms at the median and 7 ms at p90,
+much of it in their own processes, which the lead cannot time.
+
+I first blamed the cap of 8 on what misses could do, and gave each flow an estimate of its own with a
+prior that shrinks as misses repeat (5bffbc2). In the link model, with 2 ms of unseen delay, failures
+beyond the stated risks fell from 235 to 27 in 400 s. Real processes hardly moved: 153 against 87. The
+model told the policy of every miss, but the lead counted one only in an order that was unsealed and
+had no verdict, which leaves out every set and every single pair. With that fixed (b117915), the same
+seeds failed 63 where 92 were allowed for.
+
+| Memory of a flow's misses | Failures beyond the stated risks, 2 ms unseen, 400 s |
+|---|---|
+| None: the link's alone, for 10 s | 235 to 245 |
+| 60 s | 23 to 26 |
+| **120 s** | 13 to 16 |
+
+What is left is the cost of learning from failures: a refused flow gives no evidence, so it is tried
+again. A longer memory would punish one bad spell for longer. Timing the applications' acknowledgements
+would need no failures at all, but adds work to every hand-over, and I have not tried it.
+
+## A set that fills the memory
+
+One flow in the calibration table was 4.9 standard deviations out: 18 of 20 qubits, with 5 emitters.
+Prompt heralds cured it, so I suspected the batching, and then the early drop. A trace showed that no
+timer was set for the oldest half, because the test for a crowded memory left out the halves that the
+set still lacked. Dead halves kept their qubits until the next report. That flow went from 76 failures
+in 536 orders, with 18 expected, to 16 in 596.

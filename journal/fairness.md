@@ -93,3 +93,59 @@ A refusal with a full set of checked counter-offers takes about a millisecond, a
 answer on a queue of 128 to 160 mixed orders took 15 ms. Forecasts that start alike now share their
 steps, a long queue gets one probe, and a flood's repeats get a standing answer for up to 40 ms.
 The slowest then took 6.4 ms, and the median in the mixed crowd fell from 1.05 ms to 0.32 ms.
+
+## Refusals with nobody to serve
+
+At ten times the metro's load, 16,000 sensing orders were refused `over_share` at a chance near 1. The
+link model showed the same. Most were on links asked for 2 to 10 times their capacity, where they would
+have been refused anyway. The loss was elsewhere: key orders that need 5 pairs a second were getting 20
+to 70. A short measured order in front counted as blocking them, which built a debt, and a memory beside
+a key order was warmed only in part, so a flood that waited for most of its set waited long.
+
+| Variant (half of the links, seed 1, 20 s, 1.7 ms hand-overs) | Stored orders fulfilled | Keys on pace |
+|---|---|---|
+| Before (a2db86f) | 0.748 | 247 of 247 |
+| No room left for any flow | 0.754 | 247 |
+| Nor any debt to keys | 0.761 | 247 |
+| Keys that are ahead leave the gaps to the memory; one account for all measured orders | 0.762 | 247, but a test's key got 98 pairs of 139 |
+| Long and short orders have an account each, in link time | 0.761 | 245 |
+| The accounts are corrected by the pairs that arrive | 0.760 | 247 |
+| **And a memory is warmed fully or not at all** | 0.760 | 247 |
+
+Part-warming cost `crowded` 0.02 of capacity once keys were paced by their pairs, and took a plan for
+every drop, so it went. The price is that a key order on such a link takes about as long as it is allowed.
+
+Looking for the same kind of fault found a worse one. Where the link takes one order at a time and the
+memory cannot gather it (50 pairs in 400 ms), a flood was held to half the use of the smallest flow:
+
+| The other flow | Link's pairs a second, before | After | The other's orders fulfilled |
+|---|---|---|---|
+| Ordered for 3 s and left | 5 | 152 | the same |
+| One order in 10 s | 17 | 102 | 85% to 59% |
+| Four in 10 s | 32 | 57 | 91% to 85% |
+
+Both promises cannot hold there, so the idle time is now bounded by what the other flow asks for.
+
+## The crowd again
+
+The model gave the modest flow 89% where real processes gave 83%. Two things were missing from it:
+applications that take up counter-offers, which fill a deadline to the brim, and their own slowness.
+With both it gave 86.7% (48 seeds of 60 s).
+
+| Rule | Modest | `tidewater --load 10` |
+|---|---|---|
+| Before | 86.7% | 0.757 |
+| The probe must pass with half its spare chance | 87.2% | |
+| Every flow over its share is probed | 86.6% | |
+| Both | 87.8% | 0.749 |
+| **Both, only for flows that are owed 6% of the link** | 88.1% | 0.757 |
+
+Probing flows within their share too gave 78% in the plainer crowd: the modest flow then yields itself.
+Real processes went from 83.0% to 86.6% (418 and 449 orders). Nearly half of what is still refused
+collides with the flow's own earlier order.
+
+## Standing still behind an urgent order
+
+A starved order's pair shared the first rank by its ordinary weight, which can be 4 against 65,536. So
+it waited for as long as an urgent measured order went before a stored one, 10 s in the regression
+test. It now has full weight for that one pair.
