@@ -112,7 +112,8 @@ seeds failed 63 where 92 were allowed for.
 | **120 s** | 13 to 16 |
 
 What is left is the cost of learning from failures: a refused flow gives no evidence, so it is tried
-again. A longer memory would punish one bad spell for longer. Timing the applications' acknowledgements
+again. A longer memory would punish one bad spell for longer: this one already costs `patchwork` 0.004
+of its orders, on links where misses are rare but real. Timing the applications' acknowledgements
 would need no failures at all, but adds work to every hand-over, and I have not tried it.
 
 ## A set that fills the memory

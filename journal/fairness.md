@@ -140,7 +140,8 @@ With both it gave 86.7% (48 seeds of 60 s).
 | Both | 87.8% | 0.749 |
 | **Both, only for flows that are owed 6% of the link** | 88.1% | 0.757 |
 
-Probing flows within their share too gave 78% in the plainer crowd: the modest flow then yields itself.
+Long measured orders are exempt, or 2 of 485 key orders were refused. Exempting every order that the
+probe could pass gave 87.3%. Probing flows within their share too gave 78% in the plainer crowd: the modest flow then yields itself.
 Real processes went from 83.0% to 86.6% (418 and 449 orders). Nearly half of what is still refused
 collides with the flow's own earlier order.
 

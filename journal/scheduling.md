@@ -91,3 +91,53 @@ loss. Warming more links and heralding every success at once reached 97.1% over 
 A commit costs two syncs. Letting one-by-one pairs wait for each other saved 1.05 of 2.75 priced
 cores on the busier links of `tidewater`, and cost 0.0003 of its orders. The station does the
 waiting, by holding heralds back, so it needs no timer in the node.
+
+## The bound, and the last of the policy's share
+
+`benchmarks/planner/bound.py` plays `overload` with a controller that simulates each admission, hears
+every herald at once and is always warm (16 links, 100 s; differences of 0.001 are noise).
+
+| Controller | 1.7 ms hand-overs, instant release | 2 ms, release in 0.5 ms |
+|---|---|---|
+| Ours, before | 0.931 | |
+| **Ours, now** | | 0.926 |
+| An exact chance | 0.935 | 0.928 |
+| And commits with a 10% risk of a miss | 0.937 | 0.929 |
+| And drops an idle memory's surplus 5 ms early | 0.937 | 0.930 |
+| Or 15 ms early | 0.936 | 0.929 |
+
+So 0.95 is out of any policy's reach at these delays, and there is no clever warm-memory rule.
+
+- **A smaller commit margin** on overloaded links (cb4c639) gave 0.003 in the model over 6,400 s. Side
+  by side on real processes it gave 0.935 against 0.934, with 6 missed hand-overs against 1 in 16,000.
+  I kept it to overloaded links, because each miss can leave a set one-sided.
+- **The chance** is 0.004 to 0.008 too low at the threshold. I expected the fixed margins to be the
+  cause, but they are 0.001 of it. The three cumulants are within a few percent of simulation. The gamma
+  shape is the error: at a true risk of 0.040 it gives 0.029 to 0.058, by the state of the memory. A
+  constant correction would overstate some chances, for 0.001 of capacity, so I left it.
+- **Prompt heralds and exact drops** together gave 0.001, for 60% more reports. Left.
+
+## Fewer messages
+
+On the sensing links of `tidewater`, four seeds, with messages at their measured CPU costs:
+
+| Variant | Sensing orders fulfilled | Timers a second | Drops | Cores |
+|---|---|---|---|---|
+| Before | 0.926 | 289 | 306 | 1.73 |
+| Warm drops ride on herald reports | 0.924 | 127 | 313 | 1.70 |
+| **And reports half as far apart again** | 0.925 | 122 | 282 | 1.63 |
+| The second row, and a waiting set's drops 15% of a life late | 0.922, with chances too high | 42 | 270 | 1.61 |
+| The second row, warm from 12% of demand | 0.930 | 155 | 599 | 2.21 |
+| The second row, warm after any refusal | 0.933 | 198 | 1,249 | 3.38 |
+
+A warm link also re-armed its station at every drop, by an accident of arithmetic. That was half of
+the sensing links' arms. Reaching 97% in the metro would take warm memories nearly everywhere, which only hardware
+that expires halves by itself could afford.
+
+Letting one-by-one pairs wait up to 60 ms, not 30, saved 0.7 of 1.9 commits an order on the best links.
+On 12 qubits it cost 1 to 2% of the orders, and over all links it saved under 0.2 commits, so it is 30.
+
+Cold code costs about 0.11 µs for each distinct instruction. An unopposed order now skips its standing
+(2,790 instructions to 2,170), an empty link its dispatcher (660 to 190), and a link with no measured
+order its pacing (1,000 to 770). Refusals are 3% of the metro's answers and eight times as dear, so they
+set its p99: fewer trial offers took the median refusal from 620 µs to 470.

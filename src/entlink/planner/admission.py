@@ -281,7 +281,8 @@ class Admission:
 
     def _crowds_out(self, entry: Entry, placement: Placement, standing: Standing) -> bool:
         """Whether an underserved flow's next order would be refused, were it to come now."""
-        if not standing.must_yield and (standing.modest or not standing.contended):
+        in_crowd = standing.contended and not standing.modest and self._state.pacer.competes(entry)
+        if not (standing.must_yield or in_crowd):
             return False
         regular = {flow.terms for flow, owed in standing.underserved if owed > REGULAR}
         flows = [f for f, _ in standing.underserved if standing.must_yield or f.terms in regular]
