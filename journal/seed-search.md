@@ -167,7 +167,7 @@ Each change to a test, the audit or the search from a2db86f on was read in the s
 | `unconfirmed` for a requester frozen 3 s; stored pairs `lost` to a new client; wrong wall clocks in the draw | All three became stricter. |
 | A hub's test lets a close arrive before the next `accept` | Justified. Two connections have no order between them, and the assertion is the same. |
 | A new test of pacing asks for 240 sensing orders, where it first asked for 270 | Justified: 0.1.0 fulfils 210, and still fails it. |
-| Tests that follow a new signature, or run with workers too | As strict as before. |
+| Tests that follow a new signature or default, or run with workers too | As strict as before. |
 
 Reading the new code found six faults that the search cannot reach. Each has a test that failed first.
 
@@ -180,11 +180,13 @@ Reading the new code found six faults that the search cannot reach. Each has a t
 | 0.1.0 started on a hub's folder as on an empty disk, and said nothing. | The same. |
 | A flood of requests that kept one node busy drove its ration to the limit, and an application that ordered 4 times a second got 0 of 30 orders. It now gets 22 to 30 beside six flooding connections, and about half beside ten. | Its requests take no CPU. |
 
-The search from 8,000,000 found one more. In 8015720 a receiver heard that its order was cancelled,
-the holder's node was cut off before it could say so, and both ends then lost their disks. The order ran
-again, and was fulfilled. The receiver's client now repeats such a failure as a `cancel`. That is a race,
-which it can lose. The full cure is to report no failure before the holder's verdict, and then a cancelled
-key order whose holder is lost would stay `running` for days.
+Then 85,000 seeds from 8,000,000 ran, at commits from 658d2b5 to fbd192c, and 4,000 more with three
+workers at every node. Four failed only the first narrowing above. In a fifth, 8015720, a receiver
+heard that its order was cancelled, the holder's node was cut off before it could say so, and both
+ends then lost their disks. The order ran again, and was fulfilled. The receiver's client now
+repeats such a failure as a `cancel`. That is a race, which it can lose. The full cure is to report
+no failure before the holder's verdict, and then a cancelled key order whose holder is lost would
+stay `running` for days.
 
 The two releases were also mixed on real processes: a station and both ends upgraded one at a time, in
 two sequences, and a node of 26 links made a hub, each under a key order from a client of 0.1.0. Every
