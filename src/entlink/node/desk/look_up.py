@@ -24,7 +24,6 @@ def look_up(
     if operator or flow_of(name) == f"{node}/{connection.app}":
         for link in caught_up:
             if (refused := link.tally.refusals.get(name)) and name not in link.placing.asked:
-                terms, quote = refused
-                peer = link.end.config.peer
+                peer, terms, quote = link.end.config.peer, refused.terms, refused.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     return Status(name, "unknown" if caught_up == possible else "catching_up", ref)

@@ -35,6 +35,8 @@ class Ordering:
             _place_again(link, order, connection, ticket, request.submitted, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+        elif quote := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
+            connection.send(client.Refused(name, quote))
         elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
         else:

@@ -1,0 +1,27 @@
+"""An order's retry gets the answer that the order got."""
+
+import pytest
+
+from entlink.virtual.cluster import Cluster
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import link
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_a_refusal_stands_for_a_retry_but_not_for_a_new_submission(node, peer, reconnects):
+    cluster = Cluster([link()], ("app", "raw"))
+    client = RawClient(cluster, node, "raw")
+    cluster.inject("dark", "a:b", for_s=0.2)
+    cluster.run(0.1)
+    order = {"id": "o", "peer": peer, "receiver": "raw", "terms": terms()}
+    submitted = cluster.loop.now
+    refused = client.answer_to(client.line("order", submitted=submitted, **order))
+    assert refused["quote"]["reason"] == "link_dark"
+
+    cluster.run(0.5)
+    if reconnects:
+        client = RawClient(cluster, node, "raw")
+    assert client.answer_to(client.line("order", submitted=submitted, **order)) == refused
+    anew = client.answer_to(client.line("order", submitted=cluster.loop.now, **order))
+    assert anew["type"] == "acknowledged"
