@@ -199,3 +199,10 @@ def test_missed_hand_overs_lower_the_chances_for_a_while():
         policy.missed("a/other", NOW - ago_ms * MS)
     assert 1 - policy.quote(job(terms), troubled).chance > 4 * (1 - calm)
     assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)
+
+
+def test_an_impossible_order_gets_an_offer_where_pairs_barely_outlive_a_hand_over():
+    link = replace(hardware(1, 1, 80), km=100, fidelity=0.97, decay_ms=60)
+    policy, terms = planner(link), Terms("keep", 8, 0.98, 10, hold_ms=5)
+    for _ in range(5):  # the later answers are the brief ones
+        assert policy.admit(job(terms), view(handover_ms=5, slow_ms=12.5)).counter_offers

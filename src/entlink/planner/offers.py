@@ -40,10 +40,11 @@ class Refusals:
         offerer = _Offerer(admission, job)
         if verdict.reason in _NEVER_ADMITTED:
             variants = self._variants(admission, job.terms)
+            hardier = _hardier(variants[0])
             offers = (
                 offerer.verified(variants, thorough)
-                or offerer.verified(_hardier(variants[0]) if thorough else [], thorough=False)
-                or _Offerer(admission.idle(), job).verified(variants, thorough=False)
+                or offerer.verified(hardier if thorough else [], thorough=False)
+                or _Offerer(admission.idle(), job).verified(variants + hardier, thorough=False)
             )
             return Quote(verdict.chance, verdict.reason, None, offers)
         flooding = verdict.standing is not None and verdict.standing.must_yield
