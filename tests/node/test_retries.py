@@ -25,3 +25,18 @@ def test_a_refusal_stands_for_a_retry_but_not_for_a_new_submission(node, peer, r
     assert client.answer_to(client.line("order", submitted=submitted, **order)) == refused
     anew = client.answer_to(client.line("order", submitted=cluster.loop.now, **order))
     assert anew["type"] == "acknowledged"
+
+
+@pytest.mark.parametrize("peers", ["ac", "ca"])
+def test_one_id_placed_with_two_peers_at_once_makes_one_order(peers):
+    cluster = Cluster([link("a", "b"), link("b", "c")], ("app", "raw"))
+    clients = [RawClient(cluster, "b", "raw", client=peer) for peer in peers]
+    cluster.run(0.1)
+    for client, peer in zip(clients, peers, strict=True):
+        now = cluster.loop.now
+        client.send("order", id="o", peer=peer, receiver="raw", terms=terms(), submitted=now)
+        cluster.run(0.0001)
+    cluster.run(0.1)
+    first, second = clients
+    assert len(first.of_type("acknowledged")) == 1
+    assert [refused["quote"]["reason"] for refused in second.of_type("refused")] == ["id_in_use"]

@@ -47,6 +47,10 @@ class Links:
             link = filed.link if filed else ""
         return self.use(link)
 
+    def asked_on(self, name: str) -> Link | None:
+        """The link whose lead has yet to answer for an order of this name."""
+        return next((link for link in self._by_name.values() if name in link.placing.asked), None)
+
     def stir_all(self) -> None:
         for link in self:
             link.readiness.reported = None  # the lead hears this end's condition again

@@ -172,8 +172,9 @@ class Node:
         except DiskError as error:
             self._log.report(error, now)
             return None
-        waiting = order in self._desk.parking.orders
-        return filed_or_open or waiting or any(order in k.placing.asked for k in self._links)
+        return (
+            filed_or_open or order in self._desk.parking.orders or bool(self._links.asked_on(order))
+        )
 
     def link_states(self) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, self._now) for link in self._links}

@@ -153,9 +153,8 @@ class Desk:
 
     def _link_asked_for(self, name: str) -> Link | None:
         """The link that has yet to answer this order, or else one that has refused it."""
-        links = [link for link in self._links if name in link.placing.asked]
-        links += [link for link in self._links if name in link.tally.refusals]
-        return links[0] if links else None
+        refused_on = (link for link in self._links if name in link.tally.refusals)
+        return self._links.asked_on(name) or next(refused_on, None)
 
     def _pong(self, connection: Connection) -> None:
         """Hand-overs may have been waiting for it, but only if it was asked for."""

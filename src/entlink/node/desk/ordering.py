@@ -30,7 +30,7 @@ class Ordering:
             connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
             return
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
-        used_on = self._links.of_order(name)
+        used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, now)
         elif used_on is not None and used_on is not link:
