@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -201,8 +203,15 @@ def test_missed_hand_overs_lower_the_chances_for_a_while():
     assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)
 
 
-def test_an_impossible_order_gets_an_offer_where_pairs_barely_outlive_a_hand_over():
-    link = replace(hardware(1, 1, 80), km=100, fidelity=0.97, decay_ms=60)
-    policy, terms = planner(link), Terms("keep", 8, 0.98, 10, hold_ms=5)
-    for _ in range(5):  # the later answers are the brief ones
-        assert policy.admit(job(terms), view(handover_ms=5, slow_ms=12.5)).counter_offers
+def test_every_impossible_order_gets_an_offer_however_short_the_memory():
+    for seed in range(1500):
+        rng, now = Random(seed), NOW
+        qubits, km = rng.choice((1, 4, 12)), rng.choice((1, 10, 100))
+        policy = planner(replace(hardware(qubits, qubits, 80), km=km, fidelity=0.97, decay_ms=6))
+        for _ in range(3):
+            now += rng.choice((1, 2000)) * MS
+            usual_ms = rng.choice((0.9, 1.2, 2, 5))
+            at = view(now, handover_ms=usual_ms, slow_ms=usual_ms * rng.choice((1.5, 2.5, 8)))
+            pairs, deadline_ms = rng.choice((1, 2, 8)), rng.choice((10, 200, 1500))
+            terms = Terms("keep", pairs, 0.98, deadline_ms, hold_ms=5, confidence=0.9)
+            assert policy.admit(job(terms, now), at).counter_offers, seed

@@ -70,7 +70,8 @@ class Handovers:
         self.surprise = Surprise(OF_LINK)
 
     def observe(self, view: View) -> None:
-        self.at_best = min(self.at_best, (view.handover_ns, view.slow_handover_ns))
+        usual_ns, slow_ns = self.at_best
+        self.at_best = min(usual_ns, view.handover_ns), min(slow_ns, view.slow_handover_ns)
         self.slowest.raise_to(view.slow_handover_ns, view.now)
 
     def slowest_ns(self, view: View) -> float:
