@@ -1,4 +1,4 @@
-"""python -m checks.independent {run,apps,check,doctor}"""
+"""python -m checks.independent {run,drills,apps,check,doctor}"""
 
 import argparse
 import sys
@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .checker import doctor, files
 from .checker.verdict import judge
-from .recorder import run
+from .recorder import drills, run
 
 
 def parser() -> argparse.ArgumentParser:
@@ -16,6 +16,10 @@ def parser() -> argparse.ArgumentParser:
     whole = commands.add_parser("run", help="start a network, load and upset it, and check it")
     whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
+    whole.add_argument("--hub", action="store_true", help="give one node 26 links, and workers")
+
+    scripted = commands.add_parser("drills", help="time the waits and deadlines, in about 80 s")
+    scripted.add_argument("--out", type=Path, required=True, help="a new folder")
 
     apps = commands.add_parser("apps", help="record some nodes' applications on a running network")
     apps.add_argument("--network", type=Path, required=True, help="the network's folder")
@@ -29,6 +33,7 @@ def parser() -> argparse.ArgumentParser:
     check = commands.add_parser("check", help="check all records and truth under these folders")
     check.add_argument("--calm", action="store_true", help="vouch that `apps` met no fault")
     doctored = commands.add_parser("doctor", help="show that forged records fail the check")
+    doctored.add_argument("--jobs", type=int, default=4, help="each holds all the records")
     for command in (check, doctored):
         command.add_argument("folders", type=Path, nargs="+")
     return top
@@ -36,18 +41,22 @@ def parser() -> argparse.ArgumentParser:
 
 def main() -> int:
     args = parser().parse_args()
-    if args.command in ("run", "apps") and args.out.exists():
+    if args.command in ("run", "drills", "apps") and args.out.exists():
         sys.exit(f"{args.out} exists; give --out a new folder")
     if args.command == "apps":
         run.applications_only(args.network, args.nodes, args.out, args.seed, args.seconds)
         return 0
     if args.command == "doctor":
-        results = doctor.trial(files.read(args.folders))
+        results = doctor.trial(files.read(args.folders), jobs=args.jobs)
         for forgery, result in results.items():
             print(f"{result:12}{forgery}")
         return int("MISSED" in results.values())
     if args.command == "run":
-        run.whole_network(args.out, args.seed, args.seconds, args.fault_gap, args.datagram_faults)
+        load = args.out, args.seed, args.seconds
+        run.whole_network(*load, args.fault_gap, args.datagram_faults, hub=args.hub)
+        findings = judge(files.read([args.out]))
+    elif args.command == "drills":
+        drills.run(args.out)
         findings = judge(files.read([args.out]))
     else:
         findings = judge(files.read(args.folders), args.calm)

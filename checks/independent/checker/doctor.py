@@ -2,8 +2,11 @@
 
 import pickle
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from .files import Records
+from .findings import Findings
 from .history import MS, SECOND, History, Order
 from .verdict import judge
 
@@ -20,23 +23,25 @@ def forgery(check: str):
     return register
 
 
-def trial(records: Records, names: Iterable[str] = FORGERIES) -> dict[str, str]:
+def trial(records: Records, names: Iterable[str] = FORGERIES, jobs: int = 1) -> dict[str, str]:
     """`caught`, `MISSED`, or `no material` if the run had nothing of the kind to forge."""
-    honest, original, results = judge(records), pickle.dumps(records), {}
-    for name in names:
-        check, forge = FORGERIES[name]
-        forged = pickle.loads(original)
-        try:
-            forge(Forger(forged))
-        except StopIteration:
-            results[name] = "no material"
-            continue
-        before, after = (
-            sum(len(cases) for key, cases in findings.broken.items() if key.startswith(f"{check} "))
-            for findings in (honest, judge(forged))
-        )
-        results[name] = "caught" if after > before else "MISSED"
-    return results
+    names, attempt = list(names), partial(_attempt, pickle.dumps(records), judge(records))
+    with ProcessPoolExecutor(jobs) as pool:
+        return dict(zip(names, (pool.map if jobs > 1 else map)(attempt, names), strict=True))
+
+
+def _attempt(original: bytes, honest: Findings, name: str) -> str:
+    check, forge = FORGERIES[name]
+    forged = pickle.loads(original)
+    try:
+        forge(Forger(forged))
+    except StopIteration:
+        return "no material"
+    before, after = (
+        sum(len(cases) for key, cases in findings.broken.items() if key.startswith(f"{check} "))
+        for findings in (honest, judge(forged))
+    )
+    return "caught" if after > before else "MISSED"
 
 
 class Forger:
@@ -173,6 +178,14 @@ def a_qubit_reclaimed_late(f: Forger):
     _reclaim(f, 2 * SECOND)
 
 
+@forgery("2.9")
+def every_qubit_kept_until_its_limit(f: Forger):
+    f.forget_faults()
+    for entry in f.records.truth:
+        if entry["type"] == "halves_ended":
+            entry |= {"by_application": False, "t": entry["t"] + 200 * MS}
+
+
 @forgery("3.1")
 def an_order_silently_dropped(f: Forger):
     f.remove(f.order().requester["outcome"])
@@ -220,6 +233,18 @@ def a_forgotten_order(f: Forger):
     f.edit(f.order().requester["lookup"][-1], state="unknown")
 
 
+@forgery("3.12")
+def a_hasty_unconfirmed(f: Forger):
+    order = f.order()
+    f.add(order.outcome, kind="lookup", state="unconfirmed", t=order.deadline + SECOND)
+
+
+@forgery("3.13")
+def a_fulfilled_pair_lost_later(f: Forger):
+    block = f.order().receiver["pairs"][0]
+    f.add(block, pairs=[pair | {"lost": True} for pair in block["pairs"]])
+
+
 @forgery("4.1")
 def two_pairs_swapped(f: Forger):
     blocks = (entry["pairs"] for order in f.orders("measure") for entry in order.receiver["pairs"])
@@ -258,3 +283,25 @@ def links_that_never_come_back(f: Forger):
 def a_stream_that_a_restart_ends(f: Forger):
     order = next(o for o in f.orders("measure") if not o.requester["cancel"] + o.receiver["cancel"])
     f.edit(order.outcome, state="failed", reason="link_down", t=order.submit["t"])
+
+
+@forgery("5.8")
+def a_stream_given_up_at_once(f: Forger):
+    order = next(o for o in f.orders("measure") if o.terms["deadline_ms"] > 10_000)
+    f.edit(order.outcome, state="failed", reason="deadline", t=order.submit["t"])
+
+
+@forgery("5.9")
+def a_refusal_with_no_offer(f: Forger):
+    refusal = {"state": "refused", "reason": "hopeless", "retry_ms": None, "offers": 0}
+    f.edit(f.order().requester["answer"][0], **refusal)
+
+
+@forgery("7.2")
+def a_paused_node_that_admits(f: Forger):
+    order = f.order()
+    header = {"t": 0, "name": "forger", "role": "conductor", "clock": order.client.clock}
+    pause = {"kind": "fault", "t": order.submit["t"] - SECOND, "name": "0", "action": "pause"}
+    f.records.parts.append(
+        [header, pause | {"target": order.submit["peer"], "links": [order.link]}]
+    )

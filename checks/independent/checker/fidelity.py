@@ -10,6 +10,8 @@ from .truth import Truth, chance_of_agreeing, fidelity
 ROUNDING = 1e-9
 LATEST_T = 200 * MS  # after the commit, and so after the delivery
 RECLAIM_SLACK = 1000 * MS  # for a busy machine
+PROMPTLY = 50 * MS  # past twice the hold; about 12 ms are stated
+SLOW_SHARE = 0.1  # for lost messages and a busy machine
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -30,6 +32,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
             # Count the less likely result, so that errors of both kinds add up and cannot cancel.
             sample = (agreed, chance) if chance < 0.5 else (not agreed, 1 - chance)
             surprises[order.link, order.terms["mode"], bell, sample[1] < 0.25].append(sample)
+    _forgotten_qubits_come_back(history, truth, findings)
     for group, samples in surprises.items():
         seen, expected = map(sum, zip(*samples, strict=True))
         holds = odds.is_plausible(seen, expected, len(samples))
@@ -101,6 +104,31 @@ def _reclaimed_on_time(order: Order, history: History, truth: Truth, findings: F
             excused = not history.faults_known or any("app" not in f for f in faults)
             holds = ended <= due + LATEST_T + RECLAIM_SLACK
             findings.expect("2.8 reclaimed soon", holds, evidence, excused)
+
+
+def _forgotten_qubits_come_back(history: History, truth: Truth, findings: Findings) -> None:
+    """In a calm order, one that is never released is back soon after twice its hold."""
+    slow, total = [], 0
+    for order in history.orders:
+        if order.terms["mode"] != "keep" or truth.clocks.get(order.link) != order.client.clock:
+            continue
+        both = order.requester.got.keys() & order.receiver.got.keys() & truth.pairs.keys()
+        waits = []
+        for pair_id in both:
+            got = [end.got[pair_id] for _, end, _ in order.ends]
+            endings = filter(None, (truth.ending(pair_id, node) for node, _, _ in order.ends))
+            if all(pair["client"].clock == order.client.clock for pair in got):
+                had = max(pair["delivered"] for pair in got)
+                waits += [(t - had, t) for t, by_app in endings if not by_app]
+        if waits and history.is_calm(order, order.submit["t"], max(t for _, t in waits)):
+            total += 1
+            if max(waits)[0] > 2 * order.terms["hold_ms"] * MS + PROMPTLY:
+                slow.append(order.id)
+    if total:
+        check, summary = "2.9 reclaimed promptly", f"{len(slow)} of {total} calm orders were slow"
+        findings.figures[check] = summary
+        holds = odds.at_least(len(slow), [SLOW_SHARE] * total) >= odds.SIGNIFICANCE
+        findings.expect(check, holds, (summary, slow[:5]))
 
 
 def _measured_samples(order: Order, calibration: dict):

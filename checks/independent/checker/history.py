@@ -96,6 +96,11 @@ class Order:
         return round(min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50) * MS)
 
     @property
+    def earliest_deadline(self) -> int:
+        """As a node may see it, through clocks that could drift."""
+        return self.deadline - self.margin - round(self.terms["deadline_ms"] * MS / 1000)
+
+    @property
     def answer(self) -> str | None:
         return next((entry["state"] for entry in self.requester["answer"]), None)
 

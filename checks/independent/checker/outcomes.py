@@ -3,9 +3,10 @@
 from collections import Counter
 
 from .findings import Findings
-from .history import MS, SECOND, History, Order
+from .history import FROZEN, MS, SECOND, History, Order
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
+STANDS_STILL = 600 * MS  # a paused hub's workers do within 0.5 s
 
 
 def check(history: History, findings: Findings) -> None:
@@ -14,6 +15,9 @@ def check(history: History, findings: Findings) -> None:
         _consistent(order, history, findings)
         _fulfilment(order, history, findings)
         _remembered(order, findings)
+        _waits_for_its_holder(order, history, findings)
+        _fulfilled_loses_nothing(order, history, findings)
+        _stopped_nodes_admit_nothing(order, history, findings)
         if order.answer != "acknowledged" and order.answer is not None:
             handed = order.requester.got or (order.answer == "refused" and order.receiver.got)
             findings.expect("3.7 nothing unacknowledged", not handed, (order.id, order.answer))
@@ -65,6 +69,53 @@ def _consistent(order: Order, history: History, findings: Findings) -> None:
             window = order.submit["t"], order.deadline + SILENT_HOLDER
             disturbed = not history.is_calm(order, *window)
             findings.expect("3.5 unconfirmed only if lost", False, evidence, disturbed)
+
+
+def _waits_for_its_holder(order: Order, history: History, findings: Findings) -> None:
+    """Nobody says `unconfirmed` before the deadline, or within 3 s of the holder's last sign."""
+    if order.answer != "acknowledged":
+        return
+    earliest = max(order.earliest_deadline, order.client.last_seen + SILENT_HOLDER)
+    for entry in (e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"]):
+        if entry["state"] == "unconfirmed":
+            # Others' faults may break a connection or last a minute. The conductor's do neither.
+            unknown = not history.faults_known or entry["client"].clock != order.client.clock
+            evidence = (
+                order.id,
+                entry["client"].name,
+                f"{(earliest - entry['t']) / MS:.0f} ms early",
+            )
+            findings.expect("3.12 unconfirmed waits", entry["t"] >= earliest, evidence, unknown)
+
+
+def _fulfilled_loses_nothing(order: Order, history: History, findings: Findings) -> None:
+    """No later client is told that such stored pairs are lost, unless all who knew were lost."""
+    if order.terms["mode"] != "keep" or not order.outcome or order.outcome["state"] != "fulfilled":
+        return
+    for node, end, _ in order.ends:
+        lost = next((pair for pair in end.reports if pair["lost"]), None)
+        all_lost = False
+        if lost and not order.client.finished:
+            faults = history.faults_during(
+                order.link, order.client.clock, order.submit["t"], lost["t"]
+            )
+            crashed = {f["target"] for f in faults if not f["action"].startswith("pause")}
+            all_lost = not history.faults_known or crashed >= set(order.link.split(":"))
+        evidence = order.id, node, lost and lost["client"].name
+        findings.expect("3.13 fulfilled loses nothing", not lost, evidence, all_lost)
+
+
+def _stopped_nodes_admit_nothing(order: Order, history: History, findings: Findings) -> None:
+    """An order placed while its receiver's node is paused is not acknowledged during the pause."""
+    placed = order.submit["t"]
+    for fault in history.faults_during(order.link, order.client.clock, placed, placed):
+        paused = fault["action"] == "pause" and fault["target"] == order.submit["peer"]
+        timed = fault["clock"] == order.client.clock
+        if paused and timed and fault["t"] + STANDS_STILL < placed < fault["end"]:
+            # The end of a fault is written a moment after it.
+            early = order.answer == "acknowledged"
+            early = early and order.requester["answer"][0]["t"] < fault["end"] - FROZEN
+            findings.expect("7.2 a paused node stands still", not early, order.id)
 
 
 def _fulfilment(order: Order, history: History, findings: Findings) -> None:

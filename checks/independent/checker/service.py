@@ -14,6 +14,8 @@ STANDSTILL = 7 * SECOND  # batches may be 5 s apart
 TAKE_OVER_TRIP = 20 * MS
 LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
+NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
+NOT_NOW = ("overloaded", "over_share", "too_many_orders")
 MODEST_APP = "modest"
 MODEST_SHARE_FULFILLED = 0.85
 
@@ -30,6 +32,8 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         )
         if calm and order.client.app == MODEST_APP and order.submit["t"] > _warm(order):
             modest.append(order)
+        if order.answer == "refused":
+            _refusal_helps(order, findings)
         if order.answer != "acknowledged":
             continue
         holds = _chance(order) >= order.terms["confidence"]
@@ -39,6 +43,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         if order.terms["mode"] == "measure" and order.outcome:
             _keeps_moving(order, history, truth, findings)
             _survives(order, findings)
+            _not_given_up(order, history, findings)
     _hopeless_means_hopeless(history, findings)
     _links_come_back(history, findings)
     for link, orders in by_link.items():
@@ -64,6 +69,16 @@ def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
     for order in history.orders:
         if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
             findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+
+
+def _refusal_helps(order: Order, findings: Findings) -> None:
+    """However full the machine, it says when to come back, or else what would work."""
+    answer = order.requester["answer"][0]
+    if "offers" in answer and answer["reason"] in NEVER + NOT_NOW:
+        final = answer["retry_ms"] is None
+        holds = final and answer["offers"] > 0 if answer["reason"] in NEVER else not final
+        evidence = order.id, answer["reason"], answer["retry_ms"], answer["offers"], order.terms
+        findings.expect("5.9 a refusal helps", holds, evidence)
 
 
 def _needs_no_spares(terms: dict, link: dict) -> bool:
@@ -130,8 +145,21 @@ def _survives(order: Order, findings: Findings) -> None:
     holds = reason in (None, "deadline", "hopeless") or any(
         end["cancel"] for _, end, _ in order.ends
     )
-    # The client gives up a margin early, and one that took the order over a second margin earlier.
-    margins = 1 if order.outcome["client"] is order.client else 2
+    # The client gives up a margin early, and one that took over on another clock a second earlier.
+    margins = 1 if order.outcome["client"].clock == order.client.clock else 2
     near_deadline = order.outcome["t"] > order.deadline - margins * order.margin - TAKE_OVER_TRIP
     evidence = order.id, reason
     findings.expect("5.4 measured orders survive", holds or near_deadline, evidence)
+
+
+def _not_given_up(order: Order, history: History, findings: Findings) -> None:
+    """It does not fail for time while the link could still make it all twice, and 1 s to spare."""
+    outcome, link = order.outcome, history.calibrations[order.link]
+    if (
+        outcome["reason"] in ("deadline", "hopeless")
+        and outcome["client"].clock == order.client.clock
+    ):
+        left_s = (order.deadline - outcome["t"]) / SECOND
+        possible = link["emitters"] * link["attempt_hz"] * link["success_prob"] * (left_s - 1)
+        holds = possible < 2 * order.terms["pairs"] + 10
+        findings.expect("5.8 not given up early", holds, (order.id, f"{left_s:.2f} s left"))

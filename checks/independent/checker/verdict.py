@@ -17,6 +17,7 @@ def judge(records: Records, calm: bool = False) -> Findings:
     for seen in history.observations:
         findings.expect(seen["check"], seen["holds"], seen["detail"])
     fulfilled = any(o.outcome and o.outcome["state"] == "fulfilled" for o in history.orders)
-    findings.expect("0.1 the run did some work", fulfilled, "no order was fulfilled")
+    if {part[0]["role"] for part in records.parts} != {"drill"}:  # drills have no load
+        findings.expect("0.1 the run did some work", fulfilled, "no order was fulfilled")
     findings.figures["faults"] = len(history.faults)
     return findings

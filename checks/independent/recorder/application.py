@@ -89,12 +89,14 @@ class Application(ABC):
         peers = self.layout.peers(self.node)
         if self.app in load.CONTESTANTS:
             peers = {peer: peers[peer] for peer in first_link.split(":") if peer != self.node}
+        peers = {p: link for p, link in peers.items() if self.app in load.apps_at(p, first_link)}
         per_s = load.rate(self.app, self.node, first_link, self.rng)
         weights = [self.rng.choice([1, 4]) for _ in peers]
         count = 0
         while (left_s := (self.until - now()) / SECOND) > 0:
             await asyncio.sleep(min(left_s, self.rng.expovariate(per_s)) if per_s else left_s)
-            burst = 10 if self.app == "sensor" and self.rng.random() < 0.02 else 1
+            bursts = self.app == "sensor" and self.rng.random() < 0.02
+            burst = max(10, 2 * len(peers)) if bursts else 1
             for peer in self.rng.choices(list(peers), weights, k=burst if per_s else 0):
                 count += 1
                 terms = load.terms(self.app, peers[peer], self.rng)

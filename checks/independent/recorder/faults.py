@@ -3,12 +3,13 @@
 import asyncio
 import itertools
 import shutil
+import signal
 from pathlib import Path
 from random import Random
 
 from .firewall import Firewall
-from .network import Layout
-from .processes import Process
+from .network import HUB, Layout
+from .processes import Process, Worker
 from .record import Record, now
 
 DURATIONS_S = [0.01, 0.05, 0.3, 0.3, 1, 2, 4]
@@ -17,6 +18,13 @@ PROCESS_FAULTS = [
     *["kill node", "pause node", "kill station", "kill app"] * 2,
     *["wipe node", "rollback node", "pause station", "pause app"],
 ]
+# `behead` kills the front while a worker is paused; `reshare` restarts with other workers.
+HUB_FAULTS = [
+    *["kill_worker hub", "pause_worker hub"] * 2,
+    *["kill hub", "pause hub", "wipe hub", "rollback hub", "behead hub", "reshare hub"],
+]
+WORKER_COUNTS = [1, 2, 3, 4, 8]
+END_TOGETHER_S = 2
 DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams"]
 
 
@@ -38,9 +46,10 @@ class Faults:
         self._calm_since = dict.fromkeys(layout.links, 0)
         self._behind: dict[str, str] = {}  # for each link, an end that may not have caught up
 
-    async def run(self, until: int, mean_gap_s: float) -> None:
+    async def run(self, until: int, mean_gap_s: float, hub: bool = False) -> None:
         """Every kind of fault comes once before any comes again."""
         kinds = PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else [])
+        kinds += HUB_FAULTS if hub else []
         async with asyncio.TaskGroup() as group:
             while True:
                 for kind in self._rng.sample(kinds, len(kinds)):
@@ -82,6 +91,7 @@ class Faults:
         nodes, stations = list(self._layout.nodes), list(self._layout.stations)
         apps = [name for name in self._processes if "/" in name]
         named = {"node": nodes, "station": stations, "app": apps, "datagrams": nodes + stations}
+        named["hub"] = [HUB]
         return [name for name in named[what] if name not in self._busy]
 
     def _forget_caught_up(self) -> None:
@@ -119,18 +129,64 @@ class Faults:
             await asyncio.sleep(for_s)
             process.resume()
             return
+        if action == "pause_worker":
+            with process.workers() as workers:
+                paused = self._one_of(workers, signal.SIGSTOP)
+                await asyncio.sleep(for_s)
+                for worker in paused:
+                    worker.signal(signal.SIGCONT)
+            return
         if action == "rollback":
-            process.pause()
-            if disk.exists():
-                shutil.copytree(disk, old_disk)
-            process.resume()
+            _copy_disk(process, disk, old_disk)
             for_s /= 2
             await asyncio.sleep(for_s)
         self._record.observe("0.2 nothing crashes", process.exit_code() is None, target)
-        process.kill()
-        if action != "kill":
+        await self._kill(action, process)
+        if action == "reshare":
+            self._layout.set_workers(target, self._rng.choice(WORKER_COUNTS))
+        if action in ("wipe", "rollback"):
             shutil.rmtree(disk, ignore_errors=True)
         if old_disk.exists():
             shutil.move(old_disk, disk)
         await asyncio.sleep(for_s)
         process.start()
+
+    async def _kill(self, action: str, process: Process) -> None:
+        """Whichever of a hub's processes is killed, they must all end."""
+        with process.workers() as workers:
+            if action == "behead":
+                self._one_of(workers, signal.SIGSTOP)
+            if not (action == "kill_worker" and self._one_of(workers, signal.SIGKILL)):
+                process.kill()
+            if workers:
+                give_up = now() + END_TOGETHER_S * 1e9
+                while not (ended := _all_ended(process, workers)) and now() < give_up:
+                    await asyncio.sleep(0.002)
+                self._record.observe("7.1 a hub ends as one", ended, action)
+            for worker in workers:
+                worker.signal(signal.SIGKILL)
+        process.kill()
+
+    def _one_of(self, workers: list[Worker], number: int) -> list[Worker]:
+        """Signals one, if there are any."""
+        draw = self._rng.random()
+        chosen = workers[int(draw * len(workers)) :][:1]
+        for worker in chosen:
+            worker.signal(number)
+        return chosen
+
+
+def _all_ended(front: Process, workers: list[Worker]) -> bool:
+    return not front.is_running() and all(worker.has_ended() for worker in workers)
+
+
+def _copy_disk(process: Process, disk: Path, copy: Path) -> None:
+    process.pause()
+    with process.workers() as workers:
+        for worker in workers:
+            worker.pause()
+        if disk.exists():
+            shutil.copytree(disk, copy)
+        for worker in workers:
+            worker.signal(signal.SIGCONT)
+    process.resume()

@@ -50,7 +50,11 @@ class LibraryApplication(Application):
         try:
             order = await self._create(self._client, order_id, peer, terms, bases)
         except entlink.Refused as refusal:
+            quote = refusal.quote
+            answer |= {"retry_ms": quote.retry_after_ms, "offers": len(quote.counter_offers)}
             self.record.write("answer", **answer, state="refused", reason=refusal.reason)
+            if self.rng.random() < CANCELLED:
+                self.spawn(self._cancel_refused(name))
             if refusal.quote.counter_offers and self.app == "sensor":
                 offer = msgspec.structs.asdict(refusal.quote.counter_offers[0].terms)
                 if offer["deadline_ms"] <= 3000 and not order_id.endswith(".offer"):
@@ -71,6 +75,15 @@ class LibraryApplication(Application):
             return client.create_keep(peer, self.app, **options)
         del options["together"], options["hold_ms"]
         return client.create_measure(peer, self.app, bases=_bases(bases), **options)
+
+    async def _cancel_refused(self, name: str) -> None:
+        with contextlib.suppress(entlink.NodeUnreachable, entlink.NodeBusy):
+            try:
+                await self._client.cancel(name)
+            except entlink.InvalidRequest as error:
+                self.record.observe("6.7 cancel", False, (name, error))
+            else:
+                self.record.observe("6.7 cancel", True, name)
 
     async def _retry(self, name: str, *order) -> None:
         """Another client of this application repeats an acknowledged ID."""
@@ -128,7 +141,7 @@ class LibraryApplication(Application):
         self._save_cursor(order)
         async for _ in order:
             self._save_cursor(order)
-            if slow:
+            if slow and now() < self.until:  # later, it must catch up before the run ends
                 await asyncio.sleep(0.1)
 
     def _save_cursor(self, order) -> None:

@@ -4,15 +4,20 @@ import math
 import zlib
 from random import Random
 
+from .network import SPOKE
+
 Z, X, Y, TILTED = [0.0, 0.0], [math.pi / 2, 0.0], [math.pi / 2, math.pi / 2], [1.0, 0.6]
 SENSING = {"mode": "keep", "pairs": 8, "min_fidelity": 0.9, "deadline_ms": 200, "together": True}
 
 # `flood` offers the network's first link twice what it can make, and `modest` shares that link.
 ORDERS_PER_S = {"sensor": 12, "key": 0.7, "raw": 4, "flood": 50, "modest": 2}
 CONTESTANTS = ("flood", "modest")
+AT_SPOKES = ("sensor", "key", "sensor", "raw", "sensor")  # one each, in turn
 
 
 def apps_at(node: str, first_link: str) -> list[str]:
+    if (number := node.partition(SPOKE)[2]).isdigit():
+        return [AT_SPOKES[int(number) % len(AT_SPOKES)]]
     return [app for app in ORDERS_PER_S if app not in CONTESTANTS or node in first_link.split(":")]
 
 

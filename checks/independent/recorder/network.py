@@ -11,6 +11,7 @@ from .processes import Process
 
 ENTLINK = str(Path(sys.executable).with_name("entlink"))
 START_TIMEOUT_S = 60
+HUB, SPOKE, SPOKES = "b", "_spoke", 23  # with its other three links, past the 24 of one process
 
 # Both readings of the attempt rate, a small memory, a poor memory and a fast link.
 LINKS_CSV = """\
@@ -24,11 +25,16 @@ b,e,20,20,15,100000,0.0002,0.93,800
 """
 
 
-def create(folder: Path, apps: list[str], link_count: int | None = None) -> None:
+def create(folder: Path, apps: list[str], link_count: int | None = None, hub: bool = False) -> None:
     folder.parent.mkdir(parents=True, exist_ok=True)
     header, *rows = LINKS_CSV.splitlines()
+    # Half of the spokes have a lower name than the hub, and so lead their links.
+    spokes = [
+        f"{HUB},{'az'[n % 2]}{SPOKE}{n},{rows[n % len(rows)].split(',', 2)[2]}"
+        for n in range(SPOKES if hub else 0)
+    ]
     links = folder.parent / "links.csv"
-    links.write_text("\n".join([header, *rows[:link_count]]) + "\n")
+    links.write_text("\n".join([header, *rows[:link_count], *spokes]) + "\n")
     command = [ENTLINK, "init", str(links), "-d", str(folder), "--links-per-station", "1"]
     subprocess.run([*command, *(f"--app={app}" for app in apps)], check=True, capture_output=True)
 
@@ -60,6 +66,14 @@ class Layout:
 
     def port(self, part: str) -> int:
         return (self.nodes | self.stations)[part]["port"]
+
+    def set_workers(self, node: str, count: int) -> None:
+        """For its next start."""
+        path, draft = self.folder / "network.json", self.folder / "network.draft"
+        described = json.loads(path.read_text())
+        described["nodes"][node]["workers"] = count
+        draft.write_text(json.dumps(described))
+        draft.replace(path)
 
     def credential(self, node: str, app: str) -> Path:
         return self.folder / "credentials" / node / f"{app}.json"

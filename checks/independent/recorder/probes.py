@@ -87,11 +87,12 @@ class Probes:
         gist = answer.get("code") or answer.get("quote", {}).get("reason") or answer.get("state")
         self._record.observe(check, (gist or answer["type"]) in allowed, f"{what}: {answer}")
 
-    def wait_until_serving(self) -> None:
-        line, give_up = self.connect(self.a), time.monotonic() + TIMEOUT_S
+    def wait_until_serving(self, peer: str | None = None) -> None:
+        """The link from `peer`, or else from `a`, to `b`."""
+        line, give_up = self.connect(peer or self.a), time.monotonic() + TIMEOUT_S
         while line.ask("get_quote", peer=self.b, terms=ONE_PAIR)["quote"].get("reason"):
             if time.monotonic() > give_up:
-                raise TimeoutError("the first link never came up")
+                raise TimeoutError(f"the link from {peer or self.a} never came up")
             time.sleep(0.05)
 
     def credentials(self) -> None:
@@ -239,6 +240,40 @@ class Probes:
         bob.send("release", pairs=[pair])
         bob.send("ack", order=stored, through=1)
 
+    def repeats(self) -> None:
+        """A repeated line keeps its refusal, although it could now be admitted."""
+        for here, there in [(self.a, self.b), (self.b, self.a)]:
+            alice, bob, again = self.connect(here), self.connect(there), {"submitted": now()}
+            for senders in ([], ["*/probe"]):
+                bob.ask("accept", senders=senders)
+                answer = alice.order(there, ONE_PAIR, id="repeated", **again)
+                self.expect("3.9 a retry places nothing", senders, answer, "not_accepting")
+            bob.ask("accept", senders=[])
+
+    def cancels(self) -> None:
+        """From each end, as only one leads."""
+        check = "6.7 cancel"
+        for here, there in [(self.a, self.b), (self.b, self.a)]:
+            alice, bob = self.connect(here), self.connect(there)
+            bob.ask("accept", senders=["*/probe"])
+            refused = alice.order(there, ONE_PAIR | {"min_fidelity": 0.999})["order"]
+            for name in (refused, f"{here}/probe/unused"):
+                self.expect(check, name, alice.ask("cancel", order=name), "ok")
+            for name in (f"{here}/stranger/unused", f"{there}/probe/unused"):
+                self.expect(check, name, alice.ask("cancel", order=name), "invalid")
+            name = alice.order(there, STREAM)["order"]
+            answer = self.connect(here, "stranger").ask("cancel", order=name)
+            self.expect(check, "a stranger's is like an unknown name", answer, "invalid")
+            hasty = self.connect(here)
+            hasty.ask("get_links")
+            hasty.send("cancel", ref=0, order=name)
+            hasty.socket.shutdown(socket.SHUT_WR)
+            ended = alice.wait("ended", order=name)
+            holds = ended.get("reason") == "cancelled"
+            self._record.observe(check, holds, f"cancel, and hang up: {ended}")
+            self.expect(check, "it has ended", alice.ask("cancel", order=name), "ok")
+            bob.ask("accept", senders=[])
+
     def limits(self) -> None:
         check, a, b = "6.4 input limits", self.a, self.b
         for data in (b"{\n", b"[]\n", b"\xff\n", b'{"type":"x","now":1}\n', b"[" * 30_000 + b"\n"):
@@ -286,6 +321,8 @@ def run(layout: Layout, record: Record, slow: bool) -> None:
         probes.credentials()
         probes.refusals()
         probes.patterns()  # before `privacy`, which leaves a receiver accepting
+        probes.repeats()
+        probes.cancels()
         probes.privacy()
         probes.limits()
         probes.rations()

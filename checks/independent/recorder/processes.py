@@ -1,12 +1,37 @@
 """A child process that can be killed, paused and started again, always by its own pid."""
 
 import contextlib
+import os
+import select
 import signal
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 STOP_TIMEOUT_S = 10
 REPOSITORY = Path(__file__).parents[3]
+
+
+class Worker:
+    """A process's child, held by a descriptor, so that a reused pid is never signalled."""
+
+    def __init__(self, pid: int):
+        self.pid, self._fd = pid, os.pidfd_open(pid)
+
+    def signal(self, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._fd, number)
+
+    def pause(self) -> None:
+        self.signal(signal.SIGSTOP)
+        while not self.has_ended() and not _is_stopped(self.pid):
+            pass
+
+    def has_ended(self) -> bool:
+        return bool(select.select([self._fd], [], [], 0)[0])
+
+    def close(self) -> None:
+        os.close(self._fd)
 
 
 class Process:
@@ -26,6 +51,26 @@ class Process:
         """Not None if the process ended of its own accord."""
         return self._child.poll() if self._child else None
 
+    def is_running(self) -> bool:
+        return self._child is not None and self._child.poll() is None
+
+    @contextlib.contextmanager
+    def workers(self) -> Iterator[list[Worker]]:
+        """Those that it has now."""
+        found = []
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pid = self._child.pid
+            for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+                found.append(Worker(int(child)))
+        try:
+            yield found
+        finally:
+            for worker in found:
+                worker.close()
+
+    def confine(self, cpu: int) -> None:
+        os.sched_setaffinity(self._child.pid, {cpu})
+
     def signal(self, number: int) -> None:
         if self._child:
             self._child.send_signal(number)
@@ -33,7 +78,7 @@ class Process:
     def pause(self) -> None:
         """Returns once the process has really stopped, so that its files stand still."""
         self.signal(signal.SIGSTOP)
-        while self._child and self._child.poll() is None and not self._is_stopped():
+        while self._child and self._child.poll() is None and not _is_stopped(self._child.pid):
             pass
 
     def resume(self) -> None:
@@ -52,10 +97,11 @@ class Process:
             self._child.terminate()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._child.wait(STOP_TIMEOUT_S)
-        ended = self._child is None or self._child.poll() is not None
+        ended = not self.is_running()
         self.kill()
         return ended
 
-    def _is_stopped(self) -> bool:
-        threads = Path(f"/proc/{self._child.pid}/task").glob("*/stat")
-        return all(stat.read_text().rpartition(")")[2].split()[0] in "TZ" for stat in threads)
+
+def _is_stopped(pid: int) -> bool:
+    threads = Path(f"/proc/{pid}/task").glob("*/stat")
+    return all(stat.read_text().rpartition(")")[2].split()[0] in "TZ" for stat in threads)

@@ -16,6 +16,8 @@ from .record import now
 MS = 1_000_000
 QUESTION_TIMEOUT_S = 5
 LINE_LIMIT = 1 << 24
+REVIVAL = 30 * SECOND  # for so long, a receiver repeats a failure when it reconnects
+CANCELLED_AT_ONCE = 0.03
 
 
 @dataclass
@@ -30,6 +32,7 @@ class RawOrder:
     lost: list[dict] = field(default_factory=list)
     verdict: dict | None = None
     ended: bool = False
+    failed_at: int | None = None  # at the receiver
 
     @property
     def deadline(self) -> int:
@@ -47,6 +50,7 @@ class RawApplication(Application):
         self._questions: dict[int, tuple[dict, asyncio.Future]] = {}
         self._refs = itertools.count(1)
         self._writer: asyncio.StreamWriter | None = None
+        self._is_old = self.rng.random() < 0.3  # it reconnects as the manual of 0.1.0 said
         self.spawn(self._stay_connected())
 
     def open_orders(self) -> int:
@@ -74,6 +78,9 @@ class RawApplication(Application):
         order = self._orders[name] = RawOrder(name, peer, terms, bases, request)
         for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
             self._send("order", **request)
+        if self.rng.random() < CANCELLED_AT_ONCE:  # which crosses the answer
+            self.record.write("cancel", order=name)
+            self.spawn(self._ask("cancel", order=name))
         margin = min(max(terms["deadline_ms"] * 0.02, min(3, terms["deadline_ms"] / 2)), 50) * MS
         await asyncio.sleep((order.deadline - margin - now()) / SECOND)
         self._decide(order, "deadline" if self._writer else "node_unreachable")
@@ -98,25 +105,35 @@ class RawApplication(Application):
             await asyncio.sleep(0.1)
 
     def _carry_on(self) -> None:
+        unanswered = [request for request, _ in self._questions.values()]
+        for order in self._orders.values():
+            if order.failed_at and now() < order.failed_at + REVIVAL and not self._is_old:
+                self._question("cancel", order=order.name)
         for order in self._orders.values():
             if order.request and not order.acknowledged and not order.ended:
                 self._send("order", **order.request)
             elif not order.ended or order.verdict:
                 cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
+                if order.request and not self._is_old:
+                    cursor["deadline"] = order.deadline
                 self._send("resume", order=order.name, peer=order.peer, **cursor)
                 if order.verdict:
                     self._send("verdict", **order.verdict)
-        for request, _ in self._questions.values():
+        for request in unanswered:
             self._send(**request)
 
     def _send(self, kind: str, **fields) -> None:
         if self._writer and not self._writer.is_closing():
             self._writer.write(json.dumps({"type": kind, "now": now(), **fields}).encode() + b"\n")
 
-    async def _ask(self, kind: str, **fields) -> dict | None:
+    def _question(self, kind: str, **fields) -> tuple[int, asyncio.Future]:
         ref, answer = next(self._refs), asyncio.get_running_loop().create_future()
         self._questions[ref] = {"kind": kind, "ref": ref, **fields}, answer
         self._send(kind, ref=ref, **fields)
+        return ref, answer
+
+    async def _ask(self, kind: str, **fields) -> dict | None:
+        ref, answer = self._question(kind, **fields)
         await asyncio.wait([answer], timeout=QUESTION_TIMEOUT_S)
         self._questions.pop(ref, None)
         return answer.result() if answer.done() and answer.result()["type"] != "error" else None
@@ -124,7 +141,9 @@ class RawApplication(Application):
     def _on_event(self, event: dict) -> None:
         kind, order = event["type"], self._orders.get(event.get("order"))
         if kind == "error":
-            self.record.observe("0.3 only documented errors", event["code"] == "busy", event)
+            asked = self._questions.get(event.get("ref"), [None])[0]
+            holds = event["code"] == "busy"
+            self.record.observe("0.3 only documented errors", holds, (event, asked))
         if event.get("ref") is not None:
             if question := self._questions.pop(event["ref"], None):
                 question[1].set_result(event)
@@ -154,7 +173,12 @@ class RawApplication(Application):
                 self._answer(order, "acknowledged", chance=event["chance"])
             case {"type": "refused"} if not order.acknowledged and not order.ended:
                 order.ended = True
-                self._answer(order, "refused", reason=event["quote"]["reason"])
+                quote = event["quote"]
+                retry_ms, offers = quote.get("retry_after_ms"), len(quote.get("counter_offers", ()))
+                reason = quote["reason"]
+                self._answer(order, "refused", reason=reason, retry_ms=retry_ms, offers=offers)
+                if reason == "link_down":
+                    self._give_verdict(order, "failed", reason)
             case {"type": "refused"}:
                 self._decide(order, event["quote"]["reason"])
             case {"type": "void"}:
@@ -172,6 +196,7 @@ class RawApplication(Application):
             case {"type": "ended"} | {"type": "status", "state": "unknown"}:
                 order.ended = True
                 state = "unconfirmed" if event["state"] == "unknown" else event["state"]
+                order.failed_at = now() if state == "failed" else None
                 self.record.write(
                     "outcome", order=order.name, state=state, reason=event.get("reason")
                 )
@@ -192,6 +217,9 @@ class RawApplication(Application):
         if not order.acknowledged:
             self._answer(order, "unanswered", reason=reason)
         self.record.write("outcome", order=order.name, state=state, reason=reason)
+        self._give_verdict(order, state, reason)
+
+    def _give_verdict(self, order: RawOrder, state: str, reason: str | None) -> None:
         order.verdict = {
             "order": order.name,
             "peer": order.peer,

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import load, network, probes
+from . import load, network, probes, spanning
 from .application import PATIENCE_S, SECOND, SETTLE_S
 from .faults import Faults
 from .firewall import Firewall
@@ -28,11 +28,12 @@ def whole_network(
     datagram_faults: bool = False,
     link_count: int | None = None,
     calm_s: float = 0,
+    hub: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
     firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
-    network.create(out / "network", ALL_APPS, link_count)
+    network.create(out / "network", ALL_APPS, link_count, hub)
     layout = Layout(out / "network")
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
     service, apps = network.service_processes(layout, seed, out / "logs"), {}
@@ -41,12 +42,13 @@ def whole_network(
             process.start()
         network.wait_until_listening(layout)
         probes.run(layout, record, slow=seconds >= LONG_RUN_S)
+        spanning.run(layout, record)
         faults_until = now() + round(seconds * SECOND)
         until = faults_until + round(calm_s * SECOND)
         apps = _start_applications(layout, list(layout.nodes), out, seed, until)
         if fault_gap_s:
             faults = Faults(layout, service | apps, firewall, record, Random(seed), out / "disks")
-            asyncio.run(faults.run(faults_until, fault_gap_s))
+            asyncio.run(faults.run(faults_until, fault_gap_s, hub))
         _wait_for(apps, until, record)
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
