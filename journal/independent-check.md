@@ -4,6 +4,44 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. All runs below were on a shared 32-core machine.
 
+## With hubs and drills, at 829435b
+
+**Promises 1 to 4 and the chances held; three checks were broken.** Four runs side by side, once, each
+on cores of its own.
+
+| | Seed 4101 | 4102, `--fault-gap 3 --datagram-faults` | 4103, `--hub` | 4104, `--fault-gap 3`, 3 cores |
+|---|---|---|---|---|
+| Seconds; faults | 110; 119 | 110; 45, and 1% loss | 85; 67 | 110; 36 |
+| Orders, and those fulfilled | 15,622; 4,661 | 19,273; 5,554 | 35,940; 10,179 | 14,806; 3,952 |
+| Pairs | 133,137 | 141,070 | 238,014 | 130,162 |
+| 5.2 on d:e, calm failures against those allowed for | 4 of 150, 3.8 | 6 of 404, 16.2 | 9 of 809, 22.5 | 18 of 304, 10.9 |
+| 5.5, calm modest orders fulfilled | 72 of 79 | 147 of 176 | 49 of 51 | **80 of 145** |
+| 5.6, false `hopeless` | 0 | **2** of 1,800 | 0 | 0 |
+| 0.3, `cancel` answered `invalid` | 0 | 0 | **43** | **1** |
+
+Bold figures broke their check. The drills broke 6.7, for the same cause as 0.3, and nothing else.
+`doctor` caught all 35 forgeries in the first run's records.
+
+- **0.3 and 6.7.** A receiver's node that had lost its disk disowned an incoming order before its link
+  had caught up, although the peer knew the order.
+- **5.5.** On three cores, 61 of the modest application's orders were refused as `overloaded`. The
+  guarantees state this limit, but promise 5 has no such exception.
+- **5.6.** 24 pairs one by one in 200 ms, held for 100 ms, must reuse some of the link's 20 qubits. An idle
+  link quotes 0.69. A plain model gives 0.98 if a qubit is back 115 ms after its herald, and 0.89 at 130 ms.
+
+### What the trial runs found first
+
+| Check | Found | What came of it |
+|---|---|---|
+| 7.3 | Two clients placed one ID with two peers at once, and both were acknowledged: 17 times in 20 on a node of one process. | Fixed in b22e59e. |
+| 3.7 | An `order` line that was repeated before its answer was refused and then admitted, and the receiver got pairs. | Fixed in d5b5dfb. |
+| 5.9 | A few `hopeless` refusals on links with 60 ms memories had no counter-offer. | Fixed in fa4683f. |
+| 3.15 | `remaining_ms` of a 60 s order was 147 ms early at the follower, and 195 ms after a station's reboot. The manual allowed 110 ms. | The manual was wrong, and now allows 350 ms. So does the check. |
+| 5.5 | On three cores the modest application got 8 of 94 calm orders. | Open. |
+| 1.5 | 105 pairs were never reported at one end. | The recorder was wrong: its slow reader, at ten blocks a second, outlasted the run. It now hurries once the load has ended. The check is unchanged. |
+
+5.4 became stricter: a client that takes an order over on the same machine gets one margin, not two.
+
 ## The release run, at c9673b3
 
 **No promise was broken.** Two runs of 100 s side by side, with `--fault-gap 3`, on an otherwise idle machine.
