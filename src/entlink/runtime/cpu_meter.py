@@ -5,12 +5,12 @@ import time
 from pathlib import Path
 
 from entlink.node.strain import CpuUse
-from entlink.runtime.linux import now_ns
+from entlink.runtime.linux import allowed_cpus, now_ns
 
 
 def usable_cpus() -> float:
     """Those that this process may run on, or its container's quota if that is less."""
-    cpus = len(os.sched_getaffinity(0))
+    cpus = len(allowed_cpus())
     try:
         quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
         return min(cpus, int(quota) / int(period))

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import random
 import resource
 import select
 import signal
@@ -16,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, SECOND
 from entlink.runtime import control, linux
 from entlink.runtime.control import PartOptions, Status
 from entlink.runtime.errors import NetworkError
@@ -25,6 +26,7 @@ from entlink.runtime.layout import Layout
 from entlink.runtime.loop import Loop
 from entlink.runtime.network import load_network
 from entlink.runtime.part import run_part
+from entlink.runtime.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
@@ -32,6 +34,8 @@ STOP_POLL_S = 0.0002
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
+FORKS_WORKERS_WITHIN_NS = 400 * MS
+"""A hub's workers that come later than this get no seats, and run wherever the kernel likes."""
 MAX_DEATHS = 1000
 LAUNCHER = ".launcher"
 """Stands for the parent itself, among the names of parts."""
@@ -61,6 +65,7 @@ class _Child:
     paused: bool = False
     status: Status | None = None
     asked: bool = False
+    seated: bool = False
 
 
 class Fleet:
@@ -82,6 +87,9 @@ class Fleet:
         self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
         self._failing: dict[str, Death] = {}
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
+        cpus = list(linux.allowed_cpus())
+        random.shuffle(cpus)  # so that two networks on one machine do not take the same first
+        self._seating = Seating(cpus, linux.idle_ns_by_cpu)
 
     def start_all(self) -> None:
         for part in self._parts:
@@ -188,12 +196,18 @@ class Fleet:
     def deaths(self) -> list[Death]:
         return list(self._deaths)
 
-    def restart_due(self) -> int:
-        """Restart the dead whose time has come, and say when the next one's does."""
+    def tend(self) -> int:
+        """Restart the dead whose time has come, review the seats, and say when to call again."""
         now = linux.now_ns()
         for part in [part for part, at in self._restart_at.items() if at <= now]:
             self.start(part)
-        return min(self._restart_at.values(), default=NEVER)
+        if now >= self._seating.review_at:
+            for part, child in self._children.items():
+                if not child.seated and now - child.started > FORKS_WORKERS_WITHIN_NS:
+                    child.seated = True
+                    self._seating.seat(part, [child.pid, *linux.children(child.pid)])
+            self._seating.review(now)
+        return min([self._seating.review_at, *self._restart_at.values()])
 
     def _become(self, part: str, reports: socket.socket) -> None:
         os.setpgid(0, 0)
@@ -242,6 +256,7 @@ class Fleet:
 
     def _reap(self, part: str) -> int:
         child = self._children.pop(part)
+        self._seating.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
         statuses = {}

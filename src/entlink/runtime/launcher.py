@@ -46,7 +46,7 @@ class Launcher:
 
     def serve(self) -> None:
         while self._grace_s is None:
-            self._loop.wait(self._fleet.restart_due())
+            self._loop.wait(self._fleet.tend())
         self._fleet.end_all(self._grace_s)
 
     def _answer(self, events: int) -> None:

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from entlink.libc import checked, libc
+from entlink.model.time import SECOND
 
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
@@ -40,6 +41,22 @@ def die_with_parent(parent: int) -> None:
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends, and so be able to wait for it."""
     checked(libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+
+
+@functools.cache
+def allowed_cpus() -> frozenset[int]:
+    """As at the first call, which a forked process inherits, whatever it is confined to later."""
+    return frozenset(os.sched_getaffinity(0))
+
+
+def idle_ns_by_cpu() -> dict[int, int]:
+    tick_ns = SECOND // os.sysconf("SC_CLK_TCK")
+    rows = [line.split(None, 6) for line in Path("/proc/stat").read_bytes().splitlines()[1:]]
+    return {
+        int(row[0][3:]): (int(row[4]) + int(row[5])) * tick_ns  # idle, and waiting for a disk
+        for row in rows
+        if row[0].startswith(b"cpu")
+    }
 
 
 def children(pid: int) -> list[int]:

@@ -1,0 +1,66 @@
+from collections import Counter
+
+import pytest
+
+from entlink.runtime import linux
+from entlink.runtime.seating import REVIEW_EVERY_NS, Seating
+
+CPUS = [2, 0, 3, 1]
+
+
+class Machine:
+    def __init__(self):
+        self.now, self.idle_ns, self.confined = 0, Counter(), {}
+        self.seating = Seating(CPUS, self.idle_ns.copy, self.confined.__setitem__)
+        self.seating.seat("a", [10])
+        self.seating.seat("hub", [20, 21])
+        self.run(0.5)
+
+    def run(self, seconds, busy=(0, 0, 0, 0)):
+        for _ in range(round(seconds * 1e9 / REVIEW_EVERY_NS)):
+            self.now += REVIEW_EVERY_NS
+            for cpu, share in enumerate(busy):
+                self.idle_ns[cpu] += (1 - share) * REVIEW_EVERY_NS
+            self.seating.review(self.now)
+
+
+@pytest.fixture
+def machine():
+    return Machine()
+
+
+def test_each_process_of_a_calm_machine_has_a_cpu_of_its_own(machine):
+    assert machine.confined == {10: [2], 20: [0], 21: [3]}
+
+
+def test_a_busy_machine_is_left_to_the_kernel_until_it_is_calm(machine):
+    machine.run(0.25, busy=[0.5] * 4)
+    assert list(machine.confined.values()) == [CPUS] * 3
+    machine.run(1, busy=[0.35] * 4)
+    assert machine.confined[10] == CPUS
+    machine.run(0.25)
+    assert machine.confined[10] == [2]
+
+
+def test_a_process_leaves_a_cpu_that_something_fills_and_is_slow_to_return(machine):
+    machine.run(10, busy=[0, 0, 1, 0])
+    assert machine.confined == {10: CPUS, 20: [0], 21: [3]}
+    machine.run(0.25)
+    machine.run(0.25, busy=[0, 0, 1, 0])
+    machine.run(4)
+    assert machine.confined[10] == CPUS
+    machine.run(2)
+    assert machine.confined[10] == [2]
+
+
+def test_a_restarted_part_gets_its_seat_back_and_its_old_id_is_left_alone(machine):
+    machine.seating.forget("a")
+    del machine.confined[10]
+    machine.run(0.25, busy=[1] * 4)
+    machine.run(0.25)
+    machine.seating.seat("a", [11])
+    assert (10 in machine.confined, machine.confined[11]) == (False, [2])
+
+
+def test_the_kernel_counts_idle_time_for_every_cpu():
+    assert linux.idle_ns_by_cpu().keys() >= linux.allowed_cpus()
