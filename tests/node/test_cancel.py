@@ -5,7 +5,7 @@ import pytest
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import key, link
+from tests.support.virtual import key, link, run_to_end
 
 PEER = {"a": "b", "b": "a"}
 
@@ -55,3 +55,16 @@ def test_a_node_that_has_lost_its_disk_does_not_claim_to_have_cancelled(cluster)
     cluster.run(1)
     client = RawClient(cluster, "a", "raw")
     assert client.answer_to(client.line("cancel", ref=1, order=running.name))["code"] == "busy"
+
+
+def test_a_receiver_can_cancel_an_order_that_its_node_has_yet_to_learn_of_again():
+    cluster = Cluster([link()], ("app", "raw"))
+    order = cluster.app("a", "raw").order("b", key(100_000, deadline_ms=3_600_000))
+    cluster.run(0.5)
+    cluster.inject("pause", "a", for_s=2)
+    cluster.inject("kill_app", "b/raw", for_s=5)
+    cluster.inject("wipe", "b", for_s=0)
+    cluster.run(0.5)
+    receiver = RawClient(cluster, "b", "raw")
+    assert receiver.answer_to(receiver.line("cancel", ref=1, order=order.name))["type"] == "ok"
+    assert run_to_end(cluster, order) == ["failed: cancelled"]

@@ -123,6 +123,9 @@ class Desk:
         link = self._link_of(name)
         if link is None and (own or operator):
             link = self._link_asked_for(name)
+        incoming_on = self._links.use(link_name(self._node, origin_of(name)))
+        if link is None and incoming_on and not incoming_on.end.replica.caught_up:
+            link = incoming_on  # this disk may have lost the order
         if link and must_wait(link, name):
             asked = link.placing.asked.get(name)
             if asked and asked.connection is None and (own or operator):
