@@ -1,0 +1,42 @@
+# Which CPU runs which process
+
+## The problem
+
+On two 32-core virtual machines of the same kind, with different kernels, the same commit handed over in
+1.5 ms on one and 2.5 ms on the other. The slower used no more CPU, and its slowest hand-overs were further
+from its median. With 28 CPUs idle, `/proc/PID/schedstat` showed each of its nodes waiting 110 µs for a CPU at
+every wake-up: that kernel packs light processes together. A hand-over is five wake-ups, and each queued
+behind the rest of the last one's turn.
+
+I first blamed the time that an idle virtual CPU takes to wake. Polling would have cured that, and it made the
+slowest hand-overs worse, which pointed to the queue.
+
+## Options
+
+On the slower machine: `overload`, one seed of 10 s that offers 1.46×, three runs each, in turn with a control.
+
+| Variant | Share of capacity | Hand-over p50 | p99 | Cores |
+|---|---|---|---|---|
+| As the kernel likes | 0.903 to 0.911 | 2.4 to 2.5 ms | 5.2 to 6.7 | 2.3 to 2.5 |
+| Poll for 1.5 ms before sleeping (traced; its control had 0.897 to 0.904) | 0.852 to 0.895 | 2.8 to 4.8 | 7.7 to 15.0 | 8.6 |
+| Each process pins itself for good | 0.918 to 0.928 | 1.6 to 1.8 | 3.2 to 3.9 | 2.2 to 2.5 |
+| **The supervisor pins them while the machine is calm** (its control had 0.903 to 0.909) | 0.919 to 0.926 | 1.6 to 1.9 | 3.3 to 4.0 | 2.1 to 2.6 |
+
+The two that lost were a few lines each, and were not kept. Pinning for good would leave a process behind
+whatever else fills its CPU, and would stop a full machine from balancing its load. A process could watch its own
+waits, but one of the metro's nodes wakes too seldom to learn much in a second. The supervisor sees every CPU.
+
+I had not expected it to help 408 processes on 32 CPUs, and it helped them most. `tidewater`, 12 s:
+
+| | Possible orders fulfilled | Answer p50 | Hand-over p50 | Cores |
+|---|---|---|---|---|
+| Before (f3bffae) | 92.2 to 94.3% | 4.5 to 5.1 ms | 3.1 to 3.5 ms | 5.2 to 6.0 |
+| After | 94.2 to 96.3% | 3.0 to 3.8 ms | 1.9 to 2.4 ms | 4.0 to 4.9 |
+
+A process that stays on one CPU presumably finds more of itself in that CPU's caches.
+
+## What is left
+
+The thresholds (30%, 40% and 60% busy) are reasoned from queueing, and were not tuned. Applications are not
+pinned, and still wait about 50 µs. Nodes that systemd starts one by one have no supervisor, and need
+`CPUAffinity=` for the same effect.
