@@ -4,6 +4,31 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. All runs below were on a shared 32-core machine.
 
+## The last runs, at 7d66a89
+
+**Only fairness on three cores was broken.** Four runs and the drills went side by side, once, each on
+cores of its own. The drills broke nothing.
+
+| | Seed 5201 | 5202, `--fault-gap 3 --datagram-faults` | 5203, `--hub` | 5204, `--fault-gap 3` |
+|---|---|---|---|---|
+| Cores | 5 | 5 | 12 | 3 |
+| Seconds; faults | 110; 103 | 110; 34, and 1% loss | 85; 69 | 110; 33 |
+| Orders, and those fulfilled | 16,223; 4,743 | 19,507; 5,786 | 36,703; 10,848 | 16,982; 3,844 |
+| Pairs | 132,635 | 134,686 | 250,031 | 197,304 |
+| 3.2, late outcomes in a process that stood still: undecided | 2 | 0 | 6 | 1 |
+| 5.2 on d:e, calm failures against those allowed for | 14 of 297, 10.2 | 16 of 537, 22.1 | 18 of 631, 21.8 | 11 of 304, 9.5 |
+| 5.5, calm modest orders fulfilled | 65 of 90 | 163 of 187 | 46 of 53 | **49 of 171** |
+
+`run` starts each part itself, so none of these had the supervisor's seating of processes. A calm 40 s of
+`apps` under `entlink up`, on 7 cores, broke nothing (1,307 orders fulfilled; 72 of 87 modest ones).
+
+Two findings are open.
+
+- **5.5.** A machine that is out of CPU refuses most of a modest application's tight orders. The 72% of
+  seed 5201 is below 85% too, and passes only because the check allows for chance.
+- **5.6.** Chances are too cautious for orders that must reuse held qubits (see below). These runs did not
+  show it, but nothing has cured it.
+
 ## With hubs and drills, at 829435b
 
 **Promises 1 to 4 and the chances held; three checks were broken.** Four runs side by side, once, each
@@ -23,7 +48,7 @@ Bold figures broke their check. The drills broke 6.7, for the same cause as 0.3,
 `doctor` caught all 35 forgeries in the first run's records.
 
 - **0.3 and 6.7.** A receiver's node that had lost its disk disowned an incoming order before its link
-  had caught up, although the peer knew the order.
+  had caught up, although the peer knew the order. Fixed in 722c96e.
 - **5.5.** On three cores, 61 of the modest application's orders were refused as `overloaded`. The
   guarantees state this limit, but promise 5 has no such exception.
 - **5.6.** 24 pairs one by one in 200 ms, held for 100 ms, must reuse some of the link's 20 qubits. An idle
