@@ -9,16 +9,22 @@ CPUS = [2, 0, 3, 1]
 
 
 class Machine:
-    def __init__(self):
+    def __init__(self, wait_ns=100_000):
+        self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.seating = Seating(CPUS, self.idle_ns.copy, self.confined.__setitem__)
+        self.seating = Seating(CPUS, self.idle_ns.copy, self.waits, self.confined.__setitem__)
         self.seating.seat("a", [10])
         self.seating.seat("hub", [20, 21])
-        self.run(0.5)
+        self.run(2)
+
+    def waits(self, _pid):
+        return self.waited_ns, self.runs
 
     def run(self, seconds, busy=(0, 0, 0, 0)):
         for _ in range(round(seconds * 1e9 / REVIEW_EVERY_NS)):
             self.now += REVIEW_EVERY_NS
+            self.runs += 100
+            self.waited_ns += 100 * self.wait_ns
             for cpu, share in enumerate(busy):
                 self.idle_ns[cpu] += (1 - share) * REVIEW_EVERY_NS
             self.seating.review(self.now)
@@ -31,6 +37,17 @@ def machine():
 
 def test_each_process_of_a_calm_machine_has_a_cpu_of_its_own(machine):
     assert machine.confined == {10: [2], 20: [0], 21: [3]}
+
+
+def test_a_kernel_that_finds_idle_cpus_is_left_alone_through_stalls_and_busy_spells():
+    machine = Machine(wait_ns=5_000)
+    for _ in range(5):
+        machine.wait_ns = 500_000
+        machine.run(5, busy=[0.9] * 4)
+        machine.run(0.25)
+        machine.wait_ns = 5_000
+        machine.run(0.25)
+    assert machine.confined == {}
 
 
 def test_a_busy_machine_is_left_to_the_kernel_until_it_is_calm(machine):

@@ -89,7 +89,7 @@ class Fleet:
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(linux.allowed_cpus())
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
-        self._seating = Seating(cpus, linux.idle_ns_by_cpu)
+        self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
 
     def start_all(self) -> None:
         for part in self._parts:

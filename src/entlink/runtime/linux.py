@@ -59,6 +59,12 @@ def idle_ns_by_cpu() -> dict[int, int]:
     }
 
 
+def cpu_waits(pid: int) -> tuple[int, int]:
+    """How long a process has waited for a CPU, and how often it has run. Zeros if it is gone."""
+    _, waited_ns, runs, *_ = _read_proc(pid, "schedstat").split() or (0, 0, 0)
+    return int(waited_ns), int(runs)
+
+
 def children(pid: int) -> list[int]:
     return [int(child) for child in _read_proc(pid, f"task/{pid}/children").split()]
 

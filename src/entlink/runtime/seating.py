@@ -1,8 +1,8 @@
-"""Keeps a machine's processes on CPUs of their own, while it has CPUs to spare.
+"""Keeps a machine's processes on CPUs of their own, if its kernel would crowd them.
 
-A kernel may wake a process on its waker's CPU, or pack several onto one, though others are idle.
-Each step of a hand-over then waits for the last step's process to finish its turn. On a busy CPU
-the kernel's balancing does better, and is left to it. journal/seating.md has the measurements.
+Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
+then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
+do better by themselves. journal/seating.md has the measurements.
 """
 
 import os
@@ -11,7 +11,8 @@ from contextlib import suppress
 from itertools import cycle
 from statistics import fmean
 
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, SECOND, US
+from entlink.runtime.network import is_station
 
 REVIEW_EVERY_NS = 250 * MS
 _CALM = 0.3
@@ -20,23 +21,57 @@ _FULL_CPU = 0.6
 """Busy shares: seats are taken below the first, and given up above either of the others."""
 _RETRY_AFTER_NS = 5 * SECOND
 """A CPU that was full may be calm only because its processes have left."""
+_CROWDED_WAIT_NS = 40 * US
+"""A mean wait for a CPU that a calm machine has no excuse for."""
+_RUNS_A_SAMPLE = 200
+_SAMPLES_IN_A_ROW = 3
+_WATCHED = 12
 
 Seat = tuple[str, int]
 """A part, and which of its processes."""
 
 
+class Crowding:
+    """Finds out whether processes wait for a CPU even while the machine is calm."""
+
+    def __init__(self, waits: Callable[[int], tuple[int, int]]) -> None:
+        self._waits = waits
+        self._totals: dict[int, tuple[int, int]] = {}
+        self._waited_ns = self._runs = self._long_samples = 0
+
+    @property
+    def found(self) -> bool:
+        return self._long_samples >= _SAMPLES_IN_A_ROW
+
+    def watch(self, pids: list[int], *, calm: bool) -> None:
+        earlier, self._totals = self._totals, {pid: self._waits(pid) for pid in pids}
+        for pid in self._totals.keys() & earlier.keys() if calm else ():
+            self._waited_ns += max(self._totals[pid][0] - earlier[pid][0], 0)
+            self._runs += max(self._totals[pid][1] - earlier[pid][1], 0)
+        if self._runs >= _RUNS_A_SAMPLE:
+            long = self._waited_ns > _CROWDED_WAIT_NS * self._runs
+            self._long_samples = self._long_samples + 1 if long else 0
+            self._waited_ns = self._runs = 0
+
+
 class Seating:
-    """`idle_ns` gives each CPU's idle time so far. Seats are dealt out in the order of `cpus`."""
+    """Seats are dealt out in the order of `cpus`.
+
+    `idle_ns` gives each CPU's idle time so far, and `waits` a process's time spent waiting for a
+    CPU and its number of runs.
+    """
 
     def __init__(
         self,
         cpus: list[int],
         idle_ns: Callable[[], Mapping[int, int]],
+        waits: Callable[[int], tuple[int, int]],
         confine: Callable[[int, Iterable[int]], None] = os.sched_setaffinity,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus
         self._idle_ns = idle_ns
+        self._crowding = Crowding(waits)
         self._confine = confine
         self._next_cpu = cycle(cpus)
         self._seats: dict[Seat, int] = {}
@@ -67,6 +102,11 @@ class Seating:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._taken.copy()
+        if not self._crowding.found:
+            # The stations, which wake most often, come first.
+            parts = sorted(self._pids, key=is_station, reverse=True)[:_WATCHED]
+            self._crowding.watch([self._pids[part][0] for part in parts], calm=machine < _CALM)
+            return
         for cpu, share in busy.items():
             if machine > _FULL_MACHINE:
                 self._taken.discard(cpu)
