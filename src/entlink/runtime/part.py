@@ -11,6 +11,7 @@ from typing import Protocol
 
 import msgspec
 
+from entlink.model.time import NEVER, SECOND
 from entlink.runtime import control, files, linux, locks
 from entlink.runtime.control import PartOptions, Schedule, Status
 from entlink.runtime.errors import NetworkError
@@ -24,6 +25,8 @@ from entlink.runtime.udp import UdpPort
 
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
+GC_EVERY_NS = 60 * SECOND
+"""Only a full collection empties CPython's free lists, which a node would fill for hours."""
 MAX_REPORTED_LINKS = 100
 
 log = logging.getLogger(__name__)
@@ -109,11 +112,17 @@ class _Part:
         gc.set_threshold(GC_THRESHOLD)
         log.info("started", extra={"pid": os.getpid()})
 
+        phase_ns = random.Random().randrange(GC_EVERY_NS)
+        collect_at = NEVER if is_station(self._name) else linux.now_ns() + phase_ns
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
             while not signals:
-                wait(turn())
+                wake_at = turn()
+                if linux.now_ns() >= collect_at:
+                    gc.collect()
+                    collect_at = linux.now_ns() + GC_EVERY_NS
+                wait(wake_at)
         host.stop()
         log.info("stopped")
 
