@@ -3,6 +3,7 @@
 Until these runs, every "host" had been a loopback address. Four questions were open: whether the
 promises hold under real partitions and power cuts, what a real round trip costs, whether ten times
 the load and ten times the nodes work, and whether the deployment page is right.
+The first sections are from before the first release; [the last](#the-second-release-check) repeats them.
 
 **Set-up.** Virtual machines of 8 AMD EPYC cores, Python 3.11.7, MTU 1,500, TLS on. Their network
 is tunnelled: the tunnels use the machines' own cores, speeds vary between runs and between machines,
@@ -127,3 +128,94 @@ An order from a fourth machine was then fulfilled. Starting at boot and the copy
 tried; `rsync` ran locally.
 
 The page had not put `entlink` on the path, named its prerequisites, or said that `drain` needs `--dir`.
+
+## The second release check
+
+The same kind of machines and network, and single runs again. 829435b has the product of f3bffae;
+722c96e adds [pinning](seating.md) and a mended cancel. **No run had a violation, and none was left out.**
+These runs and the earlier ones are on different machines, whose speeds differ by up to a factor of two.
+
+### Eight machines, no faults
+
+45 s, 1% real loss, and wall clocks up to about 20 s apart (40 s in the first run).
+
+| Commit | Seed | Round trip | Possible | Kept | Answer | Hand-over | Cores | Clock error | Bounds undecided |
+|---|---|---|---|---|---|---|---|---|---|
+| f3bffae | 9103 | 2.0 / 5.7 | 94.2% | 99.44% | 4.8 / 8.1 | 3.6 / 6.0 | 6.1 | 2.7 ms | 957 |
+| 829435b | 9207 | 5.5 / 9.7 | 89.6% | 99.35% | 8.4 / 14.2 | 7.2 / 12.7 | 7.4 | 6.7 ms | 1,936 |
+| 722c96e | 9303 | 2.5 / 7.4 | 91.9% | 99.37% | 5.9 / 13.0 | 4.4 / 10.8 | 7.5 | 3.6 ms | 1,884 |
+
+The last run was on another eight machines. To tell them from the commit, I ran both commits in turn on
+each group, for 25 s, with seed 9305 and the scenario's own loss. The machines were 8% to 29% busy.
+
+| Group | Possible, f3bffae | 722c96e | Hand-over, f3bffae | 722c96e | Cores, f3bffae | 722c96e |
+|---|---|---|---|---|---|---|
+| First | 91.9% | 91.1% | 4.1 / 7.6 | 4.3 / 9.0 | 6.7 | 6.6 |
+| First | 92.3% | 92.3% | 4.0 / 7.1 | 3.9 / 7.7 | 6.7 | 6.1 |
+| Second | 91.2% | 89.6% | 4.3 / 8.0 | 4.7 / 9.8 | 7.5 | 7.7 |
+| Second | 90.5% | 89.7% | 4.4 / 8.5 | 4.7 / 10.5 | 7.7 | 7.6 |
+
+**Here 722c96e is a little worse**: 0.8 points on average, and 0.6 to 2 ms on the p99. I suspect that a pinned
+node waits behind the tunnel or a generator on its CPU, and did not test that.
+
+### Eight machines, under faults
+
+1% real loss, and wall clocks apart. Each run had a 5 s partition of four from four, the same in one
+direction, a power cut on one machine, a power cut on all eight at once, and a machine emptied of its kit.
+
+| Commit | Seed | Seconds | Also | Orders | Kept | Pairs delivered | Without truth | Orders left open |
+|---|---|---|---|---|---|---|---|---|
+| e99dae3 | 9101 | 130 | One destroyed; no new machine was to be had | 64,856 | 99.14% | 816,927 | 161,806 | 29 |
+| f3bffae | 9204 | 130 | One destroyed; its successor joined after the last order | 64,905 | 99.10% | 875,680 | 151,881 | 30 |
+| 722c96e | 9302 | 120 | One cut off, then a power cut; a clock stepped by 30 s | 60,131 | 98.97% | 1,135,919 | 138,688 | 20 |
+
+No run left a qubit held. A new machine therefore never served orders here, though an emptied one did each
+time. In the last run, 93% to 94% of all orders were fulfilled once the faults were over. Its 20 open orders,
+counted at each end, are all on links of the emptied machine, where 11 key orders lost their requester.
+It also left unverified 3,087 claimed bounds, 4,231 orders of applications that were down, and 19 reports.
+
+### The independent check
+
+100 s each, on seven machines as before, with 1% real loss: three partitions between nodes (two one-way),
+one between applications and their nodes, five power cuts (one with an emptied disk), a pause and a clock
+step. Three of the power cuts also killed applications, which I restarted on their old records with
+`recorder.app_main`, as `run` does. No promise was broken.
+
+| Commit | Seed | Pairs | Orders fulfilled | Fidelity checks undecided | Other checks undecided |
+|---|---|---|---|---|---|
+| e99dae3 | 9102 | 139,240 | 4,119 | 20,594 | 13 |
+| 829435b | 9205 | 101,850 | 4,320 | 20,998 | 16 |
+| 722c96e | 9304 | 118,261 | 4,442 | 23,019 | 20 |
+
+### Ten times the load, and ten times the nodes
+
+The options are as before, with a seed for each size: 9206, 9301 and 9306. **No more than 23 machines were to be
+had, against 31 before**, and the slowest of them were full. Median round trips were 2.3 to 2.8 ms.
+
+| Run | Machines | Busy | Commit | Stored/s | Possible | Kept | Answer | Hand-over | Cores | CPU, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `--load 10` | 9 | 60 to 76% | 829435b | 1,953 | 41.4% | 98.44% | 5.4 / 29.1 | 6.7 / 31.7 | 33.3 | 6.6 |
+| plain | 18 | 4 to 17% | 722c96e | 423 | 89.5% | 99.30% | 6.3 / 12.1 | 4.8 / 9.9 | 8.3 | 16.4 |
+| `--load 10` | 18 | 24 to 71% | 722c96e | 3,140 | 66.7% | 99.30% | 5.4 / 21.2 | 4.7 / 21.1 | 48.8 | 9.7 |
+| `--scale 10` | 18 | 40 to 75% | 722c96e | 3,223 | 68.4% | 97.25% | 6.6 / 39.5 | 5.6 / 30.2 | 62.6 | 12.4 |
+| plain | 23 | 5 to 16% | 722c96e | 432 | 92.7% | 99.34% | 6.2 / 11.7 | 4.7 / 9.1 | 7.6 | 15.4 |
+| `--load 10` | 23 | 24 to 70% | 722c96e | 3,474 | 74.1% | 99.41% | 5.0 / 16.5 | 4.1 / 15.9 | 50.3 | 10.1 |
+| `--scale 10` | 23 | 30 to 72% | 722c96e | 3,918 | 83.7% | 98.83% | 5.5 / 23.1 | 4.3 / 18.6 | 63.4 | 12.7 |
+
+| Refused, of about 150,000 | `overloaded` at a chance near 0 | Other `overloaded` | `over_share` | `link_down` |
+|---|---|---|---|---|
+| `--load 10` on 9 | 62,360 | 17,222 | 2,380 | 46 |
+| `--load 10` on 18 | 11,583 | 25,428 | 9,468 | 0 |
+| `--scale 10` on 18 | 19,346 | 21,849 | 821 | 8 |
+| `--load 10` on 23 | 203 | 23,544 | 12,137 | 0 |
+| `--scale 10` on 23 | 5,554 | 14,614 | 1,401 | 5 |
+
+The hopeless orders, all refused, are left out of that table.
+
+- **`--load 10` keeps its 98%, and misses the other two targets**: 3,474 a second against 3,600, and a hand-over
+  p99 of 15.9 ms against 10. The refusals at a chance near 0 are presumably the [ration](strain.md), which on 23
+  machines hardly acted. Most of the other `overloaded` ones state about 0.9. The `over_share` refusals are a
+  third fewer than before, and still state a chance near 1.
+- **4,000 nodes meet their target**: on 23 machines an order placed costs 18% less CPU than with 400, and a stored
+  order fulfilled 8% less. They were ready in 17 s, in 76 GB. On 18 machines they kept only 97.25%, mostly through
+  2,042 missed hand-overs, while the generators stalled 37,066 times.

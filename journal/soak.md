@@ -10,8 +10,9 @@ entlink bench soak --out run --retention 60      # report.json has a row for eac
 `benchmarks/soak.py run` prints the table and a verdict. The first two runs predate the changes under
 [what grew](#what-grew).
 
-**Latency and CPU are flat. Disk levels off, at 0.87 MB a node. Memory has not levelled off after 30
-minutes**: it still rises by about 7 kB a node a minute, and ever more slowly. No run had a violation.
+**Disk levels off, at 0.88 MB a node. Memory has not levelled off after 40 minutes**: in the
+[latest runs](#forty-minutes-with-and-without-a-full-collection) it still rises by about 4 kB a node a minute, or 1.7 kB
+with a full collection each minute; it was 7 kB. Latency and CPU move with the machine. No run had a violation.
 
 All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
 "Fulfilled" is of all orders, hopeless ones too. Logs and the simulators' files stayed at 87 MB.
@@ -115,7 +116,39 @@ Proportional set size is of no use on a busy machine: it moved by 100 kB as othe
 - The blocks that remain are not reachable, and are not cycles: 800 orders made no garbage. They are
   probably CPython's free lists of tuples, which grew steadily in the virtual cluster. `tuple(generator)`
   and `_replace` allocate at one size and free at another, and only a full collection empties the lists.
-  Each stops at 2,000 tuples, so about 0.5 MB in all. A full collection each minute should cure it, and
-  was not tried.
+  Each stops at 2,000 tuples, so about 0.5 MB in all. The next section tries a full collection
+  each minute.
 - The rest fits high-water marks: the allocators' heaps, and shared pages copied at their first write. It
   slows, but I have not seen it stop.
+
+## Forty minutes, with and without a full collection
+
+05ba0a4, `tidewater --scale 0.4 --seconds 2400 --seed 77`: 160 nodes and 479,523 orders, on each of two
+otherwise idle 8-core virtual machines. On the second, every node also called `gc.collect()` once a minute.
+They fulfilled 94.7% and 95.1% of the possible stored orders, kept 99.4%, and fulfilled all 20 key orders.
+
+| kB a node a minute, in each third | As committed | With the collection |
+|---|---|---|
+| Nodes' memory | 26.36, 5.34, **4.35** | 25.53, 3.86, **1.68** |
+| Stations' memory | 1.31, 0.41, 0.32 | 1.43, 0.41, 0.30 |
+| Nodes' disks | 33.45, 1.29, 0.42 | 33.03, 1.28, 0.49 |
+| Logs and simulators' files | 0, 0, 0 | 0, 0, 0 |
+
+**Both fail the soak's test**, which wants under 1 kB, on the nodes' memory alone.
+
+| Minute | Answer | Hand-over | Cores | Nodes' memory | With the collection: answer | Hand-over | Cores | Nodes' memory |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 3.1 / 7.0 | 2.1 / 4.9 | 1.7 | 1,618 | 3.1 / 6.7 | 2.0 / 4.0 | 2.3 | 1,613 |
+| 2 | 2.7 / 5.1 | 1.8 / 3.9 | 1.5 | 1,640 | 2.8 / 4.2 | 1.8 / 3.0 | 2.0 | 1,635 |
+| 10 | 3.5 / 6.6 | 2.4 / 5.3 | 1.9 | 1,676 | 3.4 / 6.3 | 2.2 / 4.7 | 2.4 | 1,671 |
+| 20 | 3.2 / 6.1 | 2.2 / 4.6 | 1.8 | 1,688 | 3.8 / 6.6 | 2.5 / 4.9 | 2.7 | 1,679 |
+| 30 | 3.3 / 6.1 | 2.2 / 4.7 | 1.8 | 1,695 | 4.0 / 8.7 | 2.7 / 7.0 | 2.9 | 1,684 |
+| 34 | 5.5 / 14.3 | 4.2 / 12.0 | 3.1 | 1,698 | 4.2 / 8.5 | 2.8 / 6.6 | 3.0 | 1,686 |
+| 40 | 3.9 / 7.1 | 2.7 / 5.5 | 2.2 | 1,702 | 3.7 / 6.5 | 2.4 / 4.9 | 2.7 | 1,687 |
+
+- The collection more than halves the last slope, and saved about 60 kB a node. That fits the free lists, but
+  does not explain all of the rise. It shows no cost in latency; its cost in CPU cannot be told from the
+  difference between two machines.
+- Both runs end slower than their second minute. Latency follows the cores used, down as well as up: the first
+  machine had a slow spell in minutes 33 to 36, which also lifts its last slope. One run on each machine cannot
+  separate a slow drift from the machines' own changes of speed.
