@@ -156,7 +156,8 @@ each group, for 25 s, with seed 9305 and the scenario's own loss. The machines w
 | Second | 90.5% | 89.7% | 4.4 / 8.5 | 4.7 / 10.5 | 7.7 | 7.6 |
 
 **Here 722c96e is a little worse**: 0.8 points on average, and 0.6 to 2 ms on the p99. I suspect that a pinned
-node waits behind the tunnel or a generator on its CPU, and did not test that.
+node waits behind the tunnel or a generator on its CPU, and did not test that. Since 6462cc4 processes
+are pinned only where the kernel crowds them; that commit has not been run on these machines.
 
 ### Eight machines, under faults
 

@@ -127,7 +127,7 @@ Proportional set size is of no use on a busy machine: it moved by 100 kB as othe
 otherwise idle 8-core virtual machines. On the second, every node also called `gc.collect()` once a minute.
 They fulfilled 94.7% and 95.1% of the possible stored orders, kept 99.4%, and fulfilled all 20 key orders.
 
-| kB a node a minute, in each third | As committed | With the collection |
+| kB a node a minute, in each third | Without the collection | With it |
 |---|---|---|
 | Nodes' memory | 26.36, 5.34, **4.35** | 25.53, 3.86, **1.68** |
 | Stations' memory | 1.31, 0.41, 0.32 | 1.43, 0.41, 0.30 |
@@ -148,7 +148,7 @@ They fulfilled 94.7% and 95.1% of the possible stored orders, kept 99.4%, and fu
 
 - The collection more than halves the last slope, and saved about 60 kB a node. That fits the free lists, but
   does not explain all of the rise. It shows no cost in latency; its cost in CPU cannot be told from the
-  difference between two machines.
+  difference between two machines. Nodes have made this collection since 4dc169d, which was not itself soaked.
 - Both runs end slower than their second minute. Latency follows the cores used, down as well as up: the first
   machine had a slow spell in minutes 33 to 36, which also lifts its last slope. One run on each machine cannot
   separate a slow drift from the machines' own changes of speed.
