@@ -29,3 +29,29 @@ CPU fell by 38%, and one-sided pairs by about four fifths. The main number did n
 half a millisecond less hand-over to add 0.004, which is within the spread of these runs. Two things got
 worse. Answers take 0.5 ms longer, as an admission is now synced before it is sent. And the metro fulfils
 0.6 points fewer orders, probably because nodes now allow for the hand-over times that they really see.
+
+## The second round
+
+Three alternating runs each, on a 32-core virtual machine whose kernel crowds light processes
+([seating.md](seating.md)), and whose host at times withheld CPU. Runs are in order, worse ones included.
+
+| 15 s, seeds 1121 and 1122 | 522fb56 | 722c96e |
+|---|---|---|
+| `overload`, share of capacity | 0.906, 0.904, 0.902 | 0.930, 0.929, 0.908 |
+| `tidewater`, possible orders fulfilled | 93.8, 93.4, 93.6% | 94.8, 93.3, 92.3% |
+| kept | 98.9, 99.0, 98.5% | 99.3, 98.3, 98.7% |
+| hand-over p50; p99, ms | 4.6, 4.1, 4.8; 9.4, 7.3, 10.6 | 2.3, 2.3, 2.8; 5.6, 5.4, 11.1 |
+| answer p99, ms | 12.8, 8.6, 12.3 | 8.9, 7.0, 14.3 |
+| cores | 10.2, 9.2, 11.0 | 4.8, 4.7, 6.0 |
+
+| 20 s, seeds 1131 and 1132 | Release 0.1.0 (a2db86f) | 4dc169d |
+|---|---|---|
+| `overload`, share of capacity | 0.910, 0.915, 0.918 | 0.929, 0.939, 0.931 |
+| `tidewater`, possible orders fulfilled | 96.2, 96.5, 96.4% | 96.6, 96.7, 95.0% |
+| kept | 99.4, 99.5, 99.3% | 99.6, 99.3, 98.1% |
+| hand-over p50; p99, ms | 3.4, 3.2, 3.2; 7.1, 5.8, 5.8 | 2.3, 2.0, 2.2; 5.8, 4.5, 5.5 |
+| answer p99, ms | 12.1, 8.5, 8.5 | 8.5, 6.6, 7.7 |
+| cores | 5.6, 5.1, 5.1 | 4.8, 4.2, 4.6 |
+
+In the last run of 4dc169d the host withheld 10 s of CPU, against under 2 s in every run of the release. I have
+not shown that this alone explains its 98.1%.

@@ -20,7 +20,7 @@ On the slower machine: `overload`, one seed of 10 s that offers 1.46×, three ru
 | As the kernel likes | 0.903 to 0.911 | 2.4 to 2.5 ms | 5.2 to 6.7 | 2.3 to 2.5 |
 | Poll for 1.5 ms before sleeping (traced; its control had 0.897 to 0.904) | 0.852 to 0.895 | 2.8 to 4.8 | 7.7 to 15.0 | 8.6 |
 | Each process pins itself for good | 0.918 to 0.928 | 1.6 to 1.8 | 3.2 to 3.9 | 2.2 to 2.5 |
-| **The supervisor pins them while the machine is calm** (its control had 0.903 to 0.909) | 0.919 to 0.926 | 1.6 to 1.9 | 3.3 to 4.0 | 2.1 to 2.6 |
+| The supervisor pins them while the machine is calm (its control had 0.903 to 0.909) | 0.919 to 0.926 | 1.6 to 1.9 | 3.3 to 4.0 | 2.1 to 2.6 |
 
 The two that lost were a few lines each, and were not kept. Pinning for good would leave a process behind
 whatever else fills its CPU, and would stop a full machine from balancing its load. A process could watch its own
@@ -34,6 +34,22 @@ I had not expected it to help 408 processes on 32 CPUs, and it helped them most.
 | After | 94.2 to 96.3% | 3.0 to 3.8 ms | 1.9 to 2.4 ms | 4.0 to 4.9 |
 
 A process that stays on one CPU presumably finds more of itself in that CPU's caches.
+
+## It hurt the other kernel
+
+I took that for a pure gain, and was wrong. On the faster machine, whose kernel finds an idle CPU by itself, a
+pinned node queues behind whatever shares its CPU. Three seeds of `tidewater` each, minutes apart, while the
+machine's own speed drifted by a fifth:
+
+| | Hand-over p99 | Answer p99 | Cores |
+|---|---|---|---|
+| Always pinned while calm (722c96e) | 4.2 to 4.8 ms | 5.8 to 6.0 ms | 4.3 to 4.4 |
+| **Pinned only once processes are seen to wait on a calm machine** (4dc169d), which should be never here | 3.0 to 3.3 | 4.3 to 4.6 | 4.8 to 5.2 |
+
+On 8-core machines with 50 nodes each, pinning also raised the p99, by 0.6 to 2 ms in four pairs of runs out of
+four. Waits rank above cores, so the supervisor now watches first. The two kernels are far apart, at about 5 and
+100 µs a wake-up, and the line is at 40. On the slower machine the gain stays: against a2db86f, `overload` went from
+0.910 to 0.918 of capacity to 0.929 to 0.939. The 8-core machines were not run again.
 
 ## What is left
 

@@ -91,6 +91,9 @@ Then 49,000 seeds from 6,000,000 ran, at commits from 50660dc to 5db07f7, and 7 
 | 6014466 | A `link_down` refusal went into a broken connection. The retry was acknowledged, and failed at once. Mended in 5db07f7. |
 | 6015267, 6021660, 6028232, 6043881, 6047084, 6048999 | After a spell of syncs of 90 to 240 ms, orders are still refused as `overloaded` 4 s later, as the node has not timed its disk again. Mended in e7581d7 ([first-chances.md](first-chances.md)). |
 
+The last searches had no failure: 30,000 seeds from 9,000,000 at d5b5dfb, and 102,000 from 10,000,000 at
+722c96e. No later commit changes the protocol.
+
 Another 7,000 seeds had twice the faults, most of them reboots and kills. In two, an order had lost
 its holder and every clock, and was still `running` when the search stopped waiting. That is as
 documented, so the search now waits for a whole deadline again in such a case.
