@@ -12,7 +12,7 @@ entlink bench soak --out run --retention 60      # report.json has a row for eac
 
 **Disk levels off, at 0.88 MB a node. Memory has not levelled off after 40 minutes**: in the
 [latest runs](#forty-minutes-with-and-without-a-full-collection) it still rises by about 4 kB a node a minute, or 1.7 kB
-with a full collection each minute; it was 7 kB. Latency and CPU move with the machine. No run had a violation.
+with a full collection each minute, which nodes make since 4dc169d; it was 7 kB. Latency and CPU move with the machine. No run had a violation.
 
 All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
 "Fulfilled" is of all orders, hopeless ones too. Logs and the simulators' files stayed at 87 MB.
