@@ -4,7 +4,25 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. All runs below were on a shared 32-core machine.
 
-## The last runs, at 7d66a89
+## The final commit, a10e5cc
+
+**One check was broken: fairness (5.5) at the hub, on eight cores.** Three runs of 100 s went side by
+side, once, each on eight cores of its own. The drills were not repeated.
+
+| | Seed 6301 | 6302, `--fault-gap 3 --datagram-faults` | 6303, `--hub` |
+|---|---|---|---|
+| Faults | 101 | 29, and 1% loss | 98 |
+| Orders, and those fulfilled | 15,616; 4,080 | 18,596; 5,067 | 42,663; 6,520 |
+| Pairs | 130,810 | 134,568 | 128,513 |
+| 3.2, outcome by the deadline: undecided | 4 | 1 | 21 |
+| 5.5, calm modest orders fulfilled | 86 of 100 | 119 of 149 | **6 of 49** |
+
+Over the whole hub run, 95 of the modest application's orders were refused as `overloaded`, and 7 were
+acknowledged, all of them fulfilled. At 7d66a89 the hub passed with 46 of 53, but on 12 cores, so these
+runs cannot tell a shortage of CPU from a regression. The 80% of seed 6302 is below 85% too, and passes
+only because the check allows for chance.
+
+## At 7d66a89
 
 **Only fairness on three cores was broken.** Four runs and the drills went side by side, once, each on
 cores of its own. The drills broke nothing.
