@@ -66,7 +66,7 @@ class Dispatcher:
                 decision.report_at = lacking
                 is_first = not measuring and self._claimed <= len(halves)
                 if is_first and job.ready and wanted == job.remaining:
-                    usable_ns = self._view.now - self._oldest_usable(entry)
+                    usable_ns = entry.usable_ns(self._view.slow_handover_ns)
                     until = job.deadline - (too_late - self._view.now)
                     decision.foregone = Foregone(job, usable_ns, until)
             self._lacking += lacking

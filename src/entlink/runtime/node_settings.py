@@ -40,11 +40,12 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     config = node_config(network, name, keyring, Resolver(entry.host))
+    cpus = usable_cpus()
     return NodeSettings(
         layout,
         config,
         listening_address(entry),
         server_context(keyring.identities[0]) if entry.tls else None,
-        entry.workers or workers_for(len(config.links), usable_cpus()),
-        usable_cpus() / count_nodes_on(layout, entry.host),
+        entry.workers or workers_for(len(config.links), cpus),
+        cpus / count_nodes_on(layout, entry.host),
     )

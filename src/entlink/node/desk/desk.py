@@ -119,7 +119,7 @@ class Desk:
         """`ok` says that the order will not go on, which is also true of one that was refused."""
         name, ref = request.order, request.ref
         operator = self._clients.is_operator(connection)
-        own = flow_of(name) == f"{self._node}/{connection.app}"
+        own = self._placed_by(connection, name)
         link = self._link_of(name)
         if link is None and (own or operator):
             link = self._link_asked_for(name)
@@ -148,7 +148,10 @@ class Desk:
     def _could_be_its_own(self, connection: Connection, name: str, link: Link) -> bool:
         """A request that waits draws those about the same order to its link, whoever sends them."""
         comes_over_link = origin_of(name) == link.end.config.peer
-        return comes_over_link or flow_of(name) == f"{self._node}/{connection.app}"
+        return comes_over_link or self._placed_by(connection, name)
+
+    def _placed_by(self, connection: Connection, name: str) -> bool:
+        return flow_of(name) == f"{self._node}/{connection.app}"
 
     def _link_of(self, name: str) -> Link | None:
         parked = self.parking.orders.get(name)

@@ -42,20 +42,23 @@ class Delays:
                 self._strain.overhead.add(started, extra_ns)
 
     def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
-        """The usual hand-over time, and nearly the slowest."""
-        node = self._strain.overhead.summary(now)
-        usual, slow = self._link.summary(now) or self._guess(node)
+        """The usual hand-over time, and nearly the slowest.
+
+        A quiet link goes by the node's other links, and a quiet node by the two disks.
+        """
+        strain, far_sync_ns = self._strain, self._epochs.follower.sync_ns
+        node = strain.overhead.summary(now) or _with_syncs(
+            _LEAST_OVERHEAD_NS, max(far_sync_ns, strain.disk.sync_ns)
+        )
+        usual, slow = self._link.summary(now) or _with_syncs(node, far_sync_ns)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
-        least_usual, least_slow = self._strain.least_handover_ns
+        least_usual, least_slow = strain.least_handover_ns
         usual = max(usual, least_usual)
-        slow = max(slow, least_slow, (node or self._guess(None))[1], usual + rtt_ns // 2)
+        slow = max(slow, least_slow, node[1], usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
 
-    def _guess(self, node: tuple[int, int] | None) -> tuple[int, int]:
-        """The overhead on a quiet link, from that on the node's others and from the two disks.
 
-        A commit waits for the slower of two syncs, and often for one that is already under way.
-        """
-        sync_ns = max(self._epochs.follower.sync_ns, 0 if node else self._strain.disk.sync_ns)
-        usual_ns, slow_ns = node or _LEAST_OVERHEAD_NS
-        return max(usual_ns, 2 * sync_ns), max(slow_ns, 4 * sync_ns)
+def _with_syncs(overhead: tuple[int, int], sync_ns: int) -> tuple[int, int]:
+    """A commit waits for the slower of two syncs, and often for one that is already under way."""
+    usual_ns, slow_ns = overhead
+    return max(usual_ns, 2 * sync_ns), max(slow_ns, 4 * sync_ns)
