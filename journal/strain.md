@@ -99,10 +99,3 @@ really left.
 
 That missed the aim, that such a hub meets every 200 ms deadline, by a factor of four, and the 4 ms was a constant
 measured on one machine. [hubs.md](hubs.md) goes on from here.
-
-## A slow disk and no decisions yet
-
-With syncs of 1 to 8 ms, a burst of 28 ms orders on a node that had decided nothing failed 165 of 289, where
-their chances predicted 1. The node assumed a 1.5 ms hand-over. Guessing from its own syncs instead gave 41 of
-184 (one and two syncs, for the usual and the slow case) and 32 of 147 (one and a half, and three), on a virtual
-clock. After eight earlier orders none of 113 fails. The first burst remains a stated limit.
