@@ -11,9 +11,13 @@ import { createInterface } from "node:readline";
 import tls from "node:tls";
 
 const [file, peer, receiver] = process.argv.slice(2);
+if (!receiver) {
+  console.error("usage: node order.mjs CREDENTIAL PEER RECEIVER");
+  process.exit(2);
+}
 const { app, node, host, port, token, ca } = JSON.parse(readFileSync(file, "utf8"));
 const terms = { mode: "keep", pairs: 4, min_fidelity: 0.85, deadline_ms: 5000, together: true, hold_ms: 50 };
-const marginMs = Math.min(Math.max(terms.deadline_ms / 50, 1), 50);
+const marginMs = Math.min(Math.max(terms.deadline_ms / 50, 3), 50);
 
 const origin = process.hrtime.bigint(); // keeps nanoseconds within a double's exact range
 const now = () => Number(process.hrtime.bigint() - origin);

@@ -105,6 +105,10 @@ def test_order_explains_a_refusal_and_a_mistake(cluster):
     order = *ENTLINK, "order", "-d", cluster.layout.directory, "--as", "a/alice", "b/bob"
     with started(*order, "--quote", "-n", 500, "--deadline-ms", 10) as process:
         assert re.match(r"refused: hopeless.*\n  or ask for", output_of(process, 1))
+    with started(*order, "--confidence", 1) as process:
+        assert re.search(
+            r"too seldom.*\n  or ask for .*, at confidence 0\.99", output_of(process, 1)
+        )
     mistake = subprocess.run([*map(str, order), "-n", "0"], capture_output=True, text=True)
     assert mistake.returncode == 2
     assert re.fullmatch(r"entlink order: .*terms\.pairs.*\n", mistake.stderr)

@@ -152,6 +152,14 @@ def test_a_bad_order_names_its_fault_and_is_not_sent(changes, cause):
     assert script.sent() == []
 
 
+@pytest.mark.parametrize("sender", ["alice", "a/alice/*"])
+def test_a_pattern_that_can_match_no_sender_is_a_mistake(sender):
+    script = Script()
+    script.session.accept(["*", "a*", "a/alice"], script.now)
+    with pytest.raises(InvalidRequest, match="can match no sender"):
+        script.session.accept(["*/bob", sender], script.now)
+
+
 def test_numpy_scalars_are_good_input():
     script = Script()
     script.place(Terms("keep", np.int64(2), np.float32(0.5), np.float64(200)))

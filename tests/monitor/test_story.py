@@ -1,9 +1,10 @@
 """Stories whose two ends disagree, or are missing, which a live network seldom shows."""
 
 from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
+from entlink.monitor.meanings import MEANINGS
 from entlink.monitor.probe import NoAnswer
 from entlink.monitor.story import piece_together
-from entlink.monitor.wording import MEANINGS, tell
+from entlink.monitor.wording import tell
 from entlink.wire.client_messages import Status
 
 ORDER = "a/alice/1"

@@ -81,12 +81,24 @@ def test_up_leaves_nothing_behind_not_even_a_paused_node(layout, spawn, end, sta
 
 
 def test_up_carries_on_with_the_same_folder(layout, spawn):
-    for arguments in (("links.csv", *APPS), ("links.csv",), ()):
+    for arguments in (("links.csv", *APPS), ("links.csv", *APPS), ("links.csv",), ()):
         up = spawn("up", *arguments)
         await_ready(up)
         assert_serves(layout)
         up.terminate()
         assert up.wait() == 0
+
+
+def test_the_command_that_made_a_network_starts_it_again_but_not_twice_at_once(layout, spawn):
+    options = "--weight bob=2 --hosts 127.0.0.2,127.0.0.3 --tls --links-per-station 1 --policy wfq"
+    arguments = "links.csv", *APPS, *options.split(), "--retention", "5"
+    assert main(["init", *arguments]) == 0
+    assert main(["app", "add", "carol"]) == 0
+    await_ready(spawn("up", *arguments))
+    command = [sys.executable, "-m", "entlink", "up", *arguments]
+    second = subprocess.run(command, capture_output=True, text=True)
+    assert (second.returncode, second.stdout) == (2, "")
+    assert "network is already running" in second.stderr
 
 
 def test_single_parts_run_from_their_own_exported_files(layout, spawn):
@@ -111,7 +123,12 @@ def test_single_parts_run_from_their_own_exported_files(layout, spawn):
         ("frobnicate", "no command 'frobnicate'"),
         ("up -d elsewhere", "holds no network"),
         ("up other.csv", "other links"),
-        ("up links.csv --tls", "already set up"),
+        ("status -d elsewhere", "elsewhere holds no network"),
+        ("up links.csv --tls", "already set up otherwise: drop --tls,"),
+        ("up links.csv --app app --policy wfq", "drop --policy,"),
+        ("up links.csv --app a/x --retention 5", "drop --app and --retention,"),
+        ("up --weight app=2 --base-port 7000", "drop --weight and --base-port,"),
+        ("up --hosts 127.0.0.2 --links-per-station 0", "drop --hosts and --links-per-station,"),
         ("up --host 127.0.0.9", "nothing is placed on '127.0.0.9'"),
         ("init links.csv", "already holds"),
         ("init missing.csv -d new", "missing.csv"),
@@ -128,7 +145,14 @@ def test_single_parts_run_from_their_own_exported_files(layout, spawn):
         ("rotate retire", "no rotation"),
         ("reload", "no process"),
         ("restart a", "does not run"),
-        ("drain z", "credential"),
+        ("drain z", "no node 'z'"),
+        ("drain a --timeout nan", "--timeout: 'nan' is not a number"),
+        ("order b --as a/nobody", "a has no application 'nobody'"),
+        ("order b --as a/app", "nothing listens there"),
+        ("order b --as a/app --bases X", "only with --measure"),
+        ("receive --as a/app --orders -1", "--orders: '-1' is not a whole number"),
+        ("scenario demo links.csv", "scenario: links.csv: File exists"),
+        ("link add", "required: LINKS_CSV; see `entlink link add --help`"),
     ],
 )
 def test_a_mistake_gets_one_clear_message(layout, tmp_path, capsys, arguments, message):
@@ -147,10 +171,11 @@ def test_a_mistake_gets_one_clear_message(layout, tmp_path, capsys, arguments, m
 
 @pytest.mark.parametrize("name", [name for group in COMMANDS.values() for name in group])
 def test_every_command_has_help(name, capsys):
-    with pytest.raises(SystemExit) as exit_:
-        main([name, "--help"])
-    assert exit_.value.code == 0
-    assert f"usage: entlink {name}" in capsys.readouterr().out
+    for arguments in ([name, "--help"], ["help", name]):
+        with pytest.raises(SystemExit) as exit_:
+            main(arguments)
+        assert exit_.value.code == 0
+        assert f"usage: entlink {name}" in capsys.readouterr().out
 
 
 def test_up_stops_when_its_terminal_closes(layout):

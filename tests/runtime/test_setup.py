@@ -243,6 +243,15 @@ def test_each_phase_of_a_rotation_works_with_the_one_before_and_the_last_ends_th
     assert not layout.rotation_file.exists()
 
 
+def test_an_application_keeps_its_weight_when_it_is_added_to_more_nodes(layout):
+    changes.add_application(layout, "bob", ["a"], weight=3)
+    changes.add_application(layout, "bob", ["c"], weight=2)
+    changes.add_links(layout, {("c", "d"): FAST})
+    changes.add_application(layout, "bob")
+    weights = [node.applications["bob"].weight for node in load_network(layout).nodes.values()]
+    assert weights == [3, 3, 2, 3]
+
+
 def test_phases_cannot_be_skipped(layout):
     with pytest.raises(NetworkError, match="prepare comes first"):
         rotate(layout, Phase.SWITCH)

@@ -11,6 +11,7 @@ import os
 import signal
 import sys
 from collections.abc import Sequence
+from typing import NoReturn
 
 from entlink.cli.errors import CommandError
 from entlink.runtime.errors import NetworkError
@@ -52,8 +53,15 @@ COMMANDS = {
 EXIT_ERROR = 2
 
 
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        raise CommandError(f"{message}; see `{self.prog} --help`")
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     name, *arguments = (sys.argv[1:] if argv is None else argv) or ["--help"]
+    if name == "help" and arguments:
+        name, *arguments = *arguments, "--help"
     if name in ("-h", "--help", "help"):
         print(_overview())
         return 0
@@ -74,14 +82,20 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return 128 + signal.SIGPIPE
     except (CommandError, NetworkError, OSError) as error:
-        print(f"entlink {name}: {error}", file=sys.stderr)
+        print(f"entlink {name}: {_in_words(error)}", file=sys.stderr)
         return EXIT_ERROR
+
+
+def _in_words(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)
 
 
 def _run(name: str, arguments: list[str]) -> int:
     command = importlib.import_module(f"{__name__}.{name}")
     gc.freeze()  # or exiting would spend tens of milliseconds collecting what was just imported
-    parser = argparse.ArgumentParser(
+    parser = _Parser(
         f"entlink {name}",
         description=command.__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,

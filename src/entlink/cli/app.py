@@ -16,10 +16,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = actions.add_parser("add", help="write its credentials, or change its weight")
     remove = actions.add_parser("remove", help="revoke its credentials")
     for action in (add, remove):
-        action.add_argument("name")
+        action.add_argument("name", metavar="NAME")
         action.add_argument("nodes", nargs="*", metavar="NODE", help="default: all")
         add_directory(action)
-    add.add_argument("--weight", type=float, default=1.0, help="its share of a contested link")
+    add.add_argument(
+        "--weight", type=float, help="its share of a contested link (default: as it was, or 1)"
+    )
 
 
 def run(args: argparse.Namespace) -> int:

@@ -6,6 +6,7 @@ from pathlib import Path
 from entlink.audit.check import audit_folder
 from entlink.audit.report import RecordError
 from entlink.audit.summary import as_json, as_text
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.scenario import ScenarioError
 
@@ -17,13 +18,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--json", action="store_true", help="print every violation, as JSON")
     parser.add_argument(
-        "--jobs", type=int, metavar="N", help="processes to use; default: up to 4, by size"
+        "--jobs",
+        type=numbers.count,
+        metavar="N",
+        help="processes to use; default: up to 4, by size",
     )
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.jobs is not None and args.jobs < 1:
-        raise CommandError("--jobs must be at least 1")
     if not args.out.is_dir():
         raise CommandError(f"{args.out} is not a folder")
     if args.scenario is None and not (args.out / "scenario").is_dir():

@@ -5,7 +5,6 @@ be made. docs/scenarios.md describes the files.
 """
 
 import argparse
-import math
 import signal
 import sys
 from collections.abc import Iterator
@@ -20,6 +19,7 @@ from entlink.bench.local import replay
 from entlink.bench.outputs import Outputs
 from entlink.bench.stage import PROGRESS_EVERY_S, Settings, Usage
 from entlink.bench.summary import summary
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.planner.policies import NAMES as POLICIES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--virtual", action="store_true", help="run on a virtual clock")
     parser.add_argument(
         "--parts",
-        type=int,
+        type=numbers.count,
         metavar="N",
         help="with --virtual: replay the links in N separate parts (default: by their number)",
     )
@@ -41,8 +41,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
-    if args.parts is not None and (args.parts < 1 or (args.parts > 1 and not args.virtual)):
-        raise CommandError("--parts must be 1 or more, and needs --virtual")
+    if args.parts not in (None, 1) and not args.virtual:
+        raise CommandError("--parts needs --virtual")
     if args.virtual and settings.retention_s != DEFAULT_RETENTION_S:
         raise CommandError("--retention applies only to real processes")
     with expected_failures():
@@ -63,16 +63,21 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=1, metavar="N", help="of photons and faults (default: 1)")
     add(
         "--drain",
-        type=float,
+        type=numbers.not_negative,
         default=DEFAULT_DRAIN_S,
         metavar="S",
         help="the longest wait for open orders after the last one (default: %(default)g)",
     )
     add("--policy", choices=POLICIES, default=DEFAULT_POLICY, help="of admission and scheduling")
-    add("--generators", type=int, metavar="N", help="application processes (default: by the load)")
+    add(
+        "--generators",
+        type=numbers.count,
+        metavar="N",
+        help="application processes (default: by the load)",
+    )
     add(
         "--retention",
-        type=float,
+        type=numbers.positive,
         default=DEFAULT_RETENTION_S,
         metavar="S",
         help="how long real nodes keep finished orders (default: %(default)g)",
@@ -80,12 +85,6 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
 
 
 def settings_of(args: argparse.Namespace) -> Settings:
-    if not 0 <= args.drain < math.inf:
-        raise CommandError(f"--drain must be 0 or more seconds, not {args.drain}")
-    if args.generators is not None and args.generators < 1:
-        raise CommandError(f"--generators must be 1 or more, not {args.generators}")
-    if not 0 < args.retention < math.inf:
-        raise CommandError(f"--retention must be more than 0 seconds, not {args.retention}")
     return Settings(args.seed, args.drain, args.policy, args.generators, args.retention)
 
 

@@ -10,8 +10,8 @@ from contextlib import suppress
 
 import uvloop
 
-from entlink.cli.asking import add_network_options, seconds
-from entlink.cli.errors import CommandError
+from entlink.cli import numbers
+from entlink.cli.asking import add_network_options
 from entlink.cli.options import layout_of
 from entlink.monitor.server import serve
 from entlink.monitor.watch import POLLS_PER_S, Watcher
@@ -27,19 +27,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="where to listen; whoever can connect sees everything (default: %(default)s)",
     )
     parser.add_argument(
-        "--port", type=int, default=8470, help="0 picks a free one (default: %(default)s)"
+        "--port", type=numbers.port, default=8470, help="0 picks a free one (default: %(default)s)"
     )
     parser.add_argument(
         "--interval",
-        type=seconds,
+        type=numbers.seconds,
         metavar="SECONDS",
         help=f"between polls of a node (default: 1, or 1 for each {POLLS_PER_S} nodes)",
     )
 
 
 def run(args: argparse.Namespace) -> int:
-    if not 0 <= args.port <= 65535:
-        raise CommandError(f"--port {args.port} is not between 0 and 65535")
     raise_open_file_limit()
     start_logging("dashboard", None)
     uvloop.run(_serve_until_stopped(args))

@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable
 
 from entlink import Client, EntlinkError
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.layout import Layout
+from entlink.cli.options import add_directory, credential_of
 from entlink.runtime.network import OPERATOR
 
 POLL_S = 0.05
@@ -25,13 +25,17 @@ def add_node_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("node")
     add_directory(parser)
     parser.add_argument(
-        "--timeout", type=float, default=60, metavar="SECONDS", help="for each wait (default: 60)"
+        "--timeout",
+        type=numbers.not_negative,
+        default=60,
+        metavar="SECONDS",
+        help="for each wait (default: 60)",
     )
 
 
 def run(args: argparse.Namespace) -> int:
     try:
-        with operator(layout_of(args), args.node) as client:
+        with operator(args) as client:
             if args.undo:
                 client.drain(False)
             else:
@@ -42,8 +46,8 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def operator(layout: Layout, node: str) -> Client:
-    return Client(layout.credential(node, OPERATOR))
+def operator(args: argparse.Namespace) -> Client:
+    return Client(credential_of(args, args.node, OPERATOR))
 
 
 def drain(client: Client, timeout_s: float) -> None:

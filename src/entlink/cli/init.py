@@ -5,8 +5,11 @@ entlink init links.csv --hosts 10.0.0.1,10.0.0.2
 """
 
 import argparse
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.model.physics import Calibration
@@ -75,10 +78,32 @@ def add_setup_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def has_setup_options(args: argparse.Namespace) -> bool:
-    parser = argparse.ArgumentParser()
-    add_setup_options(parser)
-    return any(getattr(args, name) is not None for name in vars(parser.parse_args([])))
+def unmet_options(args: argparse.Namespace, network: Network) -> list[str]:
+    """The set-up options that were given, and that do not describe this network."""
+    nodes, parts = network.nodes, network.parts.values()
+    apps = [item for node in nodes.values() for item in node.applications.items()]
+    met = {
+        "app": all(
+            node in nodes and nodes[node].applications.keys() >= {*names}
+            for node, names in _applications(args.app or (), nodes).items()
+        ),
+        "weight": all(
+            {entry.weight for app, entry in apps if app == name} == {weight}
+            for name, weight in dict(args.weight or ()).items()
+        ),
+        "hosts": [*dict.fromkeys(node.host for node in nodes.values())]
+        == [*dict.fromkeys(args.hosts or ())][: len(nodes)],
+        "base_port": args.base_port == min(part.port for part in parts),
+        "tls": all(node.tls for node in nodes.values()),
+        "links_per_station": all(
+            size <= (args.links_per_station or 0)
+            for size in Counter(link.station for link in network.links.values()).values()
+        ),
+        "policy": args.policy == network.policy,
+        "retention": args.retention == network.retention_s,
+    }
+    given = (name for name in met if getattr(args, name) is not None)
+    return [f"--{name.replace('_', '-')}" for name in given if not met[name]]
 
 
 def run(args: argparse.Namespace) -> int:
@@ -90,11 +115,7 @@ def run(args: argparse.Namespace) -> int:
 def create(args: argparse.Namespace) -> Layout:
     links = read_calibrations(args.links)
     nodes = sorted({end for ends in links for end in ends})
-    applications: dict[str, list[str]] = {}
-    for text in args.app or [DEFAULT_APP]:
-        node, _, app = text.rpartition("/")
-        for name in [node] if node else nodes:
-            applications.setdefault(name, []).append(app)
+    applications = _applications(args.app or [DEFAULT_APP], nodes)
     weights = dict(args.weight or ())
     if unknown := weights.keys() - {app for apps in applications.values() for app in apps}:
         raise CommandError(f"--weight names {min(unknown)!r}, which no --app does")
@@ -122,12 +143,18 @@ def read_calibrations(path: Path) -> dict[tuple[str, str], Calibration]:
 
 
 def describe(network: Network) -> str:
-    counts = {
-        "node": len(network.nodes),
-        "link": len(network.links),
-        "station": len(network.stations),
-    }
-    return ", ".join(f"{n} {kind}{'' if n == 1 else 's'}" for kind, n in counts.items())
+    return numbers.counted(
+        node=len(network.nodes), link=len(network.links), station=len(network.stations)
+    )
+
+
+def _applications(options: Iterable[str], nodes: Iterable[str]) -> dict[str, list[str]]:
+    applications: dict[str, list[str]] = {}
+    for text in options:
+        node, _, app = text.rpartition("/")
+        for name in [node] if node else nodes:
+            applications.setdefault(name, []).append(app)
+    return applications
 
 
 def _weight(text: str) -> tuple[str, float]:

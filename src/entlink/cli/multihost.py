@@ -14,6 +14,7 @@ from entlink.bench.multihost.kit import Kit, prepare
 from entlink.bench.multihost.merge import find_shares, merge
 from entlink.bench.multihost.share import Share, run_share
 from entlink.bench.outputs import Outputs
+from entlink.cli import numbers
 from entlink.cli.bench import add_settings, expected_failures, print_summary, say, settings_of
 from entlink.scenario import read_scenario
 
@@ -36,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     step.add_argument("--out", type=Path, required=True, metavar="DIR", help="for the records")
     step.add_argument(
         "--wait",
-        type=float,
+        type=numbers.not_negative,
         default=DEFAULT_WAIT_S,
         metavar="S",
         help="the longest wait for the other hosts (default: %(default)s)",

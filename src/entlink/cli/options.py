@@ -4,6 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
+from entlink.cli.errors import CommandError
 from entlink.runtime.layout import Layout
 
 
@@ -19,7 +20,23 @@ def add_directory(parser: argparse.ArgumentParser) -> None:
 
 
 def layout_of(args: argparse.Namespace) -> Layout:
-    return Layout(args.dir.absolute())
+    layout = Layout(args.dir.absolute())
+    if not layout.network_file.exists():
+        raise CommandError(
+            f"{args.dir} holds no network: give --dir, or make one with `entlink up LINKS_CSV`"
+        )
+    return layout
+
+
+def credential_of(args: argparse.Namespace, node: str, app: str) -> Path:
+    """A folder may hold credentials alone, so the network file only explains a missing one."""
+    path = Layout(args.dir).credential(node, app)
+    if not path.exists():
+        from entlink.runtime.network import load_network  # slow to import, so only on this path
+
+        if app not in load_network(layout_of(args)).node(node).applications:
+            raise CommandError(f"{node} has no application {app!r}: see `entlink app add --help`")
+    return path
 
 
 def add_simulator_options(parser: argparse.ArgumentParser) -> None:

@@ -6,26 +6,31 @@ Exits with 0 if the order is fulfilled, and 1 if it is refused or fails.
 import argparse
 
 from entlink.cli import pairs
+from entlink.cli.errors import CommandError
+from entlink.cli.printer import Printer
 from entlink.client.blocking import Client
 from entlink.client.errors import HeldElsewhere, Refused, Unanswered
 from entlink.model.orders import Terms
+from entlink.wire.client_messages import DEFAULT_BASES
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     pairs.add_arguments(parser)
-    parser.add_argument("to", metavar="PEER[/APP]", help="the receiver; by default our namesake")
+    parser.add_argument("to", metavar="PEER[/APP]", help="the receiver; APP is our own by default")
     add = parser.add_argument
     add("--measure", action="store_true", help="measure each pair at once, instead of storing it")
     add("-n", "--pairs", type=int, default=1, help="how many (default: 1)")
     add("--min-fidelity", type=float, default=0.8, metavar="F", help="default: 0.8")
     add("--deadline-ms", type=float, default=10_000, metavar="MS", help="default: 10000")
     add("--together", action="store_true", help="hand over all the stored pairs at once")
-    add("--confidence", type=float, default=0.95, metavar="P", help="the least chance to admit")
+    add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
     add("--id", help="makes it safe to repeat the command (default: random)")
     add("--quote", action="store_true", help="only ask what the link would answer")
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.bases != DEFAULT_BASES and not args.measure:
+        raise CommandError("--bases applies only with --measure")
     asked = args.pairs, args.min_fidelity, args.deadline_ms, args.together
     terms = Terms("measure" if args.measure else "keep", *asked, confidence=args.confidence)
     with pairs.connected(args) as client:
@@ -33,17 +38,17 @@ def run(args: argparse.Namespace) -> int:
 
 
 def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
-    printer = pairs.Printer(as_json=args.json)
+    printer = Printer(as_json=args.json)
     peer, _, receiver = args.to.partition("/")
     if args.quote:
         quote = client.quote(peer, terms)
-        printer.quote(quote)
+        printer.quote(quote, terms)
         return int(quote.reason is not None)
     receiver = receiver or client.credential.app
     try:
         order = client.create(peer, receiver, terms, bases=args.bases, id=args.id)
     except Refused as refusal:
-        printer.quote(refusal.quote)
+        printer.quote(refusal.quote, terms)
         return 1
     except HeldElsewhere as known:
         printer.say("known", str(known), order=known.status.order, state=known.status.state)

@@ -6,7 +6,8 @@ import threading
 from contextlib import suppress
 from typing import Any
 
-from entlink.cli import pairs
+from entlink.cli import numbers, pairs
+from entlink.cli.printer import Printer
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.errors import ClientClosed
 
@@ -20,11 +21,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="NODE/APP",
         help="who may order, with * for anything; may be repeated (default: anyone)",
     )
-    parser.add_argument("--orders", type=int, metavar="N", help="exit after this many orders")
+    parser.add_argument(
+        "--orders", type=numbers.count, metavar="N", help="exit after this many orders"
+    )
 
 
 def run(args: argparse.Namespace) -> int:
-    printer = pairs.Printer(as_json=args.json)
+    printer = Printer(as_json=args.json)
     senders = args.senders or ["*/*"]
     with pairs.connected(args) as client:
         client.accept(*senders, bases=args.bases)
@@ -44,6 +47,6 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def _read(printer: pairs.Printer, client: Client, order: BlockingOrder[Any]) -> None:
+def _read(printer: Printer, client: Client, order: BlockingOrder[Any]) -> None:
     with suppress(ClientClosed):  # by Ctrl-C
         printer.follow(client, order)

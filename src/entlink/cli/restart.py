@@ -27,7 +27,7 @@ def run(args: argparse.Namespace) -> int:
     if pid is None:
         raise CommandError(f"{node} does not run on this machine")
     try:
-        with operator(layout, node) as client:
+        with operator(args) as client:
             drain(client, args.timeout)
             already_down = _unready_peers(client)
         os.kill(pid, signal.SIGTERM)
@@ -36,7 +36,7 @@ def run(args: argparse.Namespace) -> int:
             args.timeout,
             "nothing has restarted",
         )
-        with operator(layout, node) as client:
+        with operator(args) as client:
             wait_for(
                 lambda: sorted(_unready_peers(client) - already_down),
                 args.timeout,

@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.virtual.search.draw import draw_case
 from entlink.virtual.search.sweep import shrink, sweep
@@ -22,11 +23,12 @@ PROGRESS_EVERY_S = 10
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--seeds", type=int, default=1000, help="how many to run (default 1000)")
-    parser.add_argument("--first", type=int, default=0, help="the first seed (default 0)")
-    parser.add_argument("--jobs", type=int, default=cores, help="processes (default: one a core)")
-    parser.add_argument("--replay", type=int, metavar="SEED", help="trace one seed")
-    parser.add_argument(
+    add = parser.add_argument
+    add("--seeds", type=numbers.count, default=1000, help="how many to run (default 1000)")
+    add("--first", type=int, default=0, help="the first seed (default 0)")
+    add("--jobs", type=numbers.count, default=cores, help="processes (default: one a core)")
+    add("--replay", type=int, metavar="SEED", help="trace one seed")
+    add(
         "--shrink",
         nargs="?",
         const="",
@@ -40,8 +42,6 @@ def run(args: argparse.Namespace) -> int:
         return _replay(args.replay, args.shrink)
     if args.shrink is not None:
         raise CommandError("--shrink needs --replay SEED")
-    if args.seeds < 1 or args.jobs < 1:
-        raise CommandError("--seeds and --jobs must be at least 1")
     return _search(range(args.first, args.first + args.seeds), args.jobs)
 
 

@@ -17,6 +17,7 @@ from entlink.cli import init
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.model.names import link_name
+from entlink.runtime import locks
 from entlink.runtime.errors import NotReady
 from entlink.runtime.layout import Layout
 from entlink.runtime.network import load_network
@@ -79,15 +80,20 @@ def _await_links(supervisor: Supervisor) -> None:
 
 
 def _find_or_create(args: argparse.Namespace) -> Layout:
-    layout = layout_of(args)
-    if not layout.network_file.exists():
-        if args.links is None:
-            raise CommandError(f"{args.dir} holds no network: name a links.csv to make one from")
+    """The command that made a network also starts it again."""
+    if args.links and not Layout(args.dir).network_file.exists():
         return init.create(args)
-    if init.has_setup_options(args):
-        raise CommandError(f"{args.dir} is already set up: drop the set-up options, or use --dir")
+    layout = layout_of(args)
+    network = load_network(layout)
     if args.links:
         wanted = {link_name(*ends): c for ends, c in init.read_calibrations(args.links).items()}
-        if wanted != {name: link.calibration for name, link in load_network(layout).links.items()}:
+        if wanted != {name: link.calibration for name, link in network.links.items()}:
             raise CommandError(f"{args.dir} holds a network with other links: use another --dir")
+    if unmet := init.unmet_options(args, network):
+        raise CommandError(
+            f"{args.dir} is already set up otherwise: drop {' and '.join(unmet)}, "
+            "or use another --dir"
+        )
+    if pid := locks.holder(layout, locks.supervisor_name(args.host)):
+        raise CommandError(f"{args.dir} is already running, under process {pid}")
     return layout

@@ -35,6 +35,11 @@ def check(request: wire.Request) -> None:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
     if isinstance(request, _WITH_BASES) and any(b.weight <= 0 for b in request.bases):
         raise InvalidRequest("the weight of a basis must be above 0")
+    for sender in request.senders if isinstance(request, wire.Accept) else ():
+        if sender.count("/") > 1 or not ("/" in sender or "*" in sender):
+            raise InvalidRequest(
+                f"{sender!r} can match no sender: write node/application or */name"
+            )
     if isinstance(request, _WITH_TERMS):
         terms = request.terms
         if terms.mode == "measure" and (terms.together or terms.hold_ms):

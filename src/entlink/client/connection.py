@@ -217,7 +217,8 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                         lambda: self, who.host, who.port, ssl=self._tls
                     )
             except OSError as error:
-                self._trouble = str(error) or "no answer"
+                refused = isinstance(error, ConnectionRefusedError)
+                self._trouble = "nothing listens there" if refused else str(error) or "no answer"
             else:
                 await self._lost.wait()
             await asyncio.sleep(next_dial - self._loop.time())

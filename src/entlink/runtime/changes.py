@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -62,12 +63,19 @@ def remove_link(layout: Layout, link: str) -> list[str]:
 
 
 def add_application(
-    layout: Layout, app: str, nodes: Iterable[str] = (), weight: float = 1.0
+    layout: Layout, app: str, nodes: Iterable[str] = (), weight: float | None = None
 ) -> list[str]:
-    """At `nodes`, or at every node. Where it exists already, only its weight changes."""
+    """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
     with editing(layout) as network:
+        weights = {
+            name: node.applications[app].weight
+            for name, node in network.nodes.items()
+            if app in node.applications
+        }
+        usual = statistics.mode(weights.values() or [1.0])
         for node in nodes or network.nodes:
-            setup.add_application(network, node, app, weight)
+            chosen = weights.get(node, usual) if weight is None else weight
+            setup.add_application(network, node, app, chosen)
         return _save(layout, network)
 
 

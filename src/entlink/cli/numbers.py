@@ -1,0 +1,37 @@
+"""Numbers in options, which say what they want when they get something else, and in output."""
+
+import argparse
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+Number = TypeVar("Number", int, float)
+
+SHORTEST_S = 0.05
+
+
+def _checked(
+    parse: Callable[[str], Number], fits: Callable[[Number], bool], wanted: str
+) -> Callable[[str], Number]:
+    def convert(text: str) -> Number:
+        with suppress(ValueError):
+            if fits(value := parse(text)):
+                return value
+        raise argparse.ArgumentTypeError(f"{text!r} is not {wanted}")
+
+    return convert
+
+
+count = _checked(int, lambda n: n >= 1, "a whole number, 1 or more")
+port = _checked(int, lambda n: 0 <= n <= 65535, "between 0 and 65535")
+positive = _checked(float, lambda x: 0 < x < math.inf, "a positive number")
+not_negative = _checked(float, lambda x: 0 <= x < math.inf, "a number, 0 or more")
+seconds = _checked(
+    float, lambda x: SHORTEST_S <= x < math.inf, f"a number of seconds, {SHORTEST_S} or more"
+)
+
+
+def counted(**counts: int) -> str:
+    """As in "2 nodes, 1 link"."""
+    return ", ".join(f"{n} {noun}{'' if n == 1 else 's'}" for noun, n in counts.items())

@@ -1,0 +1,26 @@
+"""Each reason for a refusal or a failure, in words that can follow "because"."""
+
+from entlink.model.orders import Reason
+
+MEANINGS = {
+    Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
+    Reason.TOO_FEW_QUBITS: "the link has too few qubits to hold that many pairs at once",
+    Reason.HOPELESS: "the link would too seldom finish it in time, even when idle",
+    Reason.OVERLOADED: "the link had already promised too much to other orders",
+    Reason.OVER_SHARE: "the link was contended, and this application had used up its share",
+    Reason.LINK_DARK: "the station was heralding no photons",
+    Reason.LINK_DOWN: "the other end or the station could not be reached",
+    Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
+    Reason.DISK_TROUBLE: "a node could not write to its disk",
+    Reason.DRAINING: "an operator had told a node to take no new orders",
+    Reason.TOO_MANY_ORDERS: "the link or the application had too many orders open",
+    Reason.NO_SUCH_LINK: "the node has no link to that peer",
+    Reason.NOT_ACCEPTING: "no client of the receiving application was accepting this sender",
+    Reason.OVER_RECEIVER_LIMIT: "it exceeded a limit that the receiving application had set",
+    Reason.ID_IN_USE: "its ID belongs to another order",
+    Reason.DEADLINE: "its deadline came before both applications had all the pairs",
+    Reason.HANDOVER_MISSED: "pairs were committed, but did not reach an application in time",
+    Reason.CANCELLED: "an application or an operator cancelled it, or its client closed",
+    Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
+    Reason.HISTORY_LOST: "both ends lost their record of its pairs",
+}
