@@ -189,11 +189,13 @@ def test_a_lost_confirmation_does_not_delay_a_lazy_message():
     assert network.run(SECOND, until=lambda: network.listener.received) < 50 * MS
 
 
-def test_ends_with_no_secret_in_common_never_connect():
+def test_ends_with_no_secret_in_common_never_connect_and_say_why_once(caplog):
+    caplog.set_level("INFO")
     network = Network(secrets=((b"one",), (b"other",)))
     network.run(5 * SECOND)
     for end in network.ends:
-        assert end.channel.session == 0 and "secrets" in end.channel.last_rejection
+        assert end.channel.session == 0 and end.channel.rejected > 1
+    assert caplog.text.count("matches none of the secrets") == len(network.ends)
 
 
 def test_secrets_rotate_one_end_at_a_time():

@@ -20,7 +20,7 @@ from entlink.audit.links import LinkPhysics
 from entlink.audit.outcomes import check_outcome, check_unsubmitted
 from entlink.audit.pairs import PairChecker, check_minimum_fidelity
 from entlink.audit.progress import ProgressChecker
-from entlink.audit.records import Fault, HistoryRecord, TruthRecord
+from entlink.audit.records import HISTORY, TRUTH, Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
 from entlink.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
 from entlink.audit.shards import Shard, merge, split
@@ -28,7 +28,6 @@ from entlink.audit.stories import Story
 from entlink.audit.truth import Truth
 from entlink.scenario import Scenario, read_scenario
 
-HISTORY, TRUTH = "history.jsonl", "truth.jsonl"
 HISTORY_BYTES_PER_JOB = 50_000_000
 MAX_JOBS = 4
 """Each job decodes both files whole, so more would gain little."""

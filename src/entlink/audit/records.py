@@ -14,6 +14,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 VERSION = 1
+HISTORY, TRUTH = "history.jsonl", "truth.jsonl"
 
 Nanoseconds = Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)]
 

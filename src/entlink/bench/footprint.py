@@ -40,7 +40,7 @@ def measure_footprint(supervisor: Supervisor, nodes: Iterable[str]) -> Footprint
         largest_node_memory_mb=max(nodes_mb, default=0),
         nodes_disk_mb=sum(disks_mb),
         largest_node_disk_mb=max(disks_mb, default=0),
-        other_disk_mb=_folder_mb(layout.log("any").parent) + _folder_mb(layout.nature),
+        other_disk_mb=_folder_mb(layout.logs) + _folder_mb(layout.nature),
     )
 
 

@@ -2,13 +2,11 @@
 
 import asyncio
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
 from msgspec import Struct
 
-import entlink
+from entlink.monitor.probe import Probe, ask_each
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import OPERATOR
 from entlink.wire.client_messages import LinkReport, Report
 
 TIMEOUT_S = 10
@@ -49,16 +47,6 @@ def add_leftovers(shares: Sequence[Leftovers]) -> Leftovers:
 
 
 def inspect_nodes(layout: Layout, nodes: Iterable[str]) -> Leftovers:
-    async def ask_all() -> list[Report | None]:
-        return await asyncio.gather(*(_ask(layout.credential(node, OPERATOR)) for node in nodes))
-
-    answers = asyncio.run(ask_all())
-    return count_leftovers(filter(None, answers), answers.count(None))
-
-
-async def _ask(credential: Path) -> Report | None:
-    try:
-        async with asyncio.timeout(TIMEOUT_S), entlink.AsyncClient(credential) as client:
-            return await client.inspect()
-    except (entlink.EntlinkError, TimeoutError):
-        return None
+    readings = asyncio.run(ask_each(layout, nodes, Probe.inspect, TIMEOUT_S)).values()
+    reports = [reading for reading in readings if isinstance(reading, Report)]
+    return count_leftovers(reports, len(readings) - len(reports))

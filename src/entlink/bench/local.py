@@ -35,7 +35,7 @@ def replay(scenario: Scenario, outputs: Outputs, settings: Settings, say: Say) -
                 start_ns = now_ns() + NOTICE_NS + nodes * NOTICE_PER_NODE_NS
                 usage = stage.play(start_ns, settings.drain_s, say, alone=True)
         finally:
-            join(parts_in(layout.log("any").parent), outputs.logs)
+            join(parts_in(layout.logs), outputs.logs)
         usage.startup_s = startup_s
         with Recorder(next_part(parts), clock) as recorder:
             recorder.write(RunStarted(start_ns))

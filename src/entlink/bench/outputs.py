@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from entlink.audit.check import audit_folder
+from entlink.audit.records import HISTORY, TRUTH
 from entlink.audit.report import RecordError, Report
 from entlink.bench.errors import BenchError
 from entlink.bench.figures import Figures, compute_figures
@@ -23,11 +24,11 @@ class Outputs:
 
     @property
     def history(self) -> Path:
-        return self.folder / "history.jsonl"
+        return self.folder / HISTORY
 
     @property
     def truth(self) -> Path:
-        return self.folder / "truth.jsonl"
+        return self.folder / TRUTH
 
     @property
     def logs(self) -> Path:

@@ -11,9 +11,8 @@ import msgspec
 
 from entlink.audit.records import VERSION, Header, HistoryRecord
 from entlink.bench.errors import BenchError
+from entlink.runtime.files import PRIVATE
 
-PRIVATE = 0o600
-"""Records hold measurement outcomes."""
 CHUNK_BYTES = 1 << 22
 HEADER_START = b'{"type":"header"'
 
@@ -103,4 +102,5 @@ def _whole_lines(path: Path) -> Iterator[bytes]:
 
 
 def _private(path: str, flags: int) -> int:
+    """Records hold measurement outcomes."""
     return os.open(path, flags, PRIVATE)

@@ -1,5 +1,7 @@
 """How links, orders and pairs are named."""
 
+from collections.abc import Iterable
+
 NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
 """Nodes and applications."""
 
@@ -9,6 +11,15 @@ ORDER_ID_PATTERN = r"^[A-Za-z0-9_.:-]{1,64}\Z"
 def link_name(a: str, b: str) -> str:
     """`lead:follower`. The end with the lower name leads."""
     return f"{a}:{b}" if a < b else f"{b}:{a}"
+
+
+def ends_of(link: str) -> tuple[str, str]:
+    lead, _, follower = link.partition(":")
+    return lead, follower
+
+
+def links_at(node: str, links: Iterable[str]) -> list[str]:
+    return [link for link in links if node in link and node in ends_of(link)]
 
 
 def order_name(node: str, app: str, order_id: str) -> str:

@@ -4,11 +4,12 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
+from entlink.model.names import ends_of
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS
 from entlink.monitor.overview import VERSION, LinkView, assess
 from entlink.monitor.probe import Reading
-from entlink.runtime.network import Network, ends_of
+from entlink.runtime.network import Network
 from entlink.wire.client_messages import LinkReport, Report, Status
 
 

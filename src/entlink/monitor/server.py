@@ -1,8 +1,6 @@
 """Serves a watcher over HTTP, on the standard library's server."""
 
 import asyncio
-import ipaddress
-import socket
 import sys
 import threading
 from collections.abc import Callable
@@ -16,6 +14,7 @@ from urllib.parse import unquote, urlsplit
 from entlink.monitor.detail import LinkDetail
 from entlink.monitor.routes import Response, Routes, error
 from entlink.monitor.watch import Watcher
+from entlink.runtime.addresses import family_of, is_loopback
 from entlink.runtime.errors import NetworkError
 
 MAX_CONNECTIONS = 64
@@ -55,13 +54,13 @@ class _Server(ThreadingTCPServer):
     request_queue_size = MAX_CONNECTIONS
 
     def __init__(self, host: str, port: int, routes: Routes) -> None:
-        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self.address_family = family_of(host)
         super().__init__((host, port), _Handler)
         address, port = self.socket.getsockname()[:2]
         self.url = f"http://[{address}]:{port}/" if ":" in address else f"http://{address}:{port}/"
         self.routes = routes
         self.stopping = False
-        self.is_local = _is_loopback(address)
+        self.is_local = is_loopback(address)
         self._seats = threading.BoundedSemaphore(MAX_CONNECTIONS)
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
@@ -107,7 +106,7 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _respond(self) -> Response:
         # Or any web page could read a local dashboard, by pointing a name of its own at it.
-        if self.server.is_local and not _is_loopback(_host_of(self.headers.get("Host", ""))):
+        if self.server.is_local and not is_loopback(_host_of(self.headers.get("Host", ""))):
             return error(HTTPStatus.FORBIDDEN, "call this dashboard localhost, or by its address")
         return self.server.routes.get(unquote(self.path.partition("?")[0]))
 
@@ -116,9 +115,3 @@ def _host_of(header: str) -> str:
     with suppress(ValueError):
         return urlsplit(f"//{header}").hostname or "localhost"
     return header
-
-
-def _is_loopback(host: str) -> bool:
-    with suppress(ValueError):
-        return ipaddress.ip_address(host).is_loopback
-    return host == "localhost"

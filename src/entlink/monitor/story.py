@@ -6,13 +6,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_at
 from entlink.model.orders import Reason
 from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask_each
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import ends_of, links_at, load_network
+from entlink.runtime.network import load_network
 from entlink.wire.client_messages import Status
 
 Outcome = Literal["fulfilled", "failed", "refused", "unconfirmed", "running", "unknown"]

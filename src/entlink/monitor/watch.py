@@ -8,6 +8,7 @@ from contextlib import aclosing
 
 from msgspec import Struct
 
+from entlink.model.names import ends_of
 from entlink.monitor import activity
 from entlink.monitor.activity import Activity, Rates, Sample
 from entlink.monitor.detail import LinkDetail, link_detail
@@ -15,7 +16,7 @@ from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import Probe, Reading, watched_nodes
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import ends_of, load_network
+from entlink.runtime.network import load_network
 from entlink.wire.client_messages import Report
 
 POLLS_PER_S = 100

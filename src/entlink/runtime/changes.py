@@ -12,7 +12,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
-from entlink.model.names import link_name
+from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.runtime import addresses, files, setup
 from entlink.runtime.addresses import Endpoint
@@ -24,7 +24,6 @@ from entlink.runtime.network import (
     LinkEntry,
     Network,
     check_network,
-    ends_of,
     load_network,
     save_network,
 )

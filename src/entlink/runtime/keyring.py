@@ -5,11 +5,12 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from entlink.model.config import Address, Application, LinkEnd, NodeConfig, StationConfig
+from entlink.model.names import ends_of, links_at
 from entlink.runtime import files
 from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import Network, ends_of, links_at
+from entlink.runtime.network import Network
 
 Locate = Callable[[Endpoint], Address]
 

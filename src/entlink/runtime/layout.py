@@ -44,8 +44,12 @@ class Layout:
     def truth_files(self) -> list[Path]:
         return sorted((self.directory / "truth").glob("*.jsonl"))
 
+    @property
+    def logs(self) -> Path:
+        return self.directory / "logs"
+
     def log(self, part: str) -> Path:
-        return self.directory / "logs" / f"{part}.jsonl"
+        return self.logs / f"{part}.jsonl"
 
     @property
     def run(self) -> Path:

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 
 from entlink.hub.shares import MAX_WORKERS
-from entlink.model.names import NAME_PATTERN, link_name
+from entlink.model.names import NAME_PATTERN, ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime import files
@@ -24,6 +24,7 @@ UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
 
 T = TypeVar("T")
+N = TypeVar("N", bound="Network")
 
 
 class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -80,6 +81,13 @@ class Network(_Settings, kw_only=True):
         raise NetworkError(f"the network has no node, link or station {target!r}")
 
 
+class Neighbourhood(Network, kw_only=True):
+    """Only one part's links and their ends."""
+
+    nodes_on_host: int
+    """All those that share the part's machine, whether neighbours or not."""
+
+
 class _Unparsed(_Settings, kw_only=True):
     nodes: dict[str, Raw]
     links: dict[str, Raw]
@@ -87,15 +95,6 @@ class _Unparsed(_Settings, kw_only=True):
 
 class _Located(Struct):
     host: str
-
-
-def ends_of(link: str) -> tuple[str, str]:
-    lead, _, follower = link.partition(":")
-    return lead, follower
-
-
-def links_at(node: str, links: Iterable[str]) -> list[str]:
-    return [link for link in links if node in link and node in ends_of(link)]
 
 
 def is_station(part: str) -> bool:
@@ -111,8 +110,8 @@ def load_network(layout: Layout) -> Network:
     return _checked(layout, files.read(layout.network_file, Network))
 
 
-def load_neighbourhood(layout: Layout, part: str) -> Network:
-    """Only one part's links and their ends. The other entries are skipped, not parsed."""
+def load_neighbourhood(layout: Layout, part: str) -> Neighbourhood:
+    """The other links are skipped, not parsed, and so is all but the host of the other nodes."""
     whole = files.read(layout.network_file, _Unparsed)
     if part not in whole.nodes and part not in whole.stations:
         raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
@@ -122,19 +121,19 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]
-    network = Network(
+    hosts = {
+        name: at.host for name, at in _parse(layout, whole.nodes, whole.nodes, _Located).items()
+    }
+    own_host = hosts.get(part) or whole.stations[part].host
+    network = Neighbourhood(
         policy=whole.policy,
         retention_s=whole.retention_s,
         stations=whole.stations,
         nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
         links=links,
+        nodes_on_host=sum(host == own_host for host in hosts.values()),
     )
     return _checked(layout, network)
-
-
-def count_nodes_on(layout: Layout, host: str) -> int:
-    nodes = files.read(layout.network_file, _Unparsed).nodes
-    return sum(entry.host == host for entry in _parse(layout, nodes, nodes, _Located).values())
 
 
 def _parse(
@@ -149,7 +148,7 @@ def _parse(
     return parsed
 
 
-def _checked(layout: Layout, network: Network) -> Network:
+def _checked(layout: Layout, network: N) -> N:
     try:
         check_network(network)
     except NetworkError as error:

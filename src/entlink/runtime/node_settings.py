@@ -10,7 +10,7 @@ from entlink.runtime.cpu_meter import usable_cpus
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.keyring import load_keyring, node_config
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import count_nodes_on, load_neighbourhood
+from entlink.runtime.network import load_neighbourhood
 from entlink.runtime.tls import server_context
 
 
@@ -47,5 +47,5 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
         listening_address(entry),
         server_context(keyring.identities[0]) if entry.tls else None,
         entry.workers or workers_for(len(config.links), cpus),
-        cpus / count_nodes_on(layout, entry.host),
+        cpus / network.nodes_on_host,
     )

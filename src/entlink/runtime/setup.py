@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import MappingProxyType
 
-from entlink.model.names import link_name
+from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.runtime import addresses
 from entlink.runtime.addresses import Endpoint
@@ -21,7 +21,6 @@ from entlink.runtime.network import (
     Network,
     NodeEntry,
     check_network,
-    ends_of,
     save_network,
 )
 from entlink.runtime.vault import issue_secrets, save_credentials, save_keyrings

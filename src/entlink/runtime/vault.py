@@ -8,11 +8,12 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from entlink.client.credential import Credential
+from entlink.model.names import ends_of
 from entlink.runtime import files
 from entlink.runtime.certificates import self_signed
 from entlink.runtime.keyring import Identity, Keyring, load_keyring, peer_key, station_key
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import Network, ends_of
+from entlink.runtime.network import Network
 
 SECRET_BYTES = 32
 

@@ -7,19 +7,19 @@ from msgspec import json
 
 from entlink.audit import records
 from entlink.audit.check import audit
-from entlink.audit.links import LinkPhysics
 from entlink.audit.records import HistoryRecord, TruthRecord
 from entlink.audit.report import Report
+from entlink.audit.script import links_of
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
 from entlink.hub.shares import MAX_WORKERS, workers_for
 from entlink.model.time import MS, SECOND
 from entlink.runtime.faults import Fault
 from entlink.runtime.keyring import as_written, node_config, station_configs
-from entlink.runtime.network import OPERATOR
+from entlink.runtime.network import OPERATOR, UNREADY_STATES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S, plan_network
 from entlink.runtime.vault import issue_secrets
-from entlink.scenario import Link
+from entlink.scenario import Link, Scenario
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cpus import Cpus
@@ -143,15 +143,9 @@ class Cluster:
     def audit(self) -> Report:
         """Check the promises against the records of a cluster that has finished."""
         self.close()
-        physics = {
-            name: LinkPhysics(
-                k.qubits, k.emitters, k.attempt_hz, k.success_prob, k.fidelity, k.decay_ms
-            )
-            for name, k in self.links.items()
-        }
         # Through JSON, so that the audit sees exactly what it would read from a file.
         history = json.decode(json.encode(self.history), type=list[HistoryRecord])
-        return audit(history, self.truth, physics)
+        return audit(history, self.truth, links_of(Scenario([*self.links.values()])))
 
     def _record(self, record: HistoryRecord) -> None:
         self.history.append(record)
@@ -210,6 +204,6 @@ class Cluster:
     def _not_serving(self) -> Iterator[str]:
         for name, process in self.nodes.items():
             for peer, state in process.node.link_states().items():
-                if state in ("down", "catching_up"):
+                if state in UNREADY_STATES:
                     yield f"{name}'s link to {peer}"
         yield from (name for name, a in self.applications.items() if not a.player.accepting)

@@ -13,11 +13,12 @@ from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
+from entlink.audit.records import HISTORY, TRUTH
 from entlink.bench.errors import BenchError
 from entlink.bench.recording import join
 from entlink.runtime import linux
 from entlink.scenario import Scenario
-from entlink.virtual.replay import HISTORY, TRUTH, Progress, replay
+from entlink.virtual.replay import Progress, replay
 from entlink.virtual.split import split
 from entlink.wire.client_messages import Report
 

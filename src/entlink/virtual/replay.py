@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from entlink.audit.records import HISTORY, TRUTH
 from entlink.model.time import SECOND
 from entlink.runtime import files
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS
@@ -16,7 +17,6 @@ from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Report
 
-HISTORY, TRUTH = "history.jsonl", "truth.jsonl"
 WARM_UP_NS = SECOND
 """Ample for any cluster to start serving, so that every replay's record starts at one time."""
 POLL_S = 0.1

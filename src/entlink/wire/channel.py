@@ -16,6 +16,7 @@ from entlink.wire.header import (
     CHANNEL_ID,
     GREETING_NUMBER,
     HEADER,
+    Mismatch,
     Rejected,
     channel_id,
     channel_prefix,
@@ -85,6 +86,7 @@ class Channel:
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
         self._current: Session | None = None
         self._sessions_begun = 0
+        self._has_complained = False
         self._greeting = True  # The handshake may have something to send.
 
         self.session = 0
@@ -100,8 +102,6 @@ class Channel:
         self.rtt_ns = 0
         self.rejected = 0
         """Datagrams that were garbled, forged or from another session."""
-        self.last_rejection = ""
-        """Why the last of them was rejected, for the operator."""
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
@@ -130,7 +130,7 @@ class Channel:
         try:
             prefix, number = HEADER.unpack_from(datagram)
             if prefix != self._prefix:
-                raise Rejected(f"it is for another channel or wire version (version {prefix[0]})")
+                raise Mismatch(f"a datagram is for another channel, or wire version {prefix[0]}")
             if number == GREETING_NUMBER:
                 self._greeted(datagram, now)
                 return []
@@ -146,7 +146,9 @@ class Channel:
             return messages
         except (Rejected, struct.error) as cause:
             self.rejected += 1
-            self.last_rejection = str(cause) if isinstance(cause, Rejected) else "it is too short"
+            if isinstance(cause, Mismatch) and not (self._current or self._has_complained):
+                self._has_complained = True
+                _log.info("%s: cannot begin a session, as %s", self.name, cause)
         except msgspec.DecodeError as cause:
             _log.error("%s: ending the session over an unreadable message: %s", self.name, cause)
             self.reset()
@@ -218,7 +220,7 @@ class Channel:
             self.probe()  # What was sent before the listener had the keys is lost.
 
     def _enter(self, session: Session | None) -> None:
-        self._current = session
+        self._current, self._has_complained = session, False
         self.session = self._sessions_begun if session else 0
         self.silent_since = session.silent_since if session else NEVER
         self.heard_at = session.heard_at if session else 0

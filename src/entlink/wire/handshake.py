@@ -23,7 +23,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from entlink.model.time import MS, NEVER
-from entlink.wire.header import GREETING_NUMBER, HEADER, Rejected, channel_prefix
+from entlink.wire.header import GREETING_NUMBER, HEADER, Mismatch, channel_prefix
 
 FIRST_RETRY_NS = 20 * MS
 MAX_RETRY_NS = 250 * MS
@@ -93,7 +93,7 @@ class Handshake:
                     greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
                     greeting = greeting._replace(clock_name=int.from_bytes(signed[end:]))
                     return self._greeted(greeting, secret, now)
-        raise Rejected("its greeting matches none of the secrets")
+        raise Mismatch("a greeting matches none of the secrets")
 
     def transmit(self, now: int) -> list[bytes]:
         raise NotImplementedError

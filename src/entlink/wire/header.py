@@ -23,6 +23,10 @@ class Rejected(Exception):
     """A datagram is not authentic, or not for the current session."""
 
 
+class Mismatch(Rejected):
+    """If it is not a forgery, the two ends are set up differently, and the operator should know."""
+
+
 def channel_prefix(name: str) -> bytes:
     return bytes([VERSION]) + sha256(name.encode()).digest()[:ID_BYTES]
 

@@ -21,6 +21,7 @@ from entlink.runtime import addresses, files
 from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NotReady
 from entlink.runtime.linux import now_ns
+from entlink.runtime.udp import bind
 from entlink.scenario import read_scenario
 from entlink.simulator.clock import Host
 
@@ -179,10 +180,7 @@ def _beaconing(
                         sock.sendto(reply, sender)
 
     with socket.socket(addresses.family_of(here), socket.SOCK_DGRAM) as sock:
-        try:
-            sock.bind(addresses.listening_address(Endpoint(here, plan.beacon_port)))
-        except OSError as error:
-            raise BenchError(f"cannot listen on {here}:{plan.beacon_port}: {error}") from error
+        bind(sock, addresses.listening_address(Endpoint(here, plan.beacon_port)))
         with Recorder(next_part(share.clocks), clock) as recorder:
             beacon = Beacon(here, plan.hosts, clock, manifest.beacon_key, recorder.write, start_ns)
             thread = threading.Thread(target=serve, daemon=True)
@@ -197,7 +195,7 @@ def _beaconing(
 def _pack_records(kit: Kit, share: Share, state: State) -> None:
     for part in kit.layout.truth_files():
         pack(part, share.truth, state.clock_name)
-    for part in kit.layout.log("any").parent.glob("*.jsonl"):
+    for part in kit.layout.logs.glob("*.jsonl"):
         if part.stat().st_size:
             pack(part, share.logs)
     for folder in (share.history, share.clocks):
