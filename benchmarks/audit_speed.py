@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from entlink.audit import records as r
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence.links import MS, SECOND
 from entlink.scenario import Link, Order, Scenario, write_scenario
 
 LINKS = 1200

@@ -7,8 +7,8 @@ import pytest
 from msgspec import structs
 
 from entlink.audit import records as r
-from entlink.audit.clocks import Clocks
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.links import MS, SECOND
 from tests.support.histories import KEY, LINK
 
 BORN = SECOND + 40 * MS

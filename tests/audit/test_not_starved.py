@@ -8,8 +8,8 @@ import pytest
 from msgspec import structs
 
 from entlink.audit import records as r
-from entlink.audit.chances import tail
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.promises.chances import tail
 from tests.support.histories import KEY, LINK, SENSING
 
 

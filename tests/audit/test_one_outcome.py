@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from entlink.audit import records as r
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence.links import MS, SECOND
 from tests.support.histories import END, KEY, SENSING
 
 DEADLINE = SECOND + 200 * MS

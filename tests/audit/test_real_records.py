@@ -8,7 +8,7 @@ from msgspec import ValidationError, json, structs
 
 from entlink.audit import records as r
 from entlink.audit.check import audit
-from entlink.audit.links import MS, SECOND, LinkPhysics
+from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.audit.report import RecordError
 from entlink.model.orders import Terms
 from entlink.scenario import Link

@@ -8,12 +8,12 @@ import sys
 import msgspec
 import pytest
 
-from entlink.audit import files
 from entlink.audit import records as r
 from entlink.audit.check import audit_folder
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence import files
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.evidence.spells import Spells
 from entlink.audit.report import Kind, RecordError
-from entlink.audit.spells import Spells
 from entlink.scenario import Link, Order, Scenario, write_scenario
 from tests.support.histories import PREFIX
 

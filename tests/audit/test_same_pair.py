@@ -4,8 +4,8 @@ import pytest
 from msgspec import structs
 
 from entlink.audit import records as r
-from entlink.audit.links import MS, SECOND
-from entlink.audit.truth import pair_id
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.evidence.truth import pair_id
 from tests.support.histories import END, KEY, LINK, NEXT_PREFIX, PREFIX, SENSING
 
 

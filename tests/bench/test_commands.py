@@ -12,13 +12,14 @@ import pytest
 
 from entlink.audit import records
 from entlink.audit.check import audit_folder
-from entlink.bench.demo import tell
 from entlink.bench.multihost.kit import Kit
 from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import read_part
-from entlink.bench.stage import Settings, Usage
-from entlink.bench.summary import summary
+from entlink.bench.report.demo import tell
+from entlink.bench.report.summary import summary
+from entlink.bench.settings import Settings
+from entlink.bench.usage import Usage
 from entlink.cli import main
 from entlink.runtime.network import load_network
 from entlink.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario

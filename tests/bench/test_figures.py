@@ -2,11 +2,11 @@ import pytest
 
 from entlink.bench.footprint import Footprint
 from entlink.bench.pool import deal
-from entlink.bench.recovery import recoveries
-from entlink.bench.results import Result
-from entlink.bench.shares import capacity, count_shares
-from entlink.bench.stage import Sample, Usage
-from entlink.bench.timeline import timeline
+from entlink.bench.report.recovery import recoveries
+from entlink.bench.report.results import Result
+from entlink.bench.report.shares import capacity, count_shares
+from entlink.bench.report.timeline import timeline
+from entlink.bench.usage import Sample, Usage
 from entlink.scenario import Fault, Order, Scenario
 from entlink.scenario.blocks import make_link
 from entlink.scenario.builtin import build

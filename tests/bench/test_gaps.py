@@ -3,7 +3,7 @@
 from entlink.audit.records import VERSION, ClockSample, Fault, Header
 from entlink.bench.multihost.gaps import Probes
 from entlink.bench.multihost.kit import Plan
-from entlink.bench.stage import Settings
+from entlink.bench.settings import Settings
 from entlink.model.time import MS
 from entlink.scenario import Link, Scenario
 

@@ -9,23 +9,23 @@ from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
-from entlink.audit.agreement import check_agreement
-from entlink.audit.chances import check_chances
-from entlink.audit.clocks import Clocks
-from entlink.audit.disruptions import Disruptions
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.disruptions import Disruptions
+from entlink.audit.evidence.files import read_history, read_truth
+from entlink.audit.evidence.history import History
+from entlink.audit.evidence.links import LinkPhysics
+from entlink.audit.evidence.stories import Story
+from entlink.audit.evidence.truth import Truth
 from entlink.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
-from entlink.audit.files import read_history, read_truth
-from entlink.audit.history import History
-from entlink.audit.links import LinkPhysics
-from entlink.audit.outcomes import check_outcome, check_unsubmitted
-from entlink.audit.pairs import PairChecker, check_minimum_fidelity
-from entlink.audit.progress import ProgressChecker
+from entlink.audit.promises.agreement import check_agreement
+from entlink.audit.promises.chances import check_chances
+from entlink.audit.promises.outcomes import check_outcome, check_unsubmitted
+from entlink.audit.promises.pairs import PairChecker, check_minimum_fidelity
+from entlink.audit.promises.progress import ProgressChecker
 from entlink.audit.records import HISTORY, TRUTH, Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
 from entlink.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
 from entlink.audit.shards import Shard, merge, split
-from entlink.audit.stories import Story
-from entlink.audit.truth import Truth
 from entlink.scenario import Scenario, read_scenario
 
 HISTORY_BYTES_PER_JOB = 50_000_000
@@ -49,7 +49,7 @@ def audit(
     nature = Truth(links, clocks, findings)
     nature.read(truth)
     pairs = PairChecker(nature, clocks, findings)
-    seen = History(pairs, clocks, findings)
+    seen = History(pairs.add, clocks, findings)
     seen.read(history)
     clocks.relate_to(seen.reference)
     pairs.finish()

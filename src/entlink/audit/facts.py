@@ -6,13 +6,13 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
-from entlink.audit.clocks import Clocks
-from entlink.audit.history import History
-from entlink.audit.progress import stored_order_spells
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.history import History
+from entlink.audit.evidence.stories import Story
+from entlink.audit.evidence.truth import LinkTruth
+from entlink.audit.promises.progress import stored_order_spells
 from entlink.audit.records import Fault
 from entlink.audit.report import OrderFacts
-from entlink.audit.stories import Story
-from entlink.audit.truth import LinkTruth
 
 
 def order_facts(story: Story, clocks: Clocks) -> OrderFacts:

@@ -220,6 +220,7 @@ class LookedUp(_AboutOrder):
     reason: str | None = None
 
 
+Batch = Stored | Measured | Lost
 OrderRecord = (
     Submitted | Refused | Acknowledged | Incoming | Stored | Measured | Lost | Void | Released
     | Cursor | Resumed | Cancelled | Outcome | LookedUp

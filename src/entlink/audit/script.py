@@ -1,7 +1,7 @@
 """What the audit takes from a scenario: the hardware, the faults and the orders to expect."""
 
-from entlink.audit.clocks import FOREVER
-from entlink.audit.links import SECOND, LinkPhysics, link_between
+from entlink.audit.evidence.clocks import FOREVER
+from entlink.audit.evidence.links import SECOND, LinkPhysics, link_between
 from entlink.audit.records import Fault
 from entlink.audit.report import Doubt, OrderFacts, RecordError, Report
 from entlink.scenario import Order, Scenario

@@ -10,8 +10,8 @@ import msgspec
 from msgspec import Struct, structs
 
 from entlink.audit import records
-from entlink.audit.files import whole_line_chunks
-from entlink.audit.links import link_between
+from entlink.audit.evidence.files import whole_line_chunks
+from entlink.audit.evidence.links import link_between
 from entlink.audit.records import HistoryRecord, TruthRecord
 from entlink.audit.report import Report
 

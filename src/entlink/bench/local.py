@@ -7,7 +7,9 @@ from tempfile import TemporaryDirectory
 from entlink.audit.records import RunEnded, RunStarted
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import Recorder, join, next_part, parts_in
-from entlink.bench.stage import Say, Settings, Usage, create_network_for, open_stage
+from entlink.bench.settings import Settings, create_network_for
+from entlink.bench.stage import Say, open_stage
+from entlink.bench.usage import Usage
 from entlink.model.time import MS
 from entlink.runtime.linux import now_ns
 from entlink.scenario import Scenario

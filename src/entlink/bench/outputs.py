@@ -11,10 +11,11 @@ from entlink.audit.check import audit_folder
 from entlink.audit.records import HISTORY, TRUTH
 from entlink.audit.report import RecordError, Report
 from entlink.bench.errors import BenchError
-from entlink.bench.figures import Figures, compute_figures
-from entlink.bench.page import page
-from entlink.bench.results import collect_results, write_results
-from entlink.bench.stage import Settings, Usage
+from entlink.bench.report.figures import Figures, compute_figures
+from entlink.bench.report.page import page
+from entlink.bench.report.results import collect_results, write_results
+from entlink.bench.settings import Settings
+from entlink.bench.usage import Usage
 from entlink.scenario import Scenario, write_scenario
 
 

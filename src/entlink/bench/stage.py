@@ -3,92 +3,35 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from msgspec import Struct
-
 from entlink.bench.ending import SETTLE_S
 from entlink.bench.errors import BenchError
-from entlink.bench.footprint import SAMPLE_EVERY_S, Footprint, measure_footprint
-from entlink.bench.generator import Progress
+from entlink.bench.footprint import SAMPLE_EVERY_S, measure_footprint
 from entlink.bench.injector import Injector
-from entlink.bench.leftovers import Leftovers, inspect_nodes
-from entlink.bench.outages import STATION_OUTAGES, process_steps
+from entlink.bench.leftovers import inspect_nodes
+from entlink.bench.outages import process_steps
 from entlink.bench.pool import Pool, deal
 from entlink.bench.recording import Recorder, next_part
+from entlink.bench.settings import Settings
+from entlink.bench.usage import SHORTEST_WINDOW_S, Sample, Usage
 from entlink.model.time import SECOND
 from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.faults import EVERYTHING
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.network import is_station, load_network
-from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.scenario import Scenario
 
 POLL_S = 0.1
 PROGRESS_EVERY_S = 5
 HEAL_TIMEOUT_S = 5
-SHORTEST_WINDOW_S = 1.0
-"""CPU is measured up to the last order, but for no less than this."""
 
 Say = Callable[[str], object]
-
-
-class Settings(Struct, frozen=True):
-    seed: int
-    drain_s: float
-    policy: str
-    generators: int | None = None
-    """Processes on each machine; by default, enough for the load."""
-    retention_s: float = DEFAULT_RETENTION_S
-
-
-class Sample(Struct, frozen=True):
-    cores: float
-    """Since the sample before."""
-    footprint: Footprint
-
-
-class Usage(Struct):
-    """What one machine measured itself. Cores and memory are up to the last order."""
-
-    startup_s: float | None = None
-    node_cores: float = 0.0
-    station_cores: float = 0.0
-    generator_cores: float = 0.0
-    memory_mb: float = 0.0
-    processes: int = 0
-    samples: dict[int, Sample] = {}
-    """By the minute at whose end each was taken."""
-    generators: list[Progress] = []
-    crashes: list[str] = []
-    leftovers: Leftovers = Leftovers()
-    ended_ns: int = 0
-
-
-def create_network_for(
-    scenario: Scenario,
-    directory: Path,
-    settings: Settings,
-    hosts: Iterable[str] = (),
-    base_port: int | None = None,
-) -> Layout:
-    named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
-    return create_network(
-        directory,
-        {(link.a, link.b): link.calibration for link in scenario.links},
-        scenario.applications,
-        hosts=list(hosts),
-        base_port=base_port,
-        own_station=[target for target in named if target != EVERYTHING],
-        policy=settings.policy,
-        retention_s=settings.retention_s,
-    )
 
 
 @contextmanager

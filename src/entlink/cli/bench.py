@@ -13,12 +13,14 @@ from pathlib import Path
 
 from entlink.bench.ending import DEFAULT_DRAIN_S
 from entlink.bench.errors import BenchError
-from entlink.bench.figures import Figures
 from entlink.bench.leftovers import count_leftovers
 from entlink.bench.local import replay
 from entlink.bench.outputs import Outputs
-from entlink.bench.stage import PROGRESS_EVERY_S, Settings, Usage
-from entlink.bench.summary import summary
+from entlink.bench.report.figures import Figures
+from entlink.bench.report.summary import summary
+from entlink.bench.settings import Settings
+from entlink.bench.stage import PROGRESS_EVERY_S
+from entlink.bench.usage import Usage
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.planner.policies import NAMES as POLICIES

@@ -4,12 +4,12 @@ import argparse
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from entlink.bench.demo import tell
 from entlink.bench.ending import DEFAULT_DRAIN_S
 from entlink.bench.local import replay
 from entlink.bench.outputs import Outputs
-from entlink.bench.stage import Settings
-from entlink.bench.summary import summary
+from entlink.bench.report.demo import tell
+from entlink.bench.report.summary import summary
+from entlink.bench.settings import Settings
 from entlink.cli.bench import expected_failures, say
 from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario.builtin import LOSS, build

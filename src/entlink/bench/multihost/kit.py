@@ -7,7 +7,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from entlink.bench.errors import BenchError
-from entlink.bench.stage import Settings, create_network_for
+from entlink.bench.settings import Settings, create_network_for
 from entlink.runtime import files
 from entlink.runtime.export import export_host
 from entlink.runtime.layout import Layout

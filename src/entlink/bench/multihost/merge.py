@@ -13,7 +13,8 @@ from entlink.bench.multihost.kit import Plan
 from entlink.bench.multihost.share import Share, State
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import join, parts_in, read_part
-from entlink.bench.stage import Say, Usage
+from entlink.bench.stage import Say
+from entlink.bench.usage import Usage
 from entlink.model.time import SECOND
 from entlink.runtime import files
 from entlink.scenario import Scenario

@@ -15,7 +15,8 @@ from entlink.bench.errors import BenchError
 from entlink.bench.multihost.beacon import Beacon
 from entlink.bench.multihost.kit import Kit, Manifest, Plan
 from entlink.bench.recording import Recorder, next_part, pack
-from entlink.bench.stage import POLL_S, Say, Stage, Usage, open_stage
+from entlink.bench.stage import POLL_S, Say, Stage, open_stage
+from entlink.bench.usage import Usage
 from entlink.model.time import SECOND
 from entlink.runtime import addresses, files
 from entlink.runtime.addresses import Endpoint

@@ -3,10 +3,10 @@
 from collections.abc import Sequence
 from itertools import pairwise
 
-from entlink.audit.disruptions import Disruptions, applications
-from entlink.audit.links import MS
+from entlink.audit.evidence.disruptions import Disruptions, applications
+from entlink.audit.evidence.links import MS
+from entlink.audit.evidence.stories import Story
 from entlink.audit.report import Findings, Kind
-from entlink.audit.stories import Story
 
 SIGNIFICANCE = 1e-6
 BRIEF_SHARE = 0.02

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from entlink.bench.results import Result
+from entlink.bench.report.results import Result
 from entlink.scenario import Scenario
 from entlink.scenario.capacity import physical_limit
 

@@ -4,14 +4,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 
-from entlink.audit.clocks import FOREVER, Clocks
-from entlink.audit.history import Application, History
-from entlink.audit.links import SECOND, link_between
+from entlink.audit.evidence.clocks import FOREVER, Clocks
+from entlink.audit.evidence.history import Application, History
+from entlink.audit.evidence.links import SECOND, link_between
+from entlink.audit.evidence.spells import Interval, Spells
+from entlink.audit.evidence.stories import End, Story
+from entlink.audit.evidence.truth import Truth
 from entlink.audit.records import Fault
 from entlink.audit.report import RecordError
-from entlink.audit.spells import Interval, Spells
-from entlink.audit.stories import End, Story
-from entlink.audit.truth import Truth
 
 TOLERATED_LOSS = 0.01
 RECOVERY_NS = 2 * SECOND

@@ -9,12 +9,13 @@ from msgspec import Struct
 from entlink.audit.report import Report
 from entlink.bench.generator import LATENESS_STEP_NS
 from entlink.bench.leftovers import Leftovers, add_leftovers
-from entlink.bench.recovery import Recovery, recoveries
-from entlink.bench.results import Result
-from entlink.bench.shares import Capacity, Shares, capacity, count_shares
-from entlink.bench.spread import Spread, spread, spread_of
-from entlink.bench.stage import SHORTEST_WINDOW_S, Settings, Usage
-from entlink.bench.timeline import Minute, timeline
+from entlink.bench.report.recovery import Recovery, recoveries
+from entlink.bench.report.results import Result
+from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares
+from entlink.bench.report.spread import Spread, spread, spread_of
+from entlink.bench.report.timeline import Minute, timeline
+from entlink.bench.settings import Settings
+from entlink.bench.usage import SHORTEST_WINDOW_S, Usage
 from entlink.model.time import MS, SECOND
 from entlink.scenario import Scenario
 

@@ -8,10 +8,10 @@ from string import Template
 
 import numpy as np
 
-from entlink.bench.figures import Figures
-from entlink.bench.plots import BLUE, GREEN, GREY, ORANGE, RED, Axis, Series, plot
-from entlink.bench.results import Result
-from entlink.bench.summary import KIND_COLUMNS, headlines, kind_rows, verdict
+from entlink.bench.report.figures import Figures
+from entlink.bench.report.plots import BLUE, GREEN, GREY, ORANGE, RED, Axis, Series, plot
+from entlink.bench.report.results import Result
+from entlink.bench.report.summary import KIND_COLUMNS, headlines, kind_rows, verdict
 
 TIME_BINS = 60
 CHANCE_BINS = 8

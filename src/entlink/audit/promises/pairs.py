@@ -2,17 +2,15 @@
 
 from operator import itemgetter, lt
 
-from entlink.audit.clocks import Clocks
-from entlink.audit.links import MIXED
-from entlink.audit.records import Lost, Measured, Stored
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.links import MIXED
+from entlink.audit.evidence.stories import End, Story
+from entlink.audit.evidence.truth import BOTH_HALVES, MEASURED, SEQ_BITS, STORED, Epoch, Truth
+from entlink.audit.records import Batch, Lost, Measured, Stored
 from entlink.audit.report import Doubt, Findings, Kind, RecordError
-from entlink.audit.stories import End, Story
-from entlink.audit.truth import BOTH_HALVES, MEASURED, SEQ_BITS, STORED, Epoch, Truth
 
 ROUNDING = 1e-9
 """Two correct ways to compute one fidelity can differ by this much."""
-
-Batch = Stored | Measured | Lost
 
 
 class PairChecker:

@@ -3,11 +3,11 @@
 from array import array
 from collections.abc import Iterable, Mapping
 
-from entlink.audit.clocks import FOREVER, Clocks
-from entlink.audit.links import LinkPhysics
+from entlink.audit.evidence.clocks import FOREVER, Clocks
+from entlink.audit.evidence.links import LinkPhysics
+from entlink.audit.evidence.spells import Interval
 from entlink.audit.records import Born, Down, HalvesEnded, Header, MeasuredBatch, TruthRecord
 from entlink.audit.report import Findings, Kind, RecordError
-from entlink.audit.spells import Interval
 
 UNKNOWN, STORED, MEASURED = 0, 1, 2
 BOTH_HALVES = 0b11

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
-from entlink.bench.results import Result
+from entlink.bench.report.results import Result
 from entlink.model.orders import Reason
 from entlink.scenario import Fault, Link, Scenario
 

@@ -2,10 +2,10 @@
 
 from itertools import pairwise
 
-from entlink.audit.disruptions import Disruptions, applications
-from entlink.audit.links import MS, SECOND
+from entlink.audit.evidence.disruptions import Disruptions, applications
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.evidence.stories import Story, Told
 from entlink.audit.report import Doubt, Findings, Kind
-from entlink.audit.stories import Story, Told
 
 THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""

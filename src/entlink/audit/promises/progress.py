@@ -4,12 +4,12 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import pairwise
 
-from entlink.audit.clocks import Clocks
-from entlink.audit.disruptions import Disruptions
-from entlink.audit.links import MS, SECOND, LinkPhysics
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.disruptions import Disruptions
+from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
+from entlink.audit.evidence.spells import Interval, Spells
+from entlink.audit.evidence.stories import Story
 from entlink.audit.report import Findings, Kind
-from entlink.audit.spells import Interval, Spells
-from entlink.audit.stories import Story
 
 BATCH_GAP_NS = 6 * SECOND
 """Measured pairs come in batches, which may be 5 s apart, and then take time to commit."""

@@ -4,8 +4,8 @@ from array import array
 
 from msgspec import Struct, field
 
+from entlink.audit.evidence.truth import LinkTruth
 from entlink.audit.records import Asked, Offer
-from entlink.audit.truth import LinkTruth
 
 
 class Told(Struct, gc=False):

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from entlink.bench.footprint import SAMPLE_EVERY_S, Footprint, add_footprints
-from entlink.bench.results import Result
-from entlink.bench.spread import Spread, spread
-from entlink.bench.stage import Usage
+from entlink.bench.report.results import Result
+from entlink.bench.report.spread import Spread, spread
+from entlink.bench.usage import Usage
 
 
 class Minute(Struct, frozen=True):

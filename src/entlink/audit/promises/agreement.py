@@ -1,9 +1,9 @@
 """Promise 1: the two ends of an order report the same pairs."""
 
-from entlink.audit.disruptions import Disruptions
+from entlink.audit.evidence.disruptions import Disruptions
+from entlink.audit.evidence.stories import End, Story
+from entlink.audit.evidence.truth import MEASURED, STORED, pair_id
 from entlink.audit.report import Doubt, Findings, Kind
-from entlink.audit.stories import End, Story
-from entlink.audit.truth import MEASURED, STORED, pair_id
 
 
 def check_agreement(story: Story, disruptions: Disruptions, findings: Findings) -> None:

@@ -5,23 +5,25 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from entlink.audit import records
-from entlink.audit.clocks import Clocks
-from entlink.audit.links import MS, link_between
-from entlink.audit.pairs import Batch, PairChecker
+from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.links import MS, link_between
+from entlink.audit.evidence.spells import Interval
+from entlink.audit.evidence.stories import End, Lookup, Story, Told
+from entlink.audit.evidence.truth import SEQ_BITS
 from entlink.audit.report import Findings, Kind, RecordError
-from entlink.audit.spells import Interval
-from entlink.audit.stories import End, Lookup, Story, Told
-from entlink.audit.truth import SEQ_BITS
 
 Application = tuple[str, str]
 """Its node and its name."""
 WHOLE_PROCESS = "*"
 
+OnBatch = Callable[[Story, End, records.Batch, int], None]
+"""Is shown each batch of pairs as it is read, with the origin of its clock."""
+
 
 class History:
     """All times are stamps."""
 
-    def __init__(self, pairs: PairChecker, clocks: Clocks, findings: Findings) -> None:
+    def __init__(self, on_batch: OnBatch, clocks: Clocks, findings: Findings) -> None:
         self.stories: dict[str, Story] = {}
         self.faults: list[tuple[int, records.Fault]] = []
         """Each with the origin of its clock."""
@@ -32,7 +34,7 @@ class History:
         self.started: int | None = None
         self.ended: int | None = None
         self.reference = 0
-        self._pairs = pairs
+        self._on_batch = on_batch
         self._clocks = clocks
         self._findings = findings
         self._origin = 0
@@ -146,9 +148,9 @@ class History:
     def _incoming(self, record: records.Incoming) -> None:
         self._end(record)[1].incoming = self._terms.setdefault(record.terms, record.terms)
 
-    def _batch(self, record: Batch) -> None:
+    def _batch(self, record: records.Batch) -> None:
         story, end = self._end(record)
-        self._pairs.add(story, end, record, self._origin)
+        self._on_batch(story, end, record, self._origin)
 
     def _void(self, record: records.Void) -> None:
         _, end = self._end(record)

@@ -1,8 +1,8 @@
 """The figures in words, for the terminal and for the top of the HTML report."""
 
-from entlink.bench.figures import Figures
-from entlink.bench.shares import Shares
-from entlink.bench.spread import Spread
+from entlink.bench.report.figures import Figures
+from entlink.bench.report.shares import Shares
+from entlink.bench.report.spread import Spread
 
 MAX_LISTED = 10
 KIND_COLUMNS = (

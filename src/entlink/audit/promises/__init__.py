@@ -1,0 +1,1 @@
+"""The checks, a module or two for each promise."""

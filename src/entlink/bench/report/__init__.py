@@ -1,0 +1,1 @@
+"""What is made from an audited replay: results, figures, a summary and a page."""
