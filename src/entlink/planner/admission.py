@@ -39,8 +39,6 @@ TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 REGULAR = 0.06
 """A flow that is owed this much of the link comes often enough to be worth more room."""
-PRESSING = 2.2
-"""Stored orders that ask for this much of the link keep its queue as full as it is let be."""
 MAX_PROBES = 3
 RESERVE_SLACK = 1.25
 
@@ -291,15 +289,13 @@ class Admission:
         queue = self._state.queue.copy()
         queue.insert(placement.position, entry)
         placer = Placer(self._forecast, queue)
-        pressing = self._booked + self._state.warmth.demand.value(self._now) > PRESSING
         for probe in self._probes(flows):
             terms = probe.job.terms
             best = _chance(self._forecast, probe, self._forecast.alone(probe))
             if best < terms.confidence:
                 continue  # no room would help it
             # Those in front of it may be unlucky before it comes, so a regular flow gets more.
-            extra = (best - terms.confidence) / 2 if pressing and terms in regular else 0.0
-            least = terms.confidence + extra
+            least = terms.confidence + (best - terms.confidence) / 2 * (terms in regular)
             if _chance(self._forecast, probe, placer.place(probe, 1 - least).outlook) < least:
                 return True
         return False
