@@ -150,3 +150,22 @@ collides with the flow's own earlier order.
 A starved order's pair shared the first rank by its ordinary weight, which can be 4 against 65,536. So
 it waited for as long as an urgent measured order went before a stored one, 10 s in the regression
 test. It now has full weight for that one pair.
+
+## What protection costs
+
+`overload` has two like applications on a link. With unlike ones the link gives less, because a flood may not
+fill the queue: 0.85 of capacity at 1.5× when one asks for ten times what the other does, against 0.93. The contract
+rules out letting the modest order push an admitted one aside. So I varied the chance that the probe must keep
+(link model, 2 ms hand-overs, 300 s):
+
+| The probe keeps | Capacity at 1.5× | Modest orders | Capacity at 3× | Modest orders |
+|---|---|---|---|---|
+| **Its confidence and a margin** | 0.849 | 96% | 0.956 | 94% |
+| 0.95 | 0.860 | 96% | 0.959 | 93% |
+| 0.88 | 0.886 | 90% | 0.963 | 82% |
+| 0.75 | 0.911 | 78% | 0.967 | 64% |
+| Nothing | 0.930 | 65% | 0.969 | 40% |
+
+The second row looked free at 1.5×, so I dropped the margin below 2.2× (f55ec00). Over eight seeds it gained 0.006 to
+0.010 of capacity, and the modest flows lost 0.5 to 1.8 points, to under 90% in a crowd of six. It only moves along the
+curve, and their share is a promise, so the margin stays.

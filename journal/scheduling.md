@@ -141,3 +141,37 @@ Cold code costs about 0.11 µs for each distinct instruction. An unopposed order
 (2,790 instructions to 2,170), an empty link its dispatcher (660 to 190), and a link with no measured
 order its pacing (1,000 to 770). Refusals are 3% of the metro's answers and eight times as dear, so they
 set its p99: fewer trial offers took the median refusal from 620 µs to 470.
+
+## What any admission rule could give
+
+With 2 ms hand-overs in the link model (four seeds of 200 s), I lowered every order's confidence to see what is
+there to be had, and then tried *provisional seats* (4f23257). An order that just misses its confidence takes its
+place in the queue unanswered. It is acknowledged once its chance passes 0.97 or 0.98, and refused if that falls.
+
+| Rule | Goodput | Kept | Answers delayed |
+|---|---|---|---|
+| **Admit at 0.95** | 0.933 | 98.9% | |
+| at 0.93 | 0.935 | 98.4% | |
+| at 0.8 | 0.948 | 95.3% | |
+| at 0.6 | 0.952 | 89.3% | |
+| Admit nearly everything | 0.951 | 67.9% | |
+| Seats from 0.8, for up to 50 ms | 0.933 | 98.8% | 25% |
+| for up to 100 ms | 0.938 | 98.7% | 26% |
+| for the whole deadline | 0.945 | 98.8% | 28% |
+| Seats from 0.6, for the whole deadline | 0.947 | 99.2% | 42% |
+
+I had expected admitting everything to give 0.965, and seats to get most of that. At these delays even a link
+that refuses nothing only just reaches the target. A chance settles when the order's own set is nearly made, so a
+seat helps only if its answer may come as late as a failure would. That renames failures, so I rejected it.
+
+## Other hardware and traffic
+
+240 random links, each with one random shape, from 0.8× to 8× load and 1 to 19 applications, against `admit-all`,
+which keeps no promise and so shows what the photons allow. In nine of ten we fulfilled at least 99% as many
+orders, and in half at least 12% more. The ten worst, under 93%, were of three kinds:
+
+| Kind | Links | Cause |
+|---|---|---|
+| Pairs that live 5 to 9 ms | 4 | A 2 ms hand-over takes much of the life. On two of them no order reached its confidence. |
+| Deadlines of only 4 to 6 sets, where a set's time varies widely | 2 | The queue must stay short for a chance of 0.95. |
+| The same, with several applications | 4 | Room is also left for the smaller ones ([fairness.md](fairness.md#what-protection-costs)). |
