@@ -141,6 +141,7 @@ def test_a_rejected_session_closes_and_fails_its_orders(answer):
         ({"id": "a/b"}, "id"),
         ({"bases": ()}, "bases"),
         ({"bases": (Basis(weight=0),)}, "weight"),
+        ({"bases": (Basis(weight=1e308),) * 2}, "weight"),
         ({"bases": (object(),)}, "object"),
     ],
 )

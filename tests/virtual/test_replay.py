@@ -48,6 +48,13 @@ def test_every_action_is_injected_and_survived(action, tmp_path):
     assert [end.held_qubits for report in reports for end in report.links] == [0] * 4
 
 
+def test_a_node_that_is_still_stuck_at_the_end_does_not_cost_the_whole_replay(tmp_path):
+    played = scenario(Fault(0.5, "disk_slow", "c", 3600, 3_600_000))
+    reports = replay(played, tmp_path, seed=1, drain_s=1)
+    assert [report.node for report in reports] == ["a", "b"]
+    assert audit_folder(tmp_path, played).violations == []
+
+
 def test_the_same_seed_gives_the_same_bytes_in_any_process(tmp_path):
     actions = ("kill", "loss", "reorder", "wipe", "kill_station", "kill_app")
     faults = [fault(action, 0.25 * number) for number, action in enumerate(actions)]

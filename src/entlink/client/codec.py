@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from entlink.client.errors import InvalidRequest, ProtocolError
+from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
@@ -33,8 +34,8 @@ def check(request: wire.Request) -> None:
         raise InvalidRequest(str(error).replace("$.", "")) from None
     if len(line) + 32 > wire.MAX_REQUEST_BYTES:  # `now` may be longer when it is repeated
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
-    if isinstance(request, _WITH_BASES) and any(b.weight <= 0 for b in request.bases):
-        raise InvalidRequest("the weight of a basis must be above 0")
+    if isinstance(request, _WITH_BASES) and not can_be_drawn(request.bases):
+        raise InvalidRequest("each basis needs a positive, finite weight")
     for sender in request.senders if isinstance(request, wire.Accept) else ():
         if sender.count("/") > 1 or not ("/" in sender or "*" in sender):
             raise InvalidRequest(

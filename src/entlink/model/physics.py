@@ -1,6 +1,7 @@
 """What the service knows about its hardware."""
 
 import math
+from collections.abc import Sequence
 from enum import IntEnum
 
 from msgspec import Struct
@@ -29,6 +30,11 @@ class Basis(Struct, frozen=True, forbid_unknown_fields=True):
 Z = Basis()
 X = Basis(math.pi / 2)
 Y = Basis(math.pi / 2, math.pi / 2)
+
+
+def can_be_drawn(bases: Sequence[Basis]) -> bool:
+    weights = [basis.weight for basis in bases]
+    return all(weight > 0 for weight in weights) and math.isfinite(sum(weights))
 
 
 def werner_fidelity(fresh: float, decay_ms: float, age_ns: float) -> float:

@@ -2,7 +2,7 @@
 
 import gc
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -53,7 +53,7 @@ def replay(
         if only:
             cluster.loop.run_until(cluster.start_ns + round(end_s * SECOND))
         cluster.finish()
-    reports = [cluster.inspect(name) for name, node in cluster.nodes.items() if node.running]
+    reports = list(_last_reports(cluster))
     cluster.close()
     _write(out / HISTORY, cluster.history)
     _write(out / TRUTH, cluster.truth)
@@ -101,6 +101,13 @@ def _submit(application: ApplicationProcess, row: int, order: Order) -> None:
 
 def _any_open(cluster: Cluster) -> bool:
     return any(application.player.open_orders for application in cluster.applications.values())
+
+
+def _last_reports(cluster: Cluster) -> Iterator[Report]:
+    for name, node in cluster.nodes.items():
+        if node.running:
+            with suppress(TimeoutError):  # it is stuck on its disk, and counts as silent
+                yield cluster.inspect(name)
 
 
 def _write(path: Path, records: Iterable[object]) -> None:

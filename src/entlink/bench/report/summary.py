@@ -24,7 +24,7 @@ def summary(figures: Figures) -> str:
 
 def verdict(figures: Figures) -> str:
     if figures.violations:
-        return f"The audit FAILED with {figures.violations:,} violations."
+        return f"The audit FAILED. Violations: {figures.violations:,}"
     return f"The audit found no broken promise in {figures.orders.orders:,} orders."
 
 

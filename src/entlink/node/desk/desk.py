@@ -1,11 +1,10 @@
 """Checks each request of a client, and takes it to the link that it concerns."""
 
-import math
 from collections.abc import Iterable
 
 from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of
 from entlink.model.orders import Reason
-from entlink.model.physics import Basis
+from entlink.model.physics import Basis, can_be_drawn
 from entlink.node.desk import reports
 from entlink.node.desk.console import Console
 from entlink.node.desk.look_up import look_up
@@ -211,7 +210,7 @@ def _by_link(pairs: Iterable[str]) -> dict[str, list[str]]:
 
 def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | None) -> bool:
     """Whether they are valid. If not, the client is told; with no `ref` to answer, by closing."""
-    if all(basis.weight > 0 for basis in bases) and math.isfinite(sum(b.weight for b in bases)):
+    if can_be_drawn(bases):
         return True
     error = client.Error("invalid", "each basis needs a positive, finite weight", ref)
     if ref is None:
