@@ -23,7 +23,8 @@ from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
-from entlink.runtime.network import is_station, load_network
+from entlink.runtime.network import is_station
+from entlink.runtime.network_file import load_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.scenario import Scenario
 

@@ -16,7 +16,8 @@ from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime import addresses, files, setup
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import Network, load_network
+from entlink.runtime.network import Network
+from entlink.runtime.network_file import load_network
 from entlink.scenario import ScenarioError, read_links
 
 DEFAULT_APP = "app"

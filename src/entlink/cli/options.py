@@ -32,7 +32,8 @@ def credential_of(args: argparse.Namespace, node: str, app: str) -> Path:
     """A folder may hold credentials alone, so the network file only explains a missing one."""
     path = Layout(args.dir).credential(node, app)
     if not path.exists():
-        from entlink.runtime.network import load_network  # slow to import, so only on this path
+        # Imported here, as it would slow every `entlink order`.
+        from entlink.runtime.network_file import load_network
 
         if app not in load_network(layout_of(args)).node(node).applications:
             raise CommandError(f"{node} has no application {app!r}: see `entlink app add --help`")

@@ -11,7 +11,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.runtime import control, locks
 from entlink.runtime.keyring import load_keyring, node_config, station_configs
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 
 MAX_NAMED = 8
 

@@ -9,7 +9,8 @@ import argparse
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.runtime.control import PartOptions
-from entlink.runtime.network import is_station, load_network
+from entlink.runtime.network import is_station
+from entlink.runtime.network_file import load_network
 from entlink.runtime.part import run_part
 
 

@@ -20,7 +20,7 @@ from entlink.model.names import link_name
 from entlink.runtime import locks
 from entlink.runtime.errors import NotReady
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 from entlink.runtime.supervisor import Supervisor
 
 PATIENCE_S = 15

@@ -12,7 +12,7 @@ from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask_each
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 from entlink.wire.client_messages import Status
 
 Outcome = Literal["fulfilled", "failed", "refused", "unconfirmed", "running", "unknown"]

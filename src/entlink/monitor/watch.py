@@ -16,7 +16,7 @@ from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import Probe, Reading, watched_nodes
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 from entlink.wire.client_messages import Report
 
 POLLS_PER_S = 100

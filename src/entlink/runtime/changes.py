@@ -18,15 +18,8 @@ from entlink.runtime import addresses, files, setup
 from entlink.runtime.addresses import Endpoint
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import (
-    OPERATOR,
-    STATION_PREFIX,
-    LinkEntry,
-    Network,
-    check_network,
-    load_network,
-    save_network,
-)
+from entlink.runtime.network import OPERATOR, STATION_PREFIX, LinkEntry, Network, check_network
+from entlink.runtime.network_file import load_network, save_network
 from entlink.runtime.vault import issue_secrets, load_keyrings, save_credentials, save_keyrings
 
 

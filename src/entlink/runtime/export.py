@@ -4,7 +4,7 @@ from pathlib import Path
 
 from entlink.runtime import files
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 
 
 def export_host(layout: Layout, host: str, directory: Path) -> Layout:

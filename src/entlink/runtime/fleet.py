@@ -24,7 +24,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.forking import fork
 from entlink.runtime.layout import Layout
 from entlink.runtime.loop import Loop
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 from entlink.runtime.part import run_part
 from entlink.runtime.seating import Seating
 

@@ -1,20 +1,17 @@
-"""The network file: what runs where. It holds no secrets, and every machine has a copy."""
+"""A network: what runs where. It holds no secrets, and every machine has a copy."""
 
 import re
-from collections.abc import Iterable, Mapping
-from typing import Annotated, TypeVar
+from typing import Annotated
 
-import msgspec
-from msgspec import Meta, Raw, Struct
+from msgspec import Meta, Struct
 
 from entlink.hub.shares import MAX_WORKERS
-from entlink.model.names import NAME_PATTERN, ends_of, link_name, links_at
+from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime import files
 from entlink.runtime.addresses import Endpoint, family_of, is_host, is_loopback
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
 
 OPERATOR = "operator"
 """The application that every node has for its operator."""
@@ -22,9 +19,6 @@ STATION_PREFIX = "station."
 """No node's name has a dot."""
 UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
-
-T = TypeVar("T")
-N = TypeVar("N", bound="Network")
 
 
 class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -44,13 +38,15 @@ class LinkEntry(Struct, forbid_unknown_fields=True):
     calibration: Calibration
 
 
-class _Settings(files.Versioned, kw_only=True):
+class NetworkSettings(files.Versioned, kw_only=True):
+    """The small part, which every process reads whole."""
+
     policy: str
     retention_s: Annotated[float, Meta(gt=0)]
     stations: dict[str, Endpoint]
 
 
-class Network(_Settings, kw_only=True):
+class Network(NetworkSettings, kw_only=True):
     nodes: dict[str, NodeEntry]
     links: dict[str, LinkEntry]
 
@@ -81,22 +77,6 @@ class Network(_Settings, kw_only=True):
         raise NetworkError(f"the network has no node, link or station {target!r}")
 
 
-class Neighbourhood(Network, kw_only=True):
-    """Only one part's links and their ends."""
-
-    nodes_on_host: int
-    """All those that share the part's machine, whether neighbours or not."""
-
-
-class _Unparsed(_Settings, kw_only=True):
-    nodes: dict[str, Raw]
-    links: dict[str, Raw]
-
-
-class _Located(Struct):
-    host: str
-
-
 def is_station(part: str) -> bool:
     return part.startswith(STATION_PREFIX)
 
@@ -104,56 +84,6 @@ def is_station(part: str) -> bool:
 def check_name(kind: str, name: str) -> None:
     if not re.match(NAME_PATTERN, name):
         raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")
-
-
-def load_network(layout: Layout) -> Network:
-    return _checked(layout, files.read(layout.network_file, Network))
-
-
-def load_neighbourhood(layout: Layout, part: str) -> Neighbourhood:
-    """The other links are skipped, not parsed, and so is all but the host of the other nodes."""
-    whole = files.read(layout.network_file, _Unparsed)
-    if part not in whole.nodes and part not in whole.stations:
-        raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
-    if is_station(part):
-        links = _parse(layout, whole.links, whole.links, LinkEntry)
-        links = {name: link for name, link in links.items() if link.station == part}
-    else:
-        links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
-    near = [part, *(end for name in links for end in ends_of(name))]
-    hosts = {
-        name: at.host for name, at in _parse(layout, whole.nodes, whole.nodes, _Located).items()
-    }
-    own_host = hosts.get(part) or whole.stations[part].host
-    network = Neighbourhood(
-        policy=whole.policy,
-        retention_s=whole.retention_s,
-        stations=whole.stations,
-        nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
-        links=links,
-        nodes_on_host=sum(host == own_host for host in hosts.values()),
-    )
-    return _checked(layout, network)
-
-
-def _parse(
-    layout: Layout, entries: Mapping[str, Raw], names: Iterable[str], kind: type[T]
-) -> dict[str, T]:
-    parsed = {}
-    for name in names:
-        try:
-            parsed[name] = msgspec.json.decode(entries[name], type=kind)
-        except msgspec.DecodeError as error:
-            raise NetworkError(f"{layout.network_file}: entry {name!r}: {error}") from error
-    return parsed
-
-
-def _checked(layout: Layout, network: N) -> N:
-    try:
-        check_network(network)
-    except NetworkError as error:
-        raise NetworkError(f"{layout.network_file}: {error}") from None
-    return network
 
 
 def check_network(network: Network) -> None:
@@ -203,16 +133,3 @@ def _check_calibration(link: str, c: Calibration) -> None:
     for field, fine in in_range.items():
         if not fine:
             raise NetworkError(f"link {link!r} cannot have {field} {getattr(c, field)}")
-
-
-def save_network(layout: Layout, network: Network) -> None:
-    """One entry a line, so that the file is easy to search, edit and compare."""
-    encode = msgspec.json.encode
-    fields = []
-    for field, value in msgspec.structs.asdict(network).items():
-        if isinstance(value, dict):
-            entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
-            fields.append(b" %s: {%s\n }" % (encode(field), entries))
-        else:
-            fields.append(b" %s: %s" % (encode(field), encode(value)))
-    files.write(layout.network_file, b"{\n%s\n}\n" % b",\n".join(fields), files.PUBLIC)

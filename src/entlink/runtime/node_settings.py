@@ -10,7 +10,7 @@ from entlink.runtime.cpu_meter import usable_cpus
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.keyring import load_keyring, node_config
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_neighbourhood
+from entlink.runtime.network_file import load_neighbourhood
 from entlink.runtime.tls import server_context
 
 

@@ -21,8 +21,8 @@ from entlink.runtime.network import (
     Network,
     NodeEntry,
     check_network,
-    save_network,
 )
+from entlink.runtime.network_file import save_network
 from entlink.runtime.vault import issue_secrets, save_credentials, save_keyrings
 
 DEFAULT_POLICY = "entlink"

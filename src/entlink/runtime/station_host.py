@@ -16,7 +16,7 @@ from entlink.runtime.keyring import load_keyring, station_configs
 from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.runtime.loop import Loop
-from entlink.runtime.network import load_neighbourhood
+from entlink.runtime.network_file import load_neighbourhood
 from entlink.runtime.udp import StampedUdpPort, UdpPort
 from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Midpoint

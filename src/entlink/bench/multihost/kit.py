@@ -11,7 +11,7 @@ from entlink.bench.settings import Settings, create_network_for
 from entlink.runtime import files
 from entlink.runtime.export import export_host
 from entlink.runtime.layout import Layout
-from entlink.runtime.network import load_network
+from entlink.runtime.network_file import load_network
 from entlink.scenario import Scenario, write_scenario
 
 
