@@ -11,7 +11,7 @@ from entlink.runtime import addresses, changes
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.export import export_host
 from entlink.runtime.keyring import load_keyring, node_config, station_configs
-from entlink.runtime.network import load_neighbourhood, load_network
+from entlink.runtime.network_file import load_neighbourhood, load_network
 from entlink.runtime.rotation import Phase, rotate
 from entlink.runtime.setup import create_network, plan_network
 from tests.support.cluster import CHAIN, FAST

@@ -13,7 +13,7 @@ from entlink import Client, Refused, Terms
 from entlink.runtime.errors import NetworkError, NotReady
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
-from entlink.runtime.network import load_network, save_network
+from entlink.runtime.network_file import load_network, save_network
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import CHAIN, eventually
