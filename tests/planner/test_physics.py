@@ -1,29 +1,16 @@
 """The closed forms against a direct simulation of the memory."""
 
-import math
-from collections import deque
 from random import Random
 
 import pytest
 
+from benchmarks.planner.empty_link import compare, simulate
+from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.planner.physics import Source
-from tests.support.planning import hardware
+from tests.support.planning import hardware, job, planner, view
 
 RUNS = 4000
-
-
-def simulate(rng, link, pairs, stays_ms, together, expiries_ms=()):
-    now, made, leaving = 0.0, 0, deque(expiries_ms)
-    while (len(leaving) if together else made) < pairs:
-        free = min(link.emitters, link.qubits - len(leaving))
-        success = now + rng.expovariate(free * link.emitter_rate / 1000) if free else math.inf
-        if leaving and leaving[0] < success:
-            now = leaving.popleft()
-        else:
-            now, made = success, made + 1
-            leaving.append(now + stays_ms)
-    return now * MS
 
 
 @pytest.mark.parametrize(
@@ -55,4 +42,24 @@ def test_pairs_one_by_one_are_late_no_more_often_than_computed(qubits, emitters,
     link, rng = hardware(qubits, emitters, 50), Random(1)
     limit = Source(link).one_by_one(pairs, qubits, away_ms * MS).quantile(0.05)
     times = sorted(simulate(rng, link, pairs, away_ms, False) for _ in range(RUNS // 2))
-    assert 0.98 < limit / times[len(times) * 95 // 100] < 1.25
+    assert 0.98 < limit / times[len(times) * 95 // 100] < 1.06
+
+
+def test_an_order_that_must_reuse_long_held_qubits_is_admitted():
+    link = hardware(20, 20, 80, emitter_rate=20)
+    quote = planner(link).quote(job(Terms("keep", 24, 0.9, 200, hold_ms=100)), view())
+    assert quote.reason is None
+
+
+def test_the_last_round_waits_for_qubits_that_joined_late():
+    link, terms = hardware(20, 20, 80, emitter_rate=500), Terms("keep", 50, 0.9, 275, hold_ms=100)
+    # In 275 ms the qubits that are free make 3 pairs each, and those that are 80 ms late make 2.
+    assert planner(link).quote(job(terms), view(held=[(80, 15)])).chance < 0.05
+    assert planner(link).quote(job(terms), view(held=[(40, 15)])).chance > 0.95
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_quote_on_an_empty_link_is_close_to_the_truth(seed):
+    case = compare(seed, "one by one", RUNS // 2)
+    assert case.risk_at_threshold < 0.07, case
+    assert case.excess < (0.06 if case.link.emitters < case.link.qubits else 0), case

@@ -5,14 +5,17 @@ the two extremes that a link produces: a count of Poisson successes, and the wai
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 MIN_SKEW = 0.1
 """Less would need long series. Rounding skew up only thickens the late tail."""
 NEGLIGIBLE = 1e-9
+SCORES = (0.0, 1.75, 2.9)
+"""As normal scores, the median and the risks of 4% and 0.2%, at which a duration is fitted."""
 _PRECISION = 1e-10
 _MAX_TERMS = 256
+_MAX_PROBES = 24
 
 
 class Duration(NamedTuple):
@@ -34,12 +37,28 @@ class Duration(NamedTuple):
         """A time that is seldom exceeded, by which to compare durations."""
         return self[0] + 2 * math.sqrt(self[1])
 
+    def at_score(self, score: float) -> float:
+        """Roughly the quantile that has this normal score."""
+        spread = math.sqrt(self.variance)
+        if not spread:
+            return self.mean
+        return self.mean + spread * _gamma_at(score, max(self.third / spread**3, MIN_SKEW))
+
     def exceeds(self, limit_ns: float) -> float:
         """The chance of lasting longer than `limit_ns`."""
         if self.variance <= 0:
             return float(self.mean > limit_ns)
         shape, scale = self._gamma()
         return _upper_gamma(shape, shape + (limit_ns - self.mean) / scale)[0]
+
+    def overrun(self, limit_ns: float) -> tuple[float, float]:
+        """The same, and by how much on average, counting 0 if it does not."""
+        shape, scale = self._gamma()
+        chance, edge = _upper_gamma(shape, shape + (limit_ns - self.mean) / scale)
+        return chance, (self.mean - limit_ns) * chance + edge * scale
+
+    def scaled(self, factor: float) -> "Duration":
+        return Duration(self[0] * factor, self[1] * factor**2, self[2] * factor**3)
 
     def past(self, limit_ns: float) -> tuple[float, "Duration"]:
         """The chance of lasting longer than `limit_ns`, and the whole duration if it does."""
@@ -97,6 +116,54 @@ def mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
         variance += weight * (part_variance + offset * offset)
         third += weight * (part_third + offset * (3 * part_variance + offset * offset))
     return Duration(mean, max(variance, 0.0), third)
+
+
+def from_scores(score: Callable[[float], float], guess: float, reach: float) -> list[float]:
+    """The times at which a rising `score` reaches `SCORES`, within a few `reach` of `guess`."""
+    known, times = [(score(guess), guess)], []
+    for wanted in SCORES:
+        for attempt in range(_MAX_PROBES):
+            low = max((point for point in known if point[0] < wanted), default=None)
+            high = min((point for point in known if point[0] >= wanted), default=None)
+            if low is None or high is None:
+                time = known[-1][1] + reach * (1 + attempt) * (1 if low else -1)
+            else:
+                part = (wanted - low[0]) / (high[0] - low[0])
+                time = low[1] + part * (high[1] - low[1])
+                if min(wanted - low[0], high[0] - wanted) < 0.04:
+                    break
+                if attempt > 1:  # interpolation is slow across a plateau
+                    time = low[1] + min(max(part, 0.3), 0.7) * (high[1] - low[1])
+            known.append((score(time), time))
+        times.append(time)
+    return times
+
+
+def fitted(times: Sequence[float], then: Duration = INSTANT) -> Duration:
+    """The duration that has these `times` at `SCORES`, followed by another.
+
+    If no gamma distribution has them all, the median is made later.
+    """
+    if then.variance:
+        others = [then.at_score(score) for score in SCORES]
+        times = [
+            times[0] + others[0] + math.hypot(time - times[0], other - others[0])
+            for time, other in zip(times, others, strict=True)
+        ]
+    median, usual, rare = times
+    low, high = MIN_SKEW, 4.0
+    for _ in range(8):
+        skew = (low + high) / 2
+        first, second, third = (_gamma_at(z, skew) for z in SCORES)
+        too_skewed = (third - second) * (usual - median) > (rare - usual) * (second - first)
+        low, high = (low, skew) if too_skewed else (skew, high)
+    spread = max(rare - usual, 0) / (third - second)
+    return Duration(usual - spread * second, spread**2, skew * spread**3)
+
+
+def _gamma_at(score: float, skew: float) -> float:
+    """A quantile in standard deviations from the mean, by Wilson and Hilferty."""
+    return ((1 + skew * score / 6 - skew**2 / 36) ** 3 - 1) * 2 / skew
 
 
 def _upper_gamma(a: float, x: float) -> tuple[float, float]:

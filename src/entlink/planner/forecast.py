@@ -10,7 +10,7 @@ from entlink.planner.backlog import Entry
 from entlink.planner.dispatch import earliest_completion
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.handovers import beyond
-from entlink.planner.holds import Holds, brief_delay, grouped, long_delay
+from entlink.planner.holds import Holds, all_but, brief_delay, grouped, long_delay, round_delay
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
 from entlink.planner.physics import Source
@@ -21,13 +21,16 @@ BASE_MISS = 0.0005
 MAX_WINDOW_NS = SECOND // 5
 """The protocol gives no hand-over longer than this."""
 MAX_CACHED_SHAPES = 512
+CLOSE_ENTRIES = 3
+"""The rounds of a one-by-one order are slow to work out, so only those at the front get that."""
 _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.3
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
 
-Shape = tuple[bool, int, int, int]
-"""Together or not, pairs, qubits, and the life of a half or the time that it keeps its qubit."""
+Shape = tuple[bool, int, int, int, bool]
+"""Together or not, pairs, qubits, the life of a half or the time that it keeps its qubit, and
+whether a rough answer will do."""
 
 
 class Storing(NamedTuple):
@@ -70,6 +73,7 @@ class _Step(NamedTuple):
     """What is left of those stored now; None once an entry has had to wait for more."""
     latest_due: float
     may_fail: bool
+    depth: int
     next: dict[Entry, "_Step"]
 
 
@@ -101,7 +105,7 @@ class Forecast:
         spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
-        self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, {})
+        self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, 0, {})
         self._works: dict[tuple[Shape, Holds], Duration] = {}
 
     def walk(self, queue: Sequence[Entry]) -> list[Outlook]:
@@ -126,10 +130,11 @@ class Forecast:
         due = job.deadline - self.view.now - self._finale_ns
         if entry.stalled:
             return last._replace(outlook=Outlook(INSTANT, due), next={})
+        shape = self._shape(entry, rough=last.depth >= CLOSE_ENTRIES)
         if halves is not None and entry.stored:
-            work, halves = self._head_work(entry, halves, last.holds)
+            work, halves = self._head_work(entry, shape, halves, last.holds)
         else:
-            work, halves = self._work(entry, last.holds), None
+            work, halves = self._work(shape, last.holds), None
         if not entry.stored and not job.ready:  # it is not attempted for until then
             clock = _not_before(clock, self._hop * 5)
         if last.entry and last.entry.stored != entry.stored:  # the plan must change
@@ -141,7 +146,10 @@ class Forecast:
         outlook = Outlook(committed, due, last.entry is not None)
         may_fail = due >= last.latest_due and finish.usual_limit * 2 - finish.mean > due
         holds = self._holds_after(entry, work.mean, last.holds)
-        return _Step(entry, outlook, finish, holds, halves, max(last.latest_due, due), may_fail, {})
+        latest_due = max(last.latest_due, due)
+        return _Step(
+            entry, outlook, finish, holds, halves, latest_due, may_fail, last.depth + 1, {}
+        )
 
     def work(self, entry: Entry) -> Duration:
         """The link time that it needs, starting from an empty memory."""
@@ -176,45 +184,46 @@ class Forecast:
         """From a commit until its qubits attempt again."""
         return self._handover + entry.job.hold_ns + 2 * self._hop
 
-    def _shape(self, entry: Entry) -> Shape:
+    def _shape(self, entry: Entry, *, rough: bool = False) -> Shape:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
-            return False, job.remaining, qubits, 0
+            return False, job.remaining, qubits, 0, False
         usable_ns = entry.usable_ns(self._slow) - self._hop
         if job.terms.together or usable_ns <= 0:
-            return True, job.remaining, qubits, usable_ns
-        return False, job.remaining, qubits, self.occupied_ns(entry) + entry.linger_ns * 2 // 3
+            return True, job.remaining, qubits, usable_ns, False
+        away_ns = self.occupied_ns(entry) + entry.linger_ns * 2 // 3
+        return False, job.remaining, qubits, away_ns, rough
 
     def _cold(self, shape: Shape, taken: int, expiries: Sequence[float] = ()) -> Duration:
-        together, pairs, qubits, time_ns = shape
+        together, pairs, qubits, time_ns, rough = shape
         qubits -= taken
         if expiries:
             return self.source.together(pairs, qubits, time_ns, expiries, 2 * self._hop)
         if not together and not time_ns and qubits > 0:
             return stages(pairs, self.source.rate(qubits) * (1 - TRICKLE))
-        key = (together, pairs, qubits, time_ns)
+        key = (together, pairs, qubits, time_ns, rough)
         if (work := self._shapes.get(key)) is None:
             if len(self._shapes) >= MAX_CACHED_SHAPES:
                 self._shapes.clear()
             if together:
                 work = self.source.together(pairs, qubits, time_ns, (), 2 * self._hop)
             else:
-                work = self.source.one_by_one(pairs, qubits, time_ns)
+                work = self.source.one_by_one(pairs, qubits, time_ns, 2 * self._hop, rough=rough)
             self._shapes[key] = work
         return work
 
-    def _work(self, entry: Entry, holds: Holds) -> Duration:
-        key = (self._shape(entry), holds)
+    def _work(self, shape: Shape, holds: Holds) -> Duration:
+        key = (shape, holds)
         if (work := self._works.get(key)) is None:
             work = self._works[key] = self._hindered(*key)
         return work
 
     def _head_work(
-        self, entry: Entry, halves: list[int], holds: Holds
+        self, entry: Entry, shape: Shape, halves: list[int], holds: Holds
     ) -> tuple[Duration, list[int] | None]:
         """The work of an entry that has first call on `halves`, and the halves that it leaves."""
-        now, shape = self.view.now, self._shape(entry)
-        together, pairs, qubits, time_ns = shape
+        now = self.view.now
+        together, pairs, qubits, time_ns, rough = shape
         usable_ns = entry.usable_ns(self._slow) - (0 if entry.job.ready else self._hop * 3)
         usable = halves[bisect_right(halves, now - usable_ns) :]
         if len(usable) >= pairs:
@@ -230,7 +239,7 @@ class Forecast:
         else:
             if usable:
                 holds = grouped((*holds, (time_ns + unheard_ns, len(usable))))
-            work = self._hindered((False, pairs - len(usable), qubits, time_ns), holds)
+            work = self._hindered((False, pairs - len(usable), qubits, time_ns, rough), holds)
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]
         work = work.plus(-unheard_ns)
@@ -240,7 +249,7 @@ class Forecast:
         """An order's work while some qubits are still away."""
         if not holds:
             return self._cold(shape, 0, expiries)
-        together, _, qubits, time_ns = shape
+        together, pairs, qubits, time_ns, _ = shape
         brief_ns = self._cold(shape, 0).mean / 2
         if together:
             brief_ns = min(brief_ns, time_ns / 2)
@@ -249,6 +258,9 @@ class Forecast:
         free = qubits - sum(count for _, count in long) - len(expiries)
         away, delay = long_delay(long, partial(self._cold, shape)) if long else (0, 0.0)
         delay += brief_delay(self.source, brief, free, together=together)
+        if not together and time_ns and pairs > qubits - away > 0:
+            awaited = all_but(holds, away)
+            delay = round_delay(self.source, awaited, pairs, qubits - away, time_ns, delay)
         later = [expiry - delay for expiry in expiries if expiry > delay]
         return self._cold(shape, away, later).plus(delay)
 

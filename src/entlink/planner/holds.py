@@ -25,6 +25,13 @@ def grouped(holds: Iterable[tuple[float, int]]) -> Holds:
     return tuple(groups)
 
 
+def all_but(holds: Holds, last: int) -> Holds:
+    """Without the groups that hold the `last` qubits to come back."""
+    while last > 0:
+        holds, last = holds[:-1], last - holds[-1][1]
+    return holds
+
+
 def brief_delay(source: Source, holds: Holds, free: int, *, together: bool) -> float:
     """The time lost to holds that only slow an order's first few successes.
 
@@ -56,3 +63,25 @@ def long_delay(holds: Holds, work_without: Callable[[int], Duration]) -> tuple[i
         if fast.usual_limit + delay < best_ns:
             best_ns, best = fast.usual_limit + delay, (away, delay)
     return best
+
+
+def round_delay(
+    source: Source, holds: Holds, pairs: int, qubits: int, occupied_ns: float, usual_ns: float
+) -> float:
+    """What the `usual_ns` of delay becomes for a one-by-one order that goes in distinct rounds.
+
+    A qubit that joins late is as late in every round, and the last round may have to wait for it.
+    """
+    if not holds or not (distinct := source.rounds(qubits, occupied_ns).distinct(pairs)):
+        return usual_ns
+    cycle_ns = occupied_ns + 1 / source.emitter_rate
+    missed = sum(count * int(until // cycle_ns) for until, count in holds)
+    rounds, place = divmod(pairs - 1 + missed, qubits)
+    phases = sorted((until % cycle_ns, count) for until, count in holds)
+    place -= qubits - sum(count for _, count in holds)  # those that are free now come first
+    delay = 0.0
+    for phase, count in phases:
+        if place >= 0:
+            delay, place = phase, place - count
+    delay = min(delay + (rounds - (pairs - 1) // qubits) * cycle_ns, holds[-1][0])
+    return usual_ns + distinct * max(delay - usual_ns, 0)

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
-from entlink.planner.duration import FOREVER, INSTANT, Duration, mixture, stages
+from entlink.planner.duration import FOREVER, INSTANT, SCORES, Duration, mixture, stages
+from entlink.planner.rounds import Rounds
 
 MAX_EXPIRY_STEPS = 8
 """Beyond this many stored halves, neighbours are taken to expire with the oldest among them."""
@@ -78,24 +79,41 @@ class Source:
             cases += (-waiting, late), (waiting, steady)
         return mixture(cases)
 
-    def one_by_one(self, pairs: int, qubits: int, occupied_ns: float) -> Duration:
-        """The time to make `pairs` that each take a qubit away for `occupied_ns`."""
+    def one_by_one(
+        self,
+        pairs: int,
+        qubits: int,
+        occupied_ns: float,
+        doubt_ns: float = 0,
+        *,
+        rough: bool = False,
+    ) -> Duration:
+        """The time to make `pairs` that each take a qubit away for `occupied_ns`.
+
+        That time may be off by about `doubt_ns`, for all of them alike.
+        """
         if qubits < 1:
             return FOREVER
-        # At worst it goes in rounds, each waiting until all of the last one's qubits are back.
+        # At worst each round of the qubits waits until all of the last one are back.
         rounds, rest = divmod(pairs - 1, qubits)
-        in_rounds = self.fill(rest + 1, qubits)
+        at_worst = self.fill(rest + 1, qubits)
         if rounds:
             mean, variance, third = self.fill(qubits, qubits).plus(occupied_ns)
-            in_rounds = in_rounds.then(Duration(rounds * mean, rounds * variance, rounds * third))
-        if pairs == 1:
-            return in_rounds
-        # Or it flows at the steady rate. Holding is not random, so adds little spread.
-        flow, top = self.throughput(qubits, occupied_ns), self.rate(qubits)
-        _, variance, third = stages(pairs, top)
-        variance += min(pairs, qubits) / 4 * (1 / flow**2 - 1 / top**2)
-        flowing = Duration(pairs / flow, variance, third)
-        return min(in_rounds, flowing, key=lambda duration: duration.usual_limit)
+            variance += rounds * doubt_ns**2
+            at_worst = at_worst.then(Duration(rounds * mean, rounds * variance, rounds * third))
+        elif rest <= max(qubits - self.emitters, 0) or at_worst.exceeds(occupied_ns) < _UNLIKELY:
+            return at_worst
+        cycling = self.rounds(qubits, occupied_ns)
+        work = cycling.time_for(pairs, rough=rough).scaled(1 / self.emitter_rate)
+        work = work.then(Duration(0, (rounds * cycling.felt * doubt_ns) ** 2))
+        return min(work, at_worst, key=lambda duration: duration.at_score(SCORES[1]))
+
+    def rounds(self, qubits: int, occupied_ns: float) -> Rounds:
+        cycle_ns = qubits / self.throughput(qubits, occupied_ns)
+        step_ns = cycle_ns / 1000
+        felt = (qubits / self.throughput(qubits, occupied_ns + step_ns) - cycle_ns) / step_ns
+        rate = self.emitter_rate
+        return Rounds(qubits, self.emitters, occupied_ns * rate, cycle_ns * rate, felt)
 
     def throughput(self, qubits: int, occupied_ns: float) -> float:
         """Pairs a nanosecond in the steady state of `one_by_one`."""
