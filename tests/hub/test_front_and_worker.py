@@ -26,7 +26,9 @@ def cluster():
 
 def new_worker(config):
     seats = Seats([0], nullcontext())
-    return Worker(config, DiskLedger(MemoryDisk(), 1), seats, Random(0).randbytes, 0, CpuUse)
+    return Worker(
+        config, DiskLedger(MemoryDisk(), 1), seats, Random(0).randbytes, 0, CpuUse, lambda *_: None
+    )
 
 
 def run_alone(worker, now):

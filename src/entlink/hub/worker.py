@@ -10,6 +10,7 @@ from entlink.hub.messages import LEASE_NS, WINDOW_BYTES, ToFront, ToWorker
 from entlink.hub.seats import Seats, SharedIncoming
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER
+from entlink.node.express import Express, Send
 from entlink.node.node import Node
 from entlink.node.strain import CpuUse
 from entlink.storage.interface import Ledger
@@ -35,8 +36,10 @@ class Worker:
         random_bytes: Callable[[int], bytes],
         now: int,
         cpu_use: Callable[[], CpuUse],
+        send: Send,
     ) -> None:
-        self.node = Node(config, ledger, random_bytes, now, cpu_use, partial(SharedIncoming, seats))
+        express, incoming = Express(send, self._write), partial(SharedIncoming, seats)
+        self.node = Node(config, ledger, random_bytes, now, cpu_use, express, incoming)
         self._heard_at = now
         self._to_front: list[ToFront] = []
         self._taken: dict[int, int] = {}  # bytes of each connection, since the front was told
@@ -73,6 +76,9 @@ class Worker:
             to_front.append(messages.Surveyed(self.node.link_states()))
         wake_at = out.wake_at if out.wake_at < self._heard_at + LEASE_NS else NEVER
         return WorkerOutput(out.datagrams, to_front, out.sync, wake_at)
+
+    def _write(self, connection: int, data: bytes) -> None:
+        self._to_front.append(messages.Wrote(connection, data))
 
     def _make_room(self, connection: int, size: int) -> None:
         self._taken[connection] += size

@@ -8,6 +8,7 @@ from entlink.model.config import LinkEnd
 from entlink.model.names import link_name
 from entlink.model.orders import Reason, Terms
 from entlink.node.alarms import Alarms
+from entlink.node.express import Express
 from entlink.node.hardware.hardware import Hardware
 from entlink.node.hardware.memory import Memory
 from entlink.node.hardware.readout import Readout
@@ -34,6 +35,7 @@ class End:
         link_of_order: dict[str, str],
         strain: Strain,
         turns: Turns,
+        express: Express,
         random_bytes: Callable[[int], bytes],
         now: int,
     ) -> None:
@@ -50,14 +52,15 @@ class End:
         )
         self.strain = strain
         self.turns = turns
+        self.express = express
         self.alarms = Alarms()
         self.book = Book(self.link, node, log.ledger, link_of_order)
-        self.replica = Replica(self.book, self.peer, log)
+        self.replica = Replica(self.book, self.peer, log, express)
         self.hardware = Hardware(self.link, node, config, random_bytes, now)
         self.clock = self.hardware.clock
         first_operation = int.from_bytes(random_bytes(7))  # clear of an earlier process's numbers
         self.memory = Memory(
-            self.link, self.hardware, self.alarms, self.peer.probe, first_operation
+            self.link, self.hardware, self.alarms, express, self.peer.probe, first_operation
         )
         self.readout = Readout(self.hardware.device, self.replica)
         self.to_lead: list[ToLead] = []

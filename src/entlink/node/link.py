@@ -170,8 +170,9 @@ class Link:
                 name = fact.record.ticket.name if isinstance(fact, records.Known) else fact.name
                 if order := end.book.open.get(name):
                     replica.touched[order] = None
-                    if isinstance(fact, records.Committed):
+                    if order.stored and isinstance(fact, records.Committed):
                         handover.permit(end, order, fact.commit)
+                        self.readers.hand_over(order, now)
                 if self.lead and self.lead.queue:
                     self.lead.queue.delays.safe_through(replica.safe_stamp, end.peer.rtt_ns, now)
 

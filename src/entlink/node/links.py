@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
 from entlink.node.end import End
+from entlink.node.express import Express
 from entlink.node.history.log import Log
 from entlink.node.link import Link
 from entlink.node.service.clients import Clients
@@ -17,7 +18,12 @@ from entlink.wire.records import Entry
 
 class Links:
     def __init__(
-        self, clients: Clients, log: Log, strain: Strain, random_bytes: Callable[[int], bytes]
+        self,
+        clients: Clients,
+        log: Log,
+        strain: Strain,
+        express: Express,
+        random_bytes: Callable[[int], bytes],
     ) -> None:
         self.stirred: dict[Link, None] = {}
         """Those that something has happened to since they last settled."""
@@ -30,6 +36,7 @@ class Links:
         self._link_of_order: dict[str, str] = {}
         self._clients = clients
         self._log = log
+        self._express = express
         self._random_bytes = random_bytes
 
     def __iter__(self) -> Iterator[Link]:
@@ -98,6 +105,7 @@ class Links:
             self._link_of_order,
             self.strain,
             self.turns,
+            self._express,
             self._random_bytes,
             now,
         )

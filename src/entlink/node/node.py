@@ -9,7 +9,8 @@ A host feeds it input, then runs
             break
         node.sync()
 
-and sleeps until more input comes, or until `output.wake_at`.
+and sleeps until more input comes, or until `output.wake_at`. Meanwhile the most urgent output goes
+to the host's `Express`.
 """
 
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.node.desk import reports
 from entlink.node.desk.console import Console
 from entlink.node.desk.desk import Desk
+from entlink.node.express import Express
 from entlink.node.history.log import Log
 from entlink.node.limits import HOUSEKEEPING_NS, LAZY_SYNC_NS
 from entlink.node.link import Link
@@ -37,7 +39,6 @@ from entlink.wire.records import Marks
 
 _NOTHING = Marks(0, 0, 0)
 """An entry of no link, for a sync to write when it is only to be timed."""
-_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 class Output(msgspec.Struct):
@@ -57,11 +58,12 @@ class Node:
         random_bytes: Callable[[int], bytes],
         now: int,
         cpu_use: Callable[[], CpuUse],
+        express: Express,
         incoming: Callable[[int], Incoming] = Incoming,
     ) -> None:
         self._log = Log(ledger, now)
         self._clients = Clients(config, incoming)
-        self._links = Links(self._clients, self._log, Strain(cpu_use), random_bytes)
+        self._links = Links(self._clients, self._log, Strain(cpu_use), express, random_bytes)
         console = Console(self._links, self._clients, self._log, now)
         self._desk = Desk(self._links, self._clients, console)
         self._now = now
@@ -106,6 +108,8 @@ class Node:
         """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now
         links, log, clients = self._links, self._log, self._clients
+        for link in self._synced:
+            link.end.express.flush(link.end.peer, now)  # the peer is waiting for `Synced`
         disk = links.strain.disk
         if self._sync_began_at is not None or now >= disk.trial_at:
             self._time_the_disk(now)
@@ -214,8 +218,8 @@ class Node:
     def _write_to_clients(self, output: Output, now: int) -> None:
         outbox = self._clients.outbox
         while outbox:
-            connection, events = outbox.popitem()
-            output.writes.append((connection.number, _encode_lines(events)))
+            connection = next(reversed(outbox))
+            output.writes.append((connection.number, connection.take_lines()))
             if connection.closed and connection.number in self._clients.connections:
                 output.closes.append(connection.number)
                 self._hang_up(connection, now)

@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 from entlink.model.names import link_name
+from entlink.node.express import Express
 from entlink.node.node import Node
 from entlink.runtime.cpu_meter import CpuMeter
 from entlink.runtime.errors import NetworkError
@@ -16,16 +17,17 @@ from entlink.runtime.node_settings import NodeSettings
 from entlink.runtime.udp import UdpPort
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.wire.datagram import Datagram
 
 
 class NodeHost:
     def __init__(self, loop: Loop, settings: NodeSettings, folder: Path) -> None:
         self._settings = settings
-        config = settings.config
+        config, express = settings.config, Express(self._send, self._write)
         try:
             self._ledger = open_ledger(folder, config.retention_s)
             self._node = Node(
-                config, self._ledger, os.urandom, now_ns(), CpuMeter(settings.cpus).read
+                config, self._ledger, os.urandom, now_ns(), CpuMeter(settings.cpus).read, express
             )
         except DiskError as error:
             raise NetworkError(str(error)) from error
@@ -66,3 +68,9 @@ class NodeHost:
         self._node.stop(now_ns())
         self.turn()
         self._ledger.close()
+
+    def _send(self, datagrams: list[Datagram], now: int) -> None:
+        self.udp.send(datagrams, now)
+
+    def _write(self, connection: int, data: bytes) -> None:
+        self._listener.write(connection, data)

@@ -13,6 +13,7 @@ from entlink.hub.shares import share_out
 from entlink.hub.worker import Worker
 from entlink.model.config import NodeConfig
 from entlink.model.time import NEVER
+from entlink.node.express import Send
 from entlink.node.node import Output
 from entlink.node.strain import CpuUse
 from entlink.storage.interface import Ledger
@@ -54,13 +55,20 @@ class Hub:
     """It is driven as a `Node` is. So one worker's sync holds up the others, unlike real ones."""
 
     def __init__(
-        self, config: NodeConfig, ledgers: list[Ledger], delay: Span, rng: Random, now: int
+        self,
+        config: NodeConfig,
+        ledgers: list[Ledger],
+        delay: Span,
+        rng: Random,
+        now: int,
+        send: Send,
     ) -> None:
         self._front = front = Front(config, len(ledgers), now)
         seats = Seats([0] * _SEATS, nullcontext())
         self._members = [
             _Member(
-                Worker(share, ledger, seats, rng.randbytes, now, CpuUse), lambda: delay.draw(rng)
+                Worker(share, ledger, seats, rng.randbytes, now, CpuUse, send),
+                lambda: delay.draw(rng),
             )
             for share, ledger in zip(share_out(config, len(ledgers)), ledgers, strict=True)
         ]

@@ -10,7 +10,8 @@ from entlink.hub.shares import worker_of
 from entlink.model.config import NodeConfig
 from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER
-from entlink.node.node import Node
+from entlink.node.express import Express
+from entlink.node.node import Node, Output
 from entlink.runtime.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError, Ledger
 from entlink.storage.ledger import DiskLedger
@@ -21,6 +22,7 @@ from entlink.virtual.network import Network
 from entlink.virtual.process import Process, Step, Turn
 from entlink.virtual.stream import End, Stream
 from entlink.virtual.timing import Timing
+from entlink.wire.datagram import Datagram
 
 RETRY_START_NS = 100 * MS
 """A node that cannot open its disk exits, and its supervisor tries again."""
@@ -58,6 +60,8 @@ class NodeProcess(Process):
         self._streams: dict[int, Stream] = {}
         self._stream_numbers = itertools.count(1)
         self._syncing = False
+        self._early = Output([], [], [])
+        """Express output waits for the rest, so that faults can strike before it leaves."""
 
     def lose_power(self) -> None:
         """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
@@ -103,16 +107,21 @@ class NodeProcess(Process):
         return [*others[:at], self.disk, *others[at:]]
 
     def _boot(self) -> None:
-        config = self.config
+        config, express = self.config, Express(self._keep_datagrams, self._keep_lines)
+        self._early = Output([], [], [])
         try:
             ledgers: list[Ledger] = [
                 DiskLedger(disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes)
                 for disk in self._disks()
             ]
             if self._other_disks:
-                self.node = Hub(config, ledgers, self.timing.stream, self.rng, self.now())
+                self.node = Hub(
+                    config, ledgers, self.timing.stream, self.rng, self.now(), express.send
+                )
             else:
-                self.node = Node(config, ledgers[0], self.rng.randbytes, self.now(), self.cpu_use)
+                self.node = Node(
+                    config, ledgers[0], self.rng.randbytes, self.now(), self.cpu_use, express
+                )
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()
@@ -145,10 +154,18 @@ class NodeProcess(Process):
         if self._streams.pop(number, None):
             self.node.client_closed(number, self.now())
 
+    def _keep_datagrams(self, datagrams: list[Datagram], _now: int) -> None:
+        self._early.datagrams += datagrams
+
+    def _keep_lines(self, number: int, data: bytes) -> None:
+        self._early.writes.append((number, data))
+
     def _act(self) -> Turn:
         streams = self._streams
         while True:
             out = self.node.advance(self.now())
+            early, self._early = self._early, Output([], [], [])
+            out.datagrams[:0], out.writes[:0] = early.datagrams, early.writes
             if out.datagrams or out.writes:
                 yield Step.DECIDED
                 yield from self._send(self._network, self.name, out.datagrams)

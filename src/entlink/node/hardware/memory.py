@@ -10,6 +10,7 @@ from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.runs import Runs, covers
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.alarms import Alarms, Ring
+from entlink.node.express import Express
 from entlink.node.hardware.hardware import LONGEST_HANDOVER_NS, Hardware
 from entlink.node.history import rules
 from entlink.node.history.order import Order
@@ -71,6 +72,7 @@ class Memory:
         link: str,
         hardware: Hardware,
         alarms: Alarms,
+        express: Express,
         probe_peer: Callable[[], None],
         first_operation: int,
     ) -> None:
@@ -81,6 +83,7 @@ class Memory:
         self._link = link
         self._hardware = hardware
         self._alarms = alarms
+        self._express = express
         self._probe_peer = probe_peer
         self._device = hardware.device
         self._by_pair: dict[str, Hold] = {}
@@ -174,6 +177,7 @@ class Memory:
     def release(self, app: str, pairs: Iterable[str], now: int) -> None:
         if halves := self._forget(pairs, app):
             self._device.send(Release(halves, by_application=True), Pace.TWICE)
+            self._express.flush(self._device, now)
             while self._released and self._released[0][0] < now - LONGEST_HANDOVER_NS:
                 self._released.popleft()
             self._released.append((now, halves))
@@ -212,6 +216,7 @@ class Memory:
         self._pending[self._last_operation] = operation
         self._recent.put(key, operation, now)
         self._device.send(operation.command)
+        self._express.flush(self._device, now)
         return True
 
     def forget_operations(self, retention_ns: int, now: int) -> None:

@@ -7,6 +7,7 @@ at once. Any other fact is synced first and travels with its `Synced`, which sav
 from collections import deque
 from collections.abc import Iterator
 
+from entlink.node.express import Express
 from entlink.node.history.book import Book
 from entlink.node.history.catch_up import CatchUp
 from entlink.node.history.log import Log
@@ -47,7 +48,7 @@ class _Facts:
 
 
 class Replica:
-    def __init__(self, book: Book, channel: Channel, log: Log) -> None:
+    def __init__(self, book: Book, channel: Channel, log: Log, express: Express) -> None:
         self.book = book
         self.touched: dict[Order, None] = {}
         """Orders that something has happened to. The link reviews them and clears this."""
@@ -68,6 +69,7 @@ class Replica:
         """The orders whose verdicts this end has sent, and the peer may not have."""
         self._channel = channel
         self._log = log
+        self._express = express
         self._own, self._received = _Facts(), _Facts()
 
     def is_safe(self, order: Order) -> bool:
@@ -98,11 +100,17 @@ class Replica:
         if not (self.catch_up and self.catch_up.sent_all):
             return self.save(fact, urgent=isinstance(fact, _Awaited))
         self._channel.send(fact, pace)
-        if isinstance(fact, Known) or (isinstance(fact, Committed) and fact.commit.limit):
+        if isinstance(fact, Known):
             self.send_before_sync = True
         elif isinstance(fact, Decided):
             self.unsafe_verdicts.add(fact.name)
         return self._take(fact, self._own)
+
+    def rush(self, fact: Committed, now: int) -> None:
+        """Publish a commit of stored pairs, which leaves before this end has even applied it."""
+        self._channel.send(fact)
+        self._express.flush(self._channel, now)
+        self._take(fact, self._own)
 
     def receive(self, fact: Fact) -> Order | None:
         return self._take(fact, self._received)

@@ -225,7 +225,10 @@ class Queue:
         epoch, stamp = self.attempts.epoch, self._epochs.stamp()
         position = order.record.committed
         commit = Commit(stamp, position, epoch.number, epoch.nonce, seqs, bells, attempts, limit)
-        self._end.replica.publish(Committed(order.name, commit))
+        if order.stored:
+            self._end.replica.rush(Committed(order.name, commit), now)
+        else:
+            self._end.replica.publish(Committed(order.name, commit))
         self._end.take(order, commit, now)
         self.delays.committed(stamp, now, both_at_once=order.stored)
         return stamp

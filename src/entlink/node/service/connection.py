@@ -11,6 +11,7 @@ from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event
 from entlink.wire.clock import RemoteClock
 
 _decode = msgspec.json.Decoder(Request).decode
+_encode_lines = msgspec.json.Encoder().encode_lines
 _COST_NS = SECOND // REQUESTS_PER_S
 _REMEMBERED_SENDERS = 1024
 
@@ -47,6 +48,10 @@ class Connection:
     def send(self, event: Event) -> None:
         if not self.closed:
             self._outbox.setdefault(self, []).append(event)
+
+    def take_lines(self) -> bytes:
+        """All that has been sent since the last call."""
+        return _encode_lines(self._outbox.pop(self, ()))
 
     def reject(self, error: Error) -> None:
         """Say why, and close."""

@@ -95,6 +95,12 @@ class Readers:
             self._unlink(order.name)
         return order.name in self._readers
 
+    def hand_over(self, order: Order, now: int) -> None:
+        """Send stored pairs as soon as they are safe, and leave the rest to `update`."""
+        if (reader := self._readers.get(order.name)) and reader.announced:
+            self._send_pairs(order, reader, now)
+            self._end.express.deliver(reader.connection)
+
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
         """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection

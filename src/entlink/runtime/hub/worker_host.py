@@ -40,7 +40,7 @@ class WorkerHost:
         try:
             self._ledger = open_ledger(folder, config.retention_s)
             self._worker = Worker(
-                config, self._ledger, seats, os.urandom, now_ns(), CpuMeter(cpus).read
+                config, self._ledger, seats, os.urandom, now_ns(), CpuMeter(cpus).read, udp.send
             )
         except DiskError as error:
             raise NetworkError(str(error)) from error
