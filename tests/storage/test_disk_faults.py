@@ -32,8 +32,11 @@ def restart_through_power_cuts(disk, rng):
             pass
 
 
+@pytest.mark.parametrize("drafts", [False, True])
 @pytest.mark.parametrize("seed", range(30))
-def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archive(seed, caplog):
+def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archive(
+    seed, drafts, caplog
+):
     """Each checkpoint restates the whole history, so any recovery must be a prefix of it."""
     rng, disk = random.Random(seed), MemoryDisk()
     ledger = start(disk)
@@ -44,6 +47,11 @@ def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archiv
         history.append(rng.randbytes(rng.choice([1, 50, 2000])))
         ledger.append(history[-1])
         try:
+            while drafts and rng.random() < 0.6:
+                ledger.begin_sync()
+                if rng.random() < 0.5:
+                    history.append(rng.randbytes(rng.choice([1, 50, 2000])))
+                    ledger.append(history[-1])
             if rng.random() < 0.2:
                 marker = f"checkpoint {step}".encode()
                 ledger.file(Filed(marker.decode(), "a:b", step, step, b""))
@@ -87,6 +95,27 @@ def test_what_a_killed_process_wrote_is_durable_once_it_has_been_recovered():
     assert start(disk).recover() == [b"written, not flushed"]
     disk.restore(disk.snapshot())
     assert start(disk).recover() == [b"written, not flushed"]
+
+
+@pytest.mark.parametrize(("flush_fails", "expected"), [(False, 1), (True, 2)])
+def test_a_draft_is_written_again_only_if_its_flush_failed(flush_fails, expected, monkeypatch):
+    """Linux forgets the dirty pages of a failed flush."""
+    disk, writes = MemoryDisk(), []
+    ledger = start(disk)
+    _, (_, file) = disk.open()
+    write = file.write
+    monkeypatch.setattr(file, "write", lambda *what: writes.append(what) or write(*what))
+    ledger.append(b"record")
+    ledger.begin_sync()
+    assert len(writes) == 1
+    if flush_fails:
+        disk.fail_after(0, DiskError("I/O error"))
+        with pytest.raises(DiskError):
+            ledger.sync()
+    ledger.sync()
+    assert len(writes) == expected
+    disk.restore(disk.snapshot())
+    assert start(disk).recover() == [b"record"]
 
 
 def test_a_full_disk_keeps_records_for_a_retry():

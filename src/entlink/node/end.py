@@ -50,6 +50,7 @@ class End:
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
         )
+        self._ledger = log.ledger
         self.strain = strain
         self.turns = turns
         self.express = express
@@ -91,6 +92,7 @@ class End:
     def take(self, order: Order, commit: Commit, now: int) -> None:
         """A commit has just been made: look after this end's part of its pairs."""
         if order.stored:
+            self._ledger.begin_sync()  # they are decaying
             self.memory.hold(order, commit, now)
         else:
             self.readout.committed(order, commit)

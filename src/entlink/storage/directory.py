@@ -59,6 +59,12 @@ class File:
         except OSError as error:
             raise _failure("write", self._path, error) from error
 
+    def hasten(self, offset: int) -> None:
+        """On this advice Linux starts writing the page out, and keeps it unless all is named."""
+        if hasattr(os, "posix_fadvise"):
+            with suppress(OSError):
+                os.posix_fadvise(self._fd, offset, 1, os.POSIX_FADV_DONTNEED)
+
     def flush(self) -> None:
         try:
             _flush(self._fd)

@@ -28,6 +28,9 @@ class LogFile(Protocol):
     def write(self, offset: int, data: bytes) -> None:
         """Until `flush` returns, a crash may keep any part of it."""
 
+    def hasten(self, offset: int) -> None:
+        """Set the device to work on what was written here, without waiting. Only a hint."""
+
     def flush(self) -> None: ...
 
     def truncate(self, size: int) -> None: ...

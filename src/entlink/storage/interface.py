@@ -26,6 +26,9 @@ class Ledger(Protocol):
     def append(self, record: bytes) -> None:
         """Buffer a record. This does no I/O."""
 
+    def begin_sync(self) -> None:
+        """Let the disk start on the next `sync` while the caller works. This promises nothing."""
+
     def sync(self) -> None:
         """Make all appended records durable, or raise `DiskError` and keep them for a retry."""
 

@@ -6,12 +6,13 @@ the other file. The commit is the one atomic step, so the log and the archive al
 
 import logging
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from entlink.model.time import SECOND
 from entlink.storage.directory import Directory
 from entlink.storage.disk import Corrupt, Disk, Head
-from entlink.storage.interface import Filed
+from entlink.storage.interface import DiskError, Filed
 from entlink.storage.log import Log, packed
 
 CHECKPOINT_BYTES = 256 << 10
@@ -61,6 +62,11 @@ class DiskLedger:
 
     def append(self, record: bytes) -> None:
         self._unsynced.append(packed(record))
+
+    def begin_sync(self) -> None:
+        if not self._head_in_doubt:
+            with suppress(DiskError):  # `sync` will write it again
+                self._current_log.draft(b"".join(self._unsynced))
 
     def sync(self) -> None:
         if self._unsynced:

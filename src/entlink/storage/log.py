@@ -38,6 +38,10 @@ class Log:
         self._dirty_end = len(self._found.rstrip(b"\0"))
         """The file is all zeros from here on."""
         self._mark = b""
+        self._draft: bytes | None = None
+        """The records of a frame that is written, and not yet flushed."""
+        self._put_ends = (0, 0)
+        """Where the last write's data ended, and where its zeros did."""
         self.end = 0
         self.checkpoint_end = 0
 
@@ -72,7 +76,16 @@ class Log:
 
     def append(self, records: bytes) -> None:
         """Durably add `packed` records, all or none."""
-        self._write(self._frame(self.end, records))
+        if records != self._draft:
+            self._put(self._frame(self.end, records))
+        self._flush()
+
+    def draft(self, records: bytes) -> None:
+        """Have the device start on what `append` will probably be given. Once for each frame."""
+        if self._draft is None:
+            self._put(self._frame(self.end, records))
+            self._draft = records
+            self._file.hasten(self.end)
 
     def erase(self) -> None:
         self.end = 0
@@ -93,7 +106,12 @@ class Log:
             self._file.flush()
 
     def _write(self, data: bytes) -> None:
-        """Write at the end and flush. Zero what a failed attempt left, and grow if need be."""
+        self._put(data)
+        self._flush()
+
+    def _put(self, data: bytes) -> None:
+        """Write at the end. Zero what a draft or a failed attempt left, and grow if need be."""
+        self._draft = None
         end = self.end + len(data)
         if end > self._dirty_end:
             self._dirty_end = end
@@ -103,7 +121,12 @@ class Log:
         if padded_end > end:
             data = data.ljust(padded_end - self.end, b"\0")
         self._file.write(self.end, data)
+        self._put_ends = end, padded_end
+
+    def _flush(self) -> None:
+        self._draft = None  # what a failed flush had must be written again
         self._file.flush()
+        end, padded_end = self._put_ends
         if padded_end > self._size:
             self._size = padded_end
         self.end = self._dirty_end = end

@@ -119,6 +119,9 @@ class _MemoryFile:
         self._disk.step()
         self._unflushed.append((offset, data))
 
+    def hasten(self, offset: int) -> None:
+        pass
+
     def flush(self) -> None:
         if self._unflushed:
             self._disk.step()
