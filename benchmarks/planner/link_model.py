@@ -7,16 +7,17 @@ than a virtual cluster, and counts the messages that the policy's decisions woul
 import heapq
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import count
 from random import Random
+from typing import NamedTuple
 
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.planner.interface import Decision, Job, Policy, View
+from entlink.planner.interface import Decision, Job, Policy, Unheralded, View
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,7 @@ class Request:
     quote: Quote | None = None
     fulfilled: bool = False
     ended: bool = False
+    ended_at: int = 0
     pairs: int = 0
     last_progress: int = 0
     longest_standstill: int = 0
@@ -72,9 +74,24 @@ class Costs:
     decide_ns: int = 0
 
 
+class Plan(NamedTuple):
+    keep_until: int
+    streams: dict[Job, tuple[int, int, int, int]]
+    """Until, first until, weight and batch."""
+    cutoff_ns: int = 0
+    gather: bool = False
+
+    def leaves_unheralded(self, stored: int) -> bool:
+        timing = self.gather if stored < self.keep_until else not self.streams
+        return timing and self.cutoff_ns > 0
+
+
 class LinkModel:
-    def __init__(self, link: Calibration, policy: Policy, seed: int, delays: Delays) -> None:
+    def __init__(
+        self, link: Calibration, policy: Policy, seed: int, delays: Delays, *, cutoffs: bool = True
+    ) -> None:
         self.costs = Costs()
+        self._cutoffs = cutoffs
         self._link, self._policy, self._delays = link, policy, delays
         self._photons, self._luck = Random(f"photons {seed}"), Random(f"luck {seed}")
         self._now = 0
@@ -82,9 +99,10 @@ class LinkModel:
         self._sequence = count()
         # The hardware.
         self._hazard = self._photons.expovariate(1)  # what is left until the next success
-        self._occupied = self._stored = self._keep_until = self._report_at = self._within_ns = 0
+        self._occupied = self._stored = self._report_at = self._within_ns = 0
         self._unreported: list[int] = []
-        self._streams: dict[Job, tuple[int, int, int, int]] = {}  # until, first, weight, batch
+        self._unheralded: deque[int] = deque()
+        self._running = Plan(0, {})
         self._made: Counter[Job] = Counter()
         self._batches: Counter[Job] = Counter()
         self._opened: dict[Job, int] = {}  # when each one's open batch got its first pair
@@ -92,9 +110,9 @@ class LinkModel:
         self._requests: dict[Job, Request] = {}
         self._halves: list[int] = []
         self._held: list[tuple[int, int]] = []
-        self._heard = self._heard_until = 0
+        self._heard = self._heard_until = self._unheralded_since = 0
         self._wake_at = NEVER
-        self._plan: tuple[int, dict[Job, tuple[int, int, int, int]]] = (0, {})
+        self._plan = Plan(0, {})
         self._reporting = (0, 0)
 
     def run(self, requests: Iterable[Request], until: int) -> None:
@@ -103,14 +121,19 @@ class LinkModel:
         self._at(until, self._events.clear)
         while self._events:
             rate = self._rate()
-            next_event = self._events[0][0]
+            expiry = self._unheralded[0] + self._running.cutoff_ns if self._unheralded else NEVER
+            next_event = min(self._events[0][0], expiry)
             if rate and (success := self._now + math.ceil(self._hazard / rate)) < next_event:
                 self._now, self._hazard = success, self._photons.expovariate(1)
                 self._succeed()
             else:
                 self._hazard = max(self._hazard - rate * (next_event - self._now), 1e-12)
-                self._now, _, action, arguments = heapq.heappop(self._events)
-                action(*arguments)
+                self._now = next_event
+                if expiry == next_event:
+                    self._unheralded.popleft()
+                else:
+                    _, _, action, arguments = heapq.heappop(self._events)
+                    action(*arguments)
         for request in self._requests.values():
             self._progress(request, 0)
 
@@ -122,23 +145,22 @@ class LinkModel:
     # The hardware
 
     def _rate(self) -> float:
-        wanted = self._stored < self._keep_until or any(
-            self._made[job] < stream[0] for job, stream in self._streams.items()
-        )
-        free = min(self._link.emitters, self._link.qubits - self._occupied)
+        plan = self._running
+        wanted = self._stored < plan.keep_until or plan.leaves_unheralded(self._stored)
+        wanted = wanted or any(self._made[job] < s[0] for job, s in plan.streams.items())
+        free = min(self._link.emitters, self._link.qubits - self._occupied - len(self._unheralded))
         return wanted * free * self._link.emitter_rate / SECOND
 
     def _succeed(self) -> None:
-        jobs = [job for job, s in self._streams.items() if self._made[job] < min(s[0], s[1])]
-        if not jobs and self._stored < self._keep_until:
-            self._stored += 1
-            self._occupied += 1
-            self._unreported.append(self._now)
-            self._report()
+        plan, streams = self._running, self._running.streams
+        jobs = [job for job, s in streams.items() if self._made[job] < min(s[0], s[1])]
+        if not jobs and (self._stored < plan.keep_until or not streams):
+            self._unheralded.append(self._now)
+            self._claim()
             return
-        jobs = jobs or [job for job, s in self._streams.items() if self._made[job] < s[0]]
-        (job,) = self._luck.choices(jobs, [self._streams[job][2] for job in jobs])
-        until, first_until, _, batch_ns = self._streams[job]
+        jobs = jobs or [job for job, s in streams.items() if self._made[job] < s[0]]
+        (job,) = self._luck.choices(jobs, [streams[job][2] for job in jobs])
+        until, first_until, _, batch_ns = streams[job]
         self._made[job] += 1
         self._batches[job] += 1
         if self._made[job] in (until, first_until) or self._batches[job] == 2048:
@@ -168,9 +190,24 @@ class LinkModel:
         else:
             self._at(due, self._report)
 
-    def _replan(self, keep_until: int, streams: dict[Job, tuple[int, int, int, int]]) -> None:
-        self._keep_until, self._streams = keep_until, streams
-        for job, (_, _, _, batch_ns) in streams.items():
+    def _claim(self) -> None:
+        """Herald the youngest halves that the plan asks for, and reset the rest."""
+        wanted = self._running.keep_until - self._stored
+        if wanted > 0 and len(self._unheralded) >= (wanted if self._running.gather else 1):
+            halves = list(self._unheralded)[-wanted:]
+            self._unheralded.clear()
+            self._stored += len(halves)
+            self._occupied += len(halves)
+            self._unreported += halves
+            self._report()
+
+    def _replan(self, plan: Plan) -> None:
+        self._running = plan
+        self._unheralded = deque(at for at in self._unheralded if at + plan.cutoff_ns > self._now)
+        self._claim()
+        if not plan.leaves_unheralded(self._stored):
+            self._unheralded.clear()
+        for job, (_, _, _, batch_ns) in plan.streams.items():
             if self._batches[job] and self._opened[job] + batch_ns <= self._now:
                 self._close_batch(job)
 
@@ -184,9 +221,11 @@ class LinkModel:
     # The lead
 
     def _view(self) -> View:
+        freed = [until for until, _ in self._held if until <= self._now]
+        self._unheralded_since = max([self._unheralded_since, *freed])
         self._held = [held for held in self._held if held[0] > self._now]
         report_at, within_ns = self._reporting
-        if not (self._plan[0] > self._heard and within_ns and report_at > self._heard + 1):
+        if not (self._plan.keep_until > self._heard and within_ns and report_at > self._heard + 1):
             self._heard_until = self._now
         delays = self._delays
         return View(
@@ -196,7 +235,14 @@ class LinkModel:
             self._held.copy(),
             delays.handover_ns,
             delays.slow_handover_ns,
+            has_cutoffs=self._cutoffs,
+            unheralded=self._unheralded_view(),
         )
+
+    def _unheralded_view(self) -> Unheralded | None:
+        if not self._plan.leaves_unheralded(self._heard):
+            return None
+        return Unheralded(self._unheralded_since, self._plan.cutoff_ns)
 
     def _arrive(self, request: Request) -> None:
         terms = request.terms
@@ -222,13 +268,15 @@ class LinkModel:
             self._decide()
 
     def _end(self, job: Job) -> None:
-        self._requests.pop(job).ended = True
+        request = self._requests.pop(job)
+        request.ended, request.ended_at = True, self._now
         self._policy.remove(job)
 
     def _heralds(self, halves: list[int], as_of: int) -> None:
         self.costs.counts["reports"] += 1
         self._halves += halves
         self._heard, self._heard_until = self._heard + len(halves), as_of
+        self._unheralded_since = max(self._unheralded_since, as_of)
         self._decide()
 
     def _measured(self, job: Job, pairs: int) -> None:
@@ -304,20 +352,28 @@ class LinkModel:
 
     def _arm(self, decision: Decision) -> None:
         keep_until = self._heard + decision.stock - len(self._halves)
-        if decision.stock >= self._link.qubits:
+        if decision.stock >= self._link.qubits and not decision.gather:
             keep_until = NEVER
         elif keep_until <= self._heard:
-            keep_until = min(self._plan[0], self._heard)
+            keep_until = min(self._plan.keep_until, self._heard)
         streams = {}
         for job, weight, first, batch_ns in decision.shares:
             if job.ready:
                 first_until = job.terms.pairs - job.remaining + first if first else 0
                 streams[job] = (job.terms.pairs, first_until, weight, batch_ns)
-        replanned = (keep_until, streams) != self._plan
+        old, unheralded = self._plan, self._unheralded_view()
+        gather = decision.gather if keep_until > self._heard else old.gather
+        plan = Plan(keep_until, streams, decision.cutoff_ns, gather)
+        carries_on = unheralded and unheralded.serves(plan.cutoff_ns)
+        replanned = plan._replace(cutoff_ns=old.cutoff_ns) != old or (
+            plan.leaves_unheralded(self._heard) and not carries_on
+        )
         if replanned:
             self.costs.counts["plans"] += 1
-            self._plan = (keep_until, streams)
-            self._at(self._now + self._delays.plan_ns, self._replan, *self._plan)
+            self._plan = plan
+            self._at(self._now + self._delays.plan_ns, self._replan, plan)
+            if not carries_on:
+                self._unheralded_since = self._now + self._delays.plan_ns
         if keep_until > self._heard:
             awaited, reporting = decision.report_at - len(self._halves), self._reporting
             if awaited > 1 and decision.report_within_ns:

@@ -9,7 +9,7 @@ from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
 from entlink.planner import policies
-from entlink.planner.interface import View
+from entlink.planner.interface import Unheralded, View
 from tests.support.planning import NOW, job, planner
 
 
@@ -38,14 +38,18 @@ def odd_terms(rng):
     )
 
 
-def odd_view(rng, link, now):
+def odd_view(rng, link, now, cutoff_ns):
     halves = sorted({now - int(spread(rng, 1, 1e10)) for _ in range(rng.randint(0, link.qubits))})
     held = [(now + int(spread(rng, 1, 6e10)) - MS, 1) for _ in range(rng.randint(0, link.qubits))]
     handover = rng.choice((0, MS, MS, int(spread(rng, 1e4, 1e10))))
     heard_until = now - rng.choice((0, int(spread(rng, 1, 1e10))))
     if rng.random() < 0.5:
         halves, held = [], []
-    return View(now, halves, heard_until, held, handover, int(handover * spread(rng, 1, 30)))
+    view = View(now, halves, heard_until, held, handover, int(handover * spread(rng, 1, 30)))
+    view.has_cutoffs = now % 4 > 0
+    if cutoff_ns and view.has_cutoffs:
+        view.unheralded = Unheralded(heard_until, cutoff_ns)
+    return view
 
 
 def check_decision(decision, view, link):
@@ -57,6 +61,8 @@ def check_decision(decision, view, link):
         assert halves[0] + link.life_ns(served.terms.min_fidelity) > view.now
     assert decision.wake_at > view.now
     assert decision.stock >= 0 and 0 <= decision.report_within_ns < 1 << 63
+    assert 0 <= decision.cutoff_ns < 1 << 63
+    assert not decision.gather or (decision.cutoff_ns and decision.stock <= link.qubits)
     for share in decision.shares:
         assert share.weight >= 1 and share.batch_ns > 0 and 0 <= share.first <= share.job.remaining
 
@@ -64,10 +70,10 @@ def check_decision(decision, view, link):
 def exercise(seed):
     rng = Random(seed)
     link, name = odd_link(rng), rng.choice(("entlink",) * 12 + policies.NAMES)
-    policy, now, jobs = planner(link, name), NOW, []
+    policy, now, jobs, cutoff_ns = planner(link, name), NOW, [], 0
     for _ in range(25):
         now += int(spread(rng, 1, rng.choice((1e6, 1e10))))
-        view = odd_view(rng, link, now)
+        view = odd_view(rng, link, now, cutoff_ns)
         new = job(odd_terms(rng), now, f"a/{rng.randrange(3)}", ready=rng.random() < 0.8)
         if rng.random() < 0.1 and link.life_ns(new.terms.min_fidelity) >= 0:
             policy.restore(new, view)
@@ -82,6 +88,7 @@ def exercise(seed):
                 jobs.append(new)
         decision = policy.decide(view)
         check_decision(decision, view, link)
+        cutoff_ns = decision.cutoff_ns
         for served, halves in decision.assign:
             served.credit = served.remaining = served.remaining - len(halves)
         failed = [failed for failed, _ in decision.fail]

@@ -12,7 +12,7 @@ from entlink.wire.station_messages import MAX_BATCH, Measured
 from tests.support.midpoint import ENDS, MANY, Rig, stream
 
 
-def play(seed, let_time_pass):
+def play(seed, let_time_pass, cutoffs):
     """Random plans, releases and darkness. No input depends on when a herald arrives."""
     random = Random(seed)
     rig = Rig(
@@ -38,7 +38,12 @@ def play(seed, let_time_pass):
             ]
             keep_until += random.randint(0, 5)
             for_ns = random.choice([10 * MS, SECOND])
-            plan = rig.measure(*streams, bases=[(Z, X)] * 2, keep_until=keep_until, for_ns=for_ns)
+            terms = {"keep_until": keep_until, "for_ns": for_ns}
+            if cutoffs:
+                streams = random.choice([streams, [], []])
+                terms["cutoff_ns"] = random.choice([0, 50 * US, MS, 5 * MS, 5 * MS, SECOND])
+                terms["gather"] = random.random() < 0.5
+            plan = rig.measure(*streams, bases=[(Z, X)] * 2, **terms)
             within_ns = random.choice([0, 3 * MS, NEVER])
             rig.arm(plan, report_at=keep_until - random.randint(0, 3), report_within_ns=within_ns)
         elif action < 0.9:
@@ -57,10 +62,11 @@ def oversleep(rig, duration_ns):
 
 
 @pytest.mark.parametrize("seed", range(25))
-def test_extra_wake_ups_change_nothing_and_late_ones_only_delay_the_messages(seed):
-    punctual = play(seed, Rig.run)
-    restless = play(seed, lambda rig, duration_ns: rig.run(duration_ns, poll_ns=370 * US))
-    late = play(seed, oversleep)
+@pytest.mark.parametrize("cutoffs", [False, True])
+def test_extra_wake_ups_change_nothing_and_late_ones_only_delay_the_messages(seed, cutoffs):
+    punctual = play(seed, Rig.run, cutoffs)
+    restless = play(seed, lambda rig, duration_ns: rig.run(duration_ns, poll_ns=370 * US), cutoffs)
+    late = play(seed, oversleep, cutoffs)
     assert punctual.records(Born) or punctual.records(MeasuredBatch)
     assert restless.received == punctual.received
     assert [(b.t, b.seq, b.bell) for b in late.records(Born)] == [

@@ -145,10 +145,11 @@ class Rig:
         self.epoch, self.nonce, self.version = self.epoch + 1, self.nonce + 1, 0
         self.begin(keep)
 
-    def plan(self, keep_until=0, streams=(), for_ns=3600 * SECOND):
+    def plan(self, keep_until=0, streams=(), for_ns=3600 * SECOND, **cutoff):
         self.version += 1
         expires = self.link_now + for_ns
-        return Plan(self.epoch, self.nonce, self.version, expires, keep_until, tuple(streams))
+        name = self.epoch, self.nonce, self.version
+        return Plan(*name, expires, keep_until, tuple(streams), **cutoff)
 
     def arm(self, plan, ends=ENDS, **wishes):
         for end in ends:

@@ -243,6 +243,8 @@ class Born(_Record):
     bell: Annotated[int, Meta(ge=0, le=3)]
     late_ns: Nanoseconds = 0
     """How long after it was due the simulator got round to it."""
+    timed_ns: Nanoseconds = 0
+    """How long it lay under a cut-off timer, until a plan had it heralded."""
 
 
 class HalvesEnded(_Record):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.planner.backlog import Entry
+from entlink.planner.cutoffs import longest_cutoff_ns
 from entlink.planner.fairness import BRIEF_HOLD, UNOPPOSED, Flow, Standing
 from entlink.planner.forecast import Forecast, Outlook
 from entlink.planner.interface import Job, View
@@ -102,6 +103,8 @@ class Admission:
             entry.margin = self._margin(entry)
             if self._forecast.view.strained:
                 entry.surprise = max(entry.surprise, STRAINED_SURPRISE)
+            cold, view = self._forecast.work(entry), self._forecast.view
+            entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:
             lingering = replace(entry, linger_ns=self._linger_ns(entry))
             if lingering.linger_ns:
@@ -151,7 +154,7 @@ class Admission:
     def _judge(self, entry: Entry) -> Verdict:
         state, job, terms = self._state, entry.job, entry.job.terms
         work_ns = self._forecast.work(entry).mean
-        entry.churns = terms.together and terms.pairs > 1 and work_ns > 0.8 * entry.life_ns
+        entry.churns = entry.is_set and work_ns > 0.8 * entry.life_ns
         cost_ns = work_ns + self._holding_cost(entry)
         # A brief order with no rival in the queue reserves nothing: that could idle the link.
         yields = work_ns > TURN_AFTER_NS or any(map(state.pacer.competes, state.queue))

@@ -38,6 +38,14 @@ class Entry:
     """How many times likelier a late hand-over is for it than the link's times suggest."""
     margin: float = 1.0
     """How many slow hand-overs' worth of life a half must have left to be committed to it."""
+    longest_cutoff_ns: int = 0
+    """The oldest halves that a warm memory should keep for it; 0 if it wants an empty one."""
+
+    @property
+    def is_set(self) -> bool:
+        """Whether it needs several pairs at once."""
+        terms = self.job.terms
+        return terms.together and terms.pairs > 1
 
     def usable_ns(self, slow_handover_ns: int) -> int:
         return usable_life_ns(self.life_ns, int(self.margin * slow_handover_ns))

@@ -97,6 +97,18 @@ class Dispatcher:
             decision.report_within_ns = within_ns if within_ns * source.full_rate > 0.7 else 0
         return decision
 
+    def gather(self) -> None:
+        """Leave the head's set to the hardware, unless it has halves that no timer would reset.
+
+        Nor if a measured order goes first, which would take the qubits of those under a timer.
+        """
+        decision, head = self.decision, self.head
+        if not (head and head.is_set and decision.cutoff_ns) or self._claimed or self._free:
+            return
+        if not any(share.first for share in decision.shares):
+            decision.gather, decision.stock = True, head.job.remaining
+            decision.report_at = decision.report_within_ns = 0
+
     def _keep_warm(self, warm: Warm, patience_ns: int) -> None:
         """Drops ride on herald reports. A timer is needed only if those stop."""
         decision, free, source = self.decision, self._free, self._source

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
+from entlink.planner.cutoffs import cutoff_ns, settled_wait, settling_ns
 from entlink.planner.dispatch import earliest_completion
 from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.handovers import beyond
@@ -230,8 +231,16 @@ class Forecast:
             return INSTANT, usable[pairs:]
         # Attempts have gone on since the last report, but have not completed the old head.
         storing, unheard_ns = self._storing, 0
-        if storing and storing.head in (entry, None):
-            unheard_ns = storing.unheard_ns(self.view)
+        if not storing or storing.head in (entry, None):
+            timed = self.view.unheralded if entry.is_set else None
+            if timed and timed.serves(cutoff := cutoff_ns(entry, self.view)):
+                if now - timed.since <= cutoff:
+                    unheard_ns = max(now - timed.since, 0)
+                elif not holds and now - timed.since > settling_ns(self.source, cutoff):
+                    cutoff = min(cutoff, timed.cutoff_ns)
+                    return settled_wait(self.source, pairs, cutoff, lacking=bool(storing)), None
+            elif storing:
+                unheard_ns = storing.unheard_ns(self.view)
             holds = tuple([(until + unheard_ns, count) for until, count in holds])
         if together:
             expiries = [at + time_ns - now + unheard_ns for at in usable]

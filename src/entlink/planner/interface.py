@@ -35,6 +35,18 @@ class Job:
         return self.terms.hold_ns + self.overstay_ns
 
 
+class Unheralded(NamedTuple):
+    """The hardware is keeping halves under a cut-off, and tells nobody of them."""
+
+    since: int
+    """It may have had none then, and has had every qubit that is not held now."""
+    cutoff_ns: int
+
+    def serves(self, cutoff_ns: int) -> bool:
+        """Cut-offs drift with the hand-over times, and a new one would cost a new plan."""
+        return abs(cutoff_ns - self.cutoff_ns) <= self.cutoff_ns // 16
+
+
 @dataclass(slots=True)
 class View:
     """The link as the lead knows it."""
@@ -52,6 +64,9 @@ class View:
     """The same for nearly the slowest recent ones."""
     strained: bool = False
     """Whether the lead's machine is full: it has no CPU to spare, and stalls more often."""
+    has_cutoffs: bool = False
+    """Whether the hardware can reset old halves by itself."""
+    unheralded: Unheralded | None = None
 
 
 class Share(NamedTuple):
@@ -94,6 +109,11 @@ class Decision:
     """Herald without delay once this many are unassigned."""
     report_within_ns: int = 0
     """Until then, a herald may wait this long."""
+    cutoff_ns: int = 0
+    """`stock` comes first from the unheralded halves of up to this age. Beyond it, and with no
+    `shares`, the hardware stores such halves for the next order."""
+    gather: bool = False
+    """Leave all of `stock` unheralded, and under the cut-off, until it is complete."""
     shares: list[Share] = field(default_factory=list)
     wake_at: int = NEVER
     foregone: Foregone | None = None

@@ -85,9 +85,10 @@ class Planner:
         warm = None if view.strained else state.warmth.warm(now)
         if not (state.queue or warm or self._pacing):
             self._storing = None
-            return Decision(drop=view.halves)
+            return Decision(drop=view.halves, cutoff_ns=state.warmth.cutoff_ns(now))
         unheard_ns = self._storing.unheard_ns(view) if self._storing else 0
-        doomed = self._doomed(view, unheard_ns)
+        timed_ns = 0 if view.halves else state.warmth.cutoff_ns(now)  # those may be on their way
+        doomed = self._doomed(view, max(unheard_ns, timed_ns))
         queue = [entry for entry in state.queue if entry not in doomed] if doomed else state.queue
         active = [entry for entry in queue if not entry.stalled]
         stored = sum(entry.stored for entry in active)
@@ -100,7 +101,6 @@ class Planner:
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
         if doomed:
             decision.fail = [(entry.job, Reason.DEADLINE) for entry in doomed]
-        self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
         if self._pacing or stored < len(queue):
             self._pacing = stored < len(queue)
             state.pacer.account(queue, now, blocked=bool(head or warm))
@@ -110,6 +110,12 @@ class Planner:
                     self._grant_turn(view)
                 decision.shares = state.pacer.shares(active, head, now)
                 decision.wake_at = min(decision.wake_at, state.pacer.turn_at, starves_at)
+        if head:
+            state.warmth.wanted(head, view)
+        decision.cutoff_ns = state.warmth.cutoff_ns(now)
+        if stored == 1 and not warm:  # or the halves are worth knowing of, to admit more
+            dispatcher.gather()
+        self._storing = Storing(head, decision.report_within_ns) if decision.stock else None
         return decision
 
     def _standing_rebuff(self, job: Job, now: int) -> _Rebuff | None:
@@ -141,7 +147,7 @@ class Planner:
         if verdict.standing is None:
             return
         if verdict.reason and entry.stored:
-            state.warmth.refused(entry, verdict.reason, verdict.chance, view.handover_ns, now)
+            state.warmth.refused(entry, verdict.reason, verdict.chance, state.queue, view)
         if verdict.reason is Reason.HOPELESS:
             return
         admitted = verdict.reason is None

@@ -46,10 +46,11 @@ class Memory:
     def halves(self, end: int) -> list[int]:
         return [at for at, pair in self._pairs.items() if pair.halves[end].ended_at is None]
 
-    def store(self, at: int, prefix: str, seq: int) -> int:
-        """Take in a new pair, and return its Bell label."""
+    def store(self, at: int, prefix: str, seq: int, now: int) -> int:
+        """Take in the pair of that attempt time, and return its Bell label."""
         bell = self._random.getrandbits(2)
-        self._pairs[at] = Pair(self._truth.born(at, prefix, seq, bell), bell, (Half(), Half()))
+        born = self._truth.born(at, prefix, seq, bell, now)
+        self._pairs[at] = Pair(born, bell, (Half(), Half()))
         self.occupied[0] += 1
         self.occupied[1] += 1
         self.free -= 1

@@ -105,7 +105,7 @@ class Midpoint:
         return out, NEVER if wake_at >= NEVER else self._clock.host_time(wake_at)
 
     def occupied(self) -> tuple[int, int]:
-        """How many qubits hold a half at the lead and at the follower."""
+        """How many qubits hold a half that no timer will reset, at the lead and at the follower."""
         lead, follower = self._nature.memory.occupied
         return lead, follower
 

@@ -7,6 +7,7 @@ from random import Random
 from entlink.model.physics import Basis, Calibration
 from entlink.model.time import NEVER
 from entlink.simulator.arrivals import Arrivals
+from entlink.simulator.cutoff import TimedHalves
 from entlink.simulator.memory import Memory, Pair
 from entlink.simulator.truth import Truth
 from entlink.simulator.werner import Readings, StreamStatistics
@@ -33,6 +34,7 @@ class Nature:
             min(calibration.emitters, free) * calibration.emitter_rate
             for free in range(calibration.qubits + 1)
         ]
+        self._timed = TimedHalves(self._rates, seed_for("timed") - now)
         self._attempting = False
         self._nonces: list[int | None] = [None, None]
         self._statistics: dict[int, StreamStatistics] = {}
@@ -60,7 +62,14 @@ class Nature:
 
     def store(self, until: int, prefix: str, seq: int) -> tuple[int, int] | None:
         at = self._arrivals.take_one(until, self._rates[self.memory.free - 1])
-        return None if at == NEVER else (at, self.memory.store(at, prefix, seq))
+        return None if at == NEVER else (at, self.memory.store(at, prefix, seq, at))
+
+    def set_cutoff(self, cutoff_ns: int, now: int) -> None:
+        self._timed.change(cutoff_ns, self.memory.free, now)
+
+    def claim(self, count: int, prefix: str, seq: int, now: int) -> list[tuple[int, int]]:
+        halves = enumerate(self._timed.take(count, now), seq)
+        return [(at, self.memory.store(at, prefix, number, now)) for number, at in halves]
 
     def measure(self, until: int, limit: int) -> list[int]:
         return self._arrivals.take(until, limit)
@@ -84,6 +93,9 @@ class Nature:
             return NEVER
         return self._arrivals.time_after(self._rates[free - 1 : free - count : -1], until)
 
+    def forecast_timed(self, count: int, since: int, until: int) -> int:
+        return self._timed.time_of(count, since, until) if count <= self.memory.free else NEVER
+
     def forecast_measured(self, count: int, until: int) -> int:
         return self._arrivals.time_of(count, until)
 
@@ -93,6 +105,7 @@ class Nature:
         self._nonces[end] = nonce
         self.bases[end].clear()
         self._statistics.clear()
+        self.set_cutoff(0, now)
         kept = set(keep)
         self.release(
             end, [half for half in self.memory.halves(end) if half not in kept], False, now
@@ -107,12 +120,11 @@ class Nature:
 
     def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
         self.memory.release(end, halves, by_application, now)
-        if self._attempting:
-            self.set_attempting(True, now)
+        self._qubits_freed(now)
 
     def operate(self, end: int, actions: list[Rotate | Measure], now: int) -> list[int | None]:
         results = [self.memory.act(end, action, now) for action in actions]
-        self.set_attempting(self._attempting, now)
+        self._qubits_freed(now)
         return results
 
     def next_outcomes(self, now: int) -> tuple[Outcomes, Outcomes] | None:
@@ -124,3 +136,9 @@ class Nature:
             Outcomes(first_at, readings.bases_a, readings.bits_a),
             Outcomes(first_at, readings.bases_b, readings.bits_b),
         )
+
+    def _qubits_freed(self, now: int) -> None:
+        if self._attempting:
+            self.set_attempting(True, now)
+        elif self._timed.cutoff_ns:
+            self.set_cutoff(self._timed.cutoff_ns, now)

@@ -27,11 +27,11 @@ class Truth:
         self.late_ns = 0
         """How late the simulator woke for the events that it is now working through."""
 
-    def born(self, at: int, prefix: str, seq: int, bell: int) -> int:
+    def born(self, at: int, prefix: str, seq: int, bell: int, now: int) -> int:
         """Returns the pair's name in the record."""
         born = self._host_time(at)
         if self._write:
-            self._unwritten.append(records.Born(born, prefix, seq, bell, self.late_ns))
+            self._unwritten.append(records.Born(born, prefix, seq, bell, self.late_ns, now - at))
         return born
 
     def halves_ended(self, end: int, born: list[int], by_application: bool, now: int) -> None:

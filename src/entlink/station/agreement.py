@@ -2,7 +2,11 @@
 
 from collections import deque
 
+from msgspec.structs import replace
+
 from entlink.wire.station_messages import Plan
+
+LEAD = 0
 
 MAX_UNMATCHED_ARMS = 256
 """How far one end may run ahead of the other before its oldest arms are forgotten."""
@@ -15,6 +19,11 @@ def same_epoch(a: Plan, b: Plan) -> bool:
     return a.nonce == b.nonce and a.epoch == b.epoch
 
 
+def _alike(a: Plan, b: Plan) -> bool:
+    """The cut-off is the lead's: a follower of version 0.1.0 does not pass it on."""
+    return a.version == b.version and a == replace(b, cutoff_ns=a.cutoff_ns, gather=a.gather)
+
+
 class Agreement:
     """Each end arms increasing versions and may skip some; the newest common one is agreed."""
 
@@ -24,27 +33,28 @@ class Agreement:
         )
         self._left: deque[tuple[int, int]] = deque(maxlen=REMEMBERED_EPOCHS)
         self._latest: Plan | None = None
-        self.plan: Plan | None = None
 
-    def arm(self, end: int, plan: Plan) -> None:
+    def arm(self, end: int, plan: Plan) -> Plan | None:
+        """Returns the plan to run, if the ends have now agreed on it."""
         mine, theirs = self._arms[end], self._arms[1 - end]
         if self._superseded(plan) or (mine and mine[-1] == plan):
-            return
+            return None
         mine.append(plan)
-        if plan not in theirs:
-            return
+        if not any(_alike(plan, other) for other in theirs):
+            return None
         # The agreed plan stays armed, for an end that loses its session and arms it again.
         for arms in self._arms:
-            while arms[0] != plan:
+            while not _alike(plan, arms[0]):
                 arms.popleft()
+        plan = self._arms[LEAD][0]
         if self._latest is not None and not same_epoch(self._latest, plan):
             self._left.append((self._latest.epoch, self._latest.nonce))
-        self.plan = self._latest = plan
+        self._latest = plan
+        return plan
 
     def void(self, end: int) -> None:
         """Forget all that this end has armed."""
         self._arms[end].clear()
-        self.plan = None
 
     def _superseded(self, plan: Plan) -> bool:
         if self._latest is not None and same_epoch(self._latest, plan):

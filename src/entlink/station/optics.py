@@ -33,6 +33,12 @@ class Optics(Protocol):
     def store(self, until: int, prefix: str, seq: int) -> tuple[int, int] | None:
         """Keep the next success in memory, if it comes by `until`: its time and Bell label."""
 
+    def set_cutoff(self, cutoff_ns: int, now: int) -> None:
+        """Attempt into timed qubits, which both ends reset at this age. 0 stops and resets them."""
+
+    def claim(self, count: int, prefix: str, seq: int, now: int) -> list[tuple[int, int]]:
+        """Keep the youngest timed halves, at most `count`, and reset the rest: as from `store`."""
+
     def measure(self, until: int, limit: int) -> list[int]:
         """Measure at most `limit` of the successes that come by `until`: their times."""
 
@@ -43,6 +49,9 @@ class Optics(Protocol):
 
     def forecast_stored(self, count: int, until: int) -> int:
         """When `count` more pairs will be stored if nothing changes; NEVER if after `until`."""
+
+    def forecast_timed(self, count: int, since: int, until: int) -> int:
+        """When, from `since`, `count` timed halves are alive at once; NEVER if after `until`."""
 
     def forecast_measured(self, count: int, until: int) -> int:
         """When `count` more pairs will be measured if nothing changes; NEVER if after `until`."""

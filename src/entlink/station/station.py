@@ -7,14 +7,12 @@ import msgspec
 
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER
-from entlink.station.agreement import Agreement, same_epoch
+from entlink.station.agreement import LEAD, Agreement, same_epoch
 from entlink.station.epoch import Epoch
 from entlink.station.optics import Optics
 from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import Arm, Light, Measured, Plan
-
-LEAD = 0
 
 _NO_WISHES = Arm(Plan(0, 0, 0, 0, 0, ()))
 _DECODER = msgspec.msgpack.Decoder(Arm)
@@ -64,8 +62,8 @@ class Station:
         for arm in arms:
             if end == LEAD:
                 self._wishes = arm
-            self._agreement.arm(end, arm.plan)
-            self._follow_agreement(now)
+            if agreed := self._agreement.arm(end, arm.plan):
+                self._follow(agreed, now)
 
     def close_batches(self, now: int, stream: int | None = None) -> None:
         """Call this before a device changes its bases for one stream, or for all."""
@@ -82,7 +80,7 @@ class Station:
         lead, follower = self.channels
         if lead.session and self._told_lit != self._optics.lit:
             self._told_lit = self._optics.lit
-            lead.send(Light(self._told_lit))
+            lead.send(Light(self._told_lit, has_cutoffs=True))
         epoch, batches = self._epoch, self._batches
         if epoch is not None and (report := epoch.report(self._wishes, now)) is not None:
             lead.send(report, Pace.TWICE)
@@ -107,15 +105,13 @@ class Station:
         if end == LEAD:
             self._told_lit = None
 
-    def _follow_agreement(self, now: int) -> None:
-        plan, epoch = self._agreement.plan, self._epoch
-        if plan is None:
-            return
+    def _follow(self, plan: Plan, now: int) -> None:
+        epoch = self._epoch
         if epoch is None or not same_epoch(epoch.plan, plan):
             self.close_batches(now)
+            if epoch is not None:
+                epoch.disarm(now)
             epoch = self._epoch = Epoch(self._link, plan, self._optics, self._hold_batch)
-        elif plan is epoch.plan:
-            return
         epoch.arm(plan, now)
 
     def _hold_batch(self, batch: Measured, leaves_at: int) -> None:

@@ -15,6 +15,8 @@ class StoredHeralds:
         self._optics = optics
         self.unreported: list[Herald] = []
         self.count = 0
+        self.held_until = 0
+        """No report is due before then, so that halves which were claimed together stay so."""
 
     def add(self, herald: Herald) -> None:
         self.unreported.append(herald)
@@ -28,6 +30,9 @@ class StoredHeralds:
 
     def due_at(self, wishes: Arm, keep_until: int, attempts_until: int | None = None) -> int:
         """When the next report is due, if successes are stored until `attempts_until`."""
+        return max(self._wished_at(wishes, keep_until, attempts_until), self.held_until)
+
+    def _wished_at(self, wishes: Arm, keep_until: int, attempts_until: int | None) -> int:
         optics, unreported = self._optics, self.unreported
         if unreported:
             first_at = unreported[0].at

@@ -30,6 +30,12 @@ class Plan(Struct, frozen=True, array_like=True):
     keep_until: int
     """Store successes in memory until the epoch has had this many stored ones."""
     streams: tuple[Stream, ...]
+    cutoff_ns: int = 0
+    """Beyond `keep_until`, and with no `streams`, go on storing: herald none of those halves, and
+    reset each at this age. A plan that wants more pairs takes the youngest that are within its own
+    cut-off, which stops their timers, and resets the rest."""
+    gather: bool = False
+    """Keep the halves that `keep_until` asks for in that way too, until all are alive at once."""
 
 
 class Arm(Struct, frozen=True, array_like=True, tag=1):
@@ -71,6 +77,8 @@ class Light(Struct, frozen=True, array_like=True, tag=4):
     """Station to lead, when a session starts and on each change: whether photons arrive."""
 
     lit: bool
+    has_cutoffs: bool = False
+    """Whether the hardware follows a plan's `cutoff_ns` and `gather`."""
 
 
 FromStation = Stored | Measured | Light

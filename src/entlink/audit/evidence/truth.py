@@ -69,7 +69,7 @@ class LinkTruth:
         self.recorded_until: dict[int, int] = {}
         """For each clock's origin, the time of the last record."""
         self.births: dict[int, array[int]] = {}
-        """For each clock's origin, the attempt times of the stored pairs."""
+        """For each clock's origin, when the stored pairs were heralded."""
         self.batches: list[tuple[int, int, int]] = []
         """The first stamp, last stamp and size of each measured batch."""
         self.in_memory: dict[int, tuple[Epoch, int]] = {}
@@ -148,7 +148,7 @@ class Truth:
             link.in_memory[self._origin + record.t] = epoch, seq
         if self._origin not in link.births:
             link.births[self._origin] = array("q")
-        link.births[self._origin].append(record.t)
+        link.births[self._origin].append(record.t + record.timed_ns)
         self.late_ns.append(record.late_ns)
         return link
 

@@ -43,7 +43,7 @@ class Lead:
         self._policy = policy
         self._random = Random(random_bytes(8))
         self._end = end
-        self._lit = True  # the fibre
+        self._light = Light(lit=True)
         self._unattended: set[str] = set()  # by the follower's applications
         self._waste = Waste()
 
@@ -53,7 +53,7 @@ class Lead:
             return self.epochs.follower.trouble
         if self.queue is None:
             return Reason.LINK_DOWN
-        return None if self._lit else Reason.LINK_DARK
+        return None if self._light.lit else Reason.LINK_DARK
 
     def restart(self) -> None:
         """The session with the follower has changed."""
@@ -74,6 +74,7 @@ class Lead:
             return
         policy = policies.create(self._policy, end.config.calibration, self._random)
         self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain, self.epochs))
+        self.queue.has_cutoffs = self._light.has_cutoffs
         self.retime(deadlines.corrections(end.book.open.values(), end.clock))
         self.retime(self.epochs.follower.deadlines)
 
@@ -127,7 +128,10 @@ class Lead:
 
     def from_station(self, message: FromStation, now: int) -> None:
         if isinstance(message, Light):
-            self._lit = message.lit
+            self._light = message
+            if queue := self.queue:
+                queue.has_cutoffs = message.has_cutoffs
+                queue.attempts.may_be_empty(self._end.clock.at_least(now))
         elif queue := self.queue:
             queue.heralded(message, now)
 

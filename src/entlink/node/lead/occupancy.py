@@ -23,6 +23,8 @@ class Occupancy:
     """This end's qubits are seen to be freed. The follower's are taken to be, on time."""
 
     def __init__(self) -> None:
+        self.freed_at = 0
+        """When qubits last came back, of those that `forecast` no longer lists."""
         self._held: dict[int, _Held] = {}
 
     def committed(self, stamp: int, count: int, released_at: int) -> None:
@@ -40,6 +42,7 @@ class Occupancy:
         if held.here or (held.there and now < held.free_at):
             return False
         del self._held[stamp]
+        self.freed_at = now
         return abs(now - held.free_at) > _SURPRISE_NS
 
     def forecast(self, now: int) -> list[tuple[int, int]]:
@@ -52,4 +55,5 @@ class Occupancy:
                 forecast.append((2 * now - held.free_at + _RELEASE_NS, held.count))
             else:
                 del self._held[stamp]
+                self.freed_at = max(self.freed_at, held.free_at)
         return forecast

@@ -40,6 +40,7 @@ class Queue:
         self.postponed = False
         """The same, but the decision can wait until a hand-over is out of the way."""
         self.wake_at = NEVER
+        self.has_cutoffs = False
         self._end = end
         self._epochs = epochs
         self._policy = policy
@@ -236,13 +237,17 @@ class Queue:
     def _view(self, now: int) -> View:
         end, attempts = self._end, self.attempts
         link_now = end.clock.at_least(now)
+        held = self.occupancy.forecast(link_now)
+        attempts.may_be_empty(self.occupancy.freed_at)
         return View(
             link_now,
             list(attempts.spare),
             attempts.heard_until(link_now),
-            self.occupancy.forecast(link_now),
+            held,
             *self.delays.estimate(end.peer.rtt_ns, now),
             end.strain.ration.applies,
+            self.has_cutoffs,
+            attempts.unheralded(link_now),
         )
 
 
