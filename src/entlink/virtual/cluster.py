@@ -92,7 +92,7 @@ class Cluster:
         return self.applications[f"{node}/{name}"]
 
     def operator(self, node: str) -> ApplicationProcess:
-        """The node's operator, which stays out of the history and of faults."""
+        """The node's operator, which no fault is aimed at. Its player's look-ups are on record."""
         operator = self._operators[node]
         operator.start()
         return operator
@@ -151,6 +151,10 @@ class Cluster:
         self.history.append(record)
         self.faults.observe(record)
 
+    def _record_meddling(self, record: HistoryRecord) -> None:
+        if isinstance(record, records.Cancelled | records.LookedUp):
+            self._record(record)
+
     def _rng(self, purpose: str) -> Random:
         return Random(f"{self._seed}/{purpose}")
 
@@ -184,7 +188,7 @@ class Cluster:
             network.bind(as_written(entry), node)
             for app, token in vault.tokens[name].items():
                 credential = Credential(app, name, entry.host, entry.port, token)
-                record = (lambda _: None) if app == OPERATOR else self._record
+                record = self._record_meddling if app == OPERATOR else self._record
                 rng = self._rng(f"{name}/{app}")
                 process = ApplicationProcess(credential, node, record, *common, rng)
                 if app == OPERATOR:

@@ -43,6 +43,8 @@ class Habits(Struct, frozen=True):
     """The chance that it flips its qubits and measures them along Z, and does not release them."""
     resumes: bool = True
     """Whether, after a kill, it takes its measured orders over and asks about its other ones."""
+    saves_outcomes: bool = True
+    """If not, after a kill it takes over even the measured orders that had ended."""
     retries: bool = True
     """Whether it asks by placing them again, which is safe while the link has its history."""
 
@@ -194,7 +196,8 @@ class QuirkyPlayer(Player):
     def _close(self, order: Order, state: str) -> None:
         super()._close(order, state)
         self._notebook.open.pop(order.name, None)
-        self._notebook.cursors.pop(order.name, None)
+        if self.habits.saves_outcomes:
+            self._notebook.cursors.pop(order.name, None)
 
     def _keep(self, order: Order, block: Block) -> None:
         if isinstance(block, MeasuredBlock) and not block.lost:

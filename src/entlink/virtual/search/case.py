@@ -13,14 +13,16 @@ from entlink.virtual.player import Habits
 from entlink.virtual.timing import Timing
 
 Verb = Literal["cancel", "look_up"]
+Meddler = Literal["requester", "receiver", "operator", "far_operator"]
+"""The far operator is the one at the receiver's node."""
 
 
 class Meddling(Struct, frozen=True):
-    """Something that one of an order's applications does about it."""
+    """Something that one of an order's applications, or an operator, does about it."""
 
     after_s: float
     verb: Verb
-    by_receiver: bool
+    by: Meddler
 
 
 class Request(Struct, frozen=True):

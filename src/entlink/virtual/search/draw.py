@@ -7,6 +7,8 @@ sooner than an even mix does (Groce et al., "Swarm Testing").
 import math
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.model.orders import Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import MS, US
@@ -16,7 +18,8 @@ from entlink.scenario import Link
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.injector import APPLICATION_ACTIONS
 from entlink.virtual.player import Habits
-from entlink.virtual.search.case import Case, Meddling, Request, Verb
+from entlink.virtual.search import amnesia
+from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
 from entlink.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -34,10 +37,16 @@ PERFECT_DECAY_MS = 1e12
 PATIENCE_S = 30
 """A patient order's time after the last fault. It needs the link for a second at most."""
 MAX_DRIFT_PPM = 200
+AMNESIA_CHANCE = 0.2
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
 
 def draw_case(seed: int) -> Case:
+    case, rng = _draw_plain_case(seed), Random(f"amnesia/{seed}")
+    return _with_amnesia(case, rng) if rng.random() < AMNESIA_CHANCE else case
+
+
+def _draw_plain_case(seed: int) -> Case:
     rng = Random(f"case/{seed}")
     (topology,) = rng.choices(list(TOPOLOGIES), list(TOPOLOGIES.values()))
     links = tuple(_draw_link(rng, *ends) for ends in topology)
@@ -73,6 +82,33 @@ def draw_case(seed: int) -> Case:
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
         drains_first=rng.random() < 0.3,
         workers=rng.choice((1, 1, 2, 4)) if len(links) > 1 else 1,
+    )
+
+
+def _with_amnesia(case: Case, rng: Random) -> Case:
+    """One more order, whose end both nodes forget. Half of the cases have no other fault."""
+    link, shape = rng.choice(case.links), rng.choice((*SHAPES, "patient", "patient"))
+    node, peer = rng.sample((link.a, link.b), 2)
+    others = rng.choice((case.strikes, ()))
+    terms = _draw_terms(rng, link, shape, PATIENCE_S)
+    if rng.random() < 0.7:  # so that it could still be fulfilled afterwards
+        terms = replace(terms, deadline_ms=PATIENCE_S * 1000)
+    at_s = rng.choice(case.requests).at_s
+    request = Request(at_s, "0", amnesia.APP, node, peer, terms, shape == "patient" and not others)
+    meddling, strikes, forgets_outcomes = amnesia.draw_amnesia(rng, request)
+    strikes += others
+    nodes = sorted({who.partition("/")[0] for who in case.habits})
+    habits = case.habits | {f"{n}/{amnesia.APP}": _draw_habits(rng, True) for n in nodes}
+    holder = f"{node}/{amnesia.APP}"
+    habits[holder] = replace(habits[holder], saves_outcomes=not forgets_outcomes)
+    if any(both_disks_lost(strikes, each.name) for each in case.links):
+        habits = {who: replace(each, retries=False) for who, each in habits.items()}
+    return replace(
+        case,
+        habits=habits,
+        requests=(*case.requests, replace(request, meddling=meddling)),
+        strikes=strikes,
+        retention_s=max(case.retention_s, _least_retention_s([s.fault for s in strikes])),
     )
 
 
@@ -119,8 +155,8 @@ def _draw_terms(rng: Random, link: Link, shape: str, patience_s: float) -> Terms
 
 def _draw_meddling(rng: Random) -> Meddling:
     after_s = round(log_uniform(rng, 0.0001, 1), 5)
-    by_receiver = rng.random() < 0.4
-    return Meddling(after_s, rng.choice(_VERBS), by_receiver)
+    by: Meddler = "receiver" if rng.random() < 0.4 else "requester"
+    return Meddling(after_s, rng.choice(_VERBS), by)
 
 
 def _draw_habits(rng: Random, retries: bool) -> Habits:

@@ -16,7 +16,7 @@ from entlink.model.names import order_name
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.search import checks
-from entlink.virtual.search.case import Case, Meddling, Request
+from entlink.virtual.search.case import Case, Meddler, Meddling, Request
 from entlink.virtual.search.checks import PROBE, Failure
 
 MAX_CPU_S = 10
@@ -84,7 +84,7 @@ def _play(cluster: Cluster, case: Case) -> None:
         cluster.at(request.at_s, requester.post, _place, requester, request)
         name = order_name(request.node, request.app, request.id)
         for meddling in request.meddling:
-            who = cluster.app(request.peer, request.app) if meddling.by_receiver else requester
+            who = _meddler(cluster, request, meddling.by)
             cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
     cluster.run(max((request.at_s for request in case.requests), default=0))
     cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
@@ -93,6 +93,11 @@ def _play(cluster: Cluster, case: Case) -> None:
 
 def _place(requester: ApplicationProcess, request: Request) -> None:
     requester.player.place(request.peer, request.terms, id=request.id)
+
+
+def _meddler(cluster: Cluster, request: Request, by: Meddler) -> ApplicationProcess:
+    node = request.node if by in ("requester", "operator") else request.peer
+    return cluster.operator(node) if by.endswith("operator") else cluster.app(node, request.app)
 
 
 def _meddle(who: ApplicationProcess, meddling: Meddling, name: str) -> None:
