@@ -59,8 +59,8 @@ def test_the_last_acknowledgement_of_a_failed_order_is_repeated_if_it_may_be_los
     script.incoming(KEEP)
     script.say(stored(INCOMING, 0, 2, script.now), wire.Ended(INCOMING, "failed", through=2))
     script.disconnect()
-    cancel, resume = script.connect()
-    assert (type(cancel), cancel.order, resume.lost) == (wire.Cancel, INCOMING, (lost_run(0, 2),))
+    verdict, resume = script.connect()
+    assert (verdict.order, verdict.outcome, resume.lost) == (INCOMING, "failed", (lost_run(0, 2),))
 
 
 def test_a_ping_is_answered_with_the_time():

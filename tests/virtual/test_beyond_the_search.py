@@ -89,7 +89,7 @@ def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     cluster.inject("wipe", "b", for_s=0.05)
     cluster.inject("kill", "a", for_s=0.05)
     cluster.run(8)
-    assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "failed"
+    assert cluster.app("a").ask(wire.LookUp, order=order.name).refusal.reason == "cancelled"
 
 
 @pytest.mark.parametrize("step", [Step.DECIDED, Step.SENDING, Step.SYNCED])

@@ -4,6 +4,7 @@ import heapq
 from collections import OrderedDict, deque
 from collections.abc import Iterator
 
+from entlink.client.failures import Failures
 from entlink.client.order import Order
 from entlink.model.time import NEVER
 
@@ -20,6 +21,7 @@ class OrderBook:
         self.open: dict[str, Order] = {}
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
+        self.failures = Failures()
         self.to_repeat: deque[Order] = deque()
         self._repeating: set[str] = set()
         self._timers: list[tuple[int, int, Order]] = []
@@ -31,6 +33,7 @@ class OrderBook:
 
     def add(self, order: Order) -> None:
         self.finished.pop(order.name, None)
+        self.failures.discard(order.name)
         self.unrecorded.pop(order.name, None)
         self._repeating.discard(order.name)
         self.open[order.name] = order
@@ -92,6 +95,9 @@ class OrderBook:
         name = order.name
         if self.open.get(name) is order:
             self.remove(order)
+            outcome = order.outcome
+            if outcome and outcome.state == "failed" and not order.is_requester:
+                self.failures.add(name, order.peer, order.terms, outcome.reason, outcome.at_ns)
             if order.unrecorded:
                 self.unrecorded[name] = order
                 if len(self.unrecorded) > MAX_UNRECORDED:

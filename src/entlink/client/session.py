@@ -26,7 +26,7 @@ from entlink.client.errors import (
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.client.stream import Cursor, Pairs
-from entlink.model.names import order_name
+from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER, SECOND
@@ -90,12 +90,11 @@ class Session:
         out, orders, who = self._out, self._orders, self.credential
         out.online = True
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, now=now))
+        for verdict in orders.failures.verdicts(now):
+            out.send(verdict)
         doubted_since = self._disconnected_at - ACK_DOUBT_NS
         for order in orders.finished.values():
             outcome = order.outcome
-            failed_lately = outcome and outcome.state == "failed" and outcome.at_ns > doubted_since
-            if failed_lately and not order.is_requester:
-                self._send_cancel(order, now)  # two old disks would have it running again
             if not (outcome and outcome.fulfilled) and order.acked_at > doubted_since:
                 order.repeat(now)
         for order in orders.open.values():
@@ -328,6 +327,10 @@ class Session:
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
         assert answer.ref is not None
         question = self._questions.pop(answer.ref, None)
+        if isinstance(answer, wire.Status) and answer.state == "failed":
+            name, peer, terms = answer.order, answer.peer, answer.terms
+            if terms and peer == origin_of(name):
+                self._orders.failures.add(name, peer, terms, answer.reason, now)
         if question:
             if question is self._accepting and isinstance(answer, wire.Error):
                 self._accepting = None

@@ -40,6 +40,7 @@ WINDOW = {"measure": 65_536, "keep": 256}
 MAX_OPEN_PER_LINK = 4096
 MAX_OPEN_PER_APPLICATION = 1024
 """On one link."""
+MAX_REPLACED_HOLDERS = 8
 MAX_LOST_RUNS = 128
 """An order fails once an application has lost this many separate runs of pairs."""
 MAX_RECORDED_LOST_RUNS = 512

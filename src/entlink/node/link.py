@@ -258,6 +258,8 @@ class Link:
             self.progress.review(order, now)
         del end.replica.touched[order]
         attended = self.readers.update(order, now) and order.cancelled is None
+        if record.failure:
+            self.progress.await_verdict(order, now)
         if end.memory.holds:
             end.memory.limit_holds(order, now)
         if not order.stored:

@@ -42,7 +42,7 @@ class Readiness:
             if old_peer:
                 _logger.info("the peer has a new session", extra={"link": end.link})
             self.reported = None
-            end.replica.restart()
+            end.replica.restart(now)
             if self._lead:
                 self._lead.restart()
         if old_device != hardware.device.session:
@@ -59,6 +59,8 @@ class Readiness:
         if isinstance(message, Backlog) and message.open is not None:
             end.readout.forgo_unshared(message.open)
         catch_up.receive(message)
+        if isinstance(message, Summary) and not end.replica.caught_up:
+            end.replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
         catch_up.send_more()
         if isinstance(message, Merged) and not end.replica.caught_up and end.clock.known:
             self._respect_handovers(now)

@@ -112,7 +112,10 @@ class Resume(_Request):
 
 
 class Verdict(_Request):
-    """The holder's last word. Repeat it after each reconnection, until `recorded`."""
+    """The holder's last word. Repeat it after each reconnection, until `recorded`.
+
+    From a receiver it recalls a failure, which two old disks could have undone.
+    """
 
     order: OrderName
     peer: Name

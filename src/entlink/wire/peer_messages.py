@@ -5,6 +5,7 @@ from typing import get_args
 from msgspec import Struct
 
 from entlink.model.orders import Quote, Reason
+from entlink.model.time import NEVER
 from entlink.wire.records import Fact, Filed, Forgotten, Known, Marks, Ticket
 from entlink.wire.station_messages import Plan
 
@@ -15,6 +16,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     marks: Marks
     restarted: bool
     """This end has not caught up since it started."""
+    since_cold_ns: int = NEVER
+    """How long ago both ends last restarted together, if this one knows."""
 
 
 class Backlog(Struct, frozen=True, array_like=True, tag=31):

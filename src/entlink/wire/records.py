@@ -54,10 +54,12 @@ class Cursor(Struct, frozen=True, array_like=True):
 
 
 class Verdict(Struct, frozen=True, array_like=True):
-    """The requesting client's last word, or its node's note that none came."""
+    """The requesting client's last word, or its node's in place of one that will not come."""
 
     state: Literal["unconfirmed", "failed", "fulfilled"]
     reason: Reason | None = None
+    refused: bool = False
+    """The order was never acknowledged, and nobody knows whether its client heard the refusal."""
 
 
 class Record(Struct, array_like=True):
@@ -87,6 +89,8 @@ class Record(Struct, array_like=True):
 
     clock: int = 0
     """The name of the clock that `deadline` is on. Only the lead changes it."""
+    replaced: tuple[str, ...] = ()
+    """The last few holders before this one. Only the lead changes it."""
 
 
 class Known(Struct, frozen=True, array_like=True, tag=1):
@@ -132,6 +136,7 @@ class Held(Struct, frozen=True, array_like=True, tag=7):
     name: str
     stamp: int
     holder: str
+    replaced: tuple[str, ...] = ()
 
 
 class Accepted(Struct, frozen=True, array_like=True, tag=8):
@@ -182,6 +187,8 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     epoch: int
     filed_through: int
     forgotten_through: int
+    lineage: int = 0
+    """The nonce of the last cold epoch, from which the link's history descends."""
 
 
 Entry = Fact | Forgotten | Outcomes | Marks

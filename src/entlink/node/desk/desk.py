@@ -222,8 +222,8 @@ def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | No
 
 def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
     own = order.app == connection.app
-    if isinstance(request, client.Verdict):
-        return own and order.side == REQUESTER and order.record.holder == connection.client
+    if isinstance(request, client.Verdict) and order.side == REQUESTER:
+        return own and order.record.holder == connection.client
     return own
 
 

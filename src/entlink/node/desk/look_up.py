@@ -1,6 +1,9 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
 from entlink.model.names import flow_of, origin_of
+from entlink.model.orders import Quote
+from entlink.node.history.order import Order
+from entlink.node.link import Link
 from entlink.node.links import Links
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
@@ -16,7 +19,7 @@ def look_up(
     if (link := links.of_order(name)) and link.end.replica.caught_up:
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
-            return status(link.end, order, now, ref=ref)
+            return _found(link, order, connection, ref, now)
         return Status(name, "unknown", ref)
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
@@ -27,3 +30,14 @@ def look_up(
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     return Status(name, "unknown" if caught_up == possible else "catching_up", ref)
+
+
+def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
+    record, found = order.record, status(link.end, order, now, ref=ref)
+    if record.verdict and record.verdict.refused:
+        quote = Quote(0.0, found.reason)
+        return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
+    awaits_verdict = record.failure and not (record.verdict or record.doubted)
+    if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
+        found.state, found.reason = "failed", record.failure
+    return found

@@ -37,6 +37,8 @@ class Ordering:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
         elif quote := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
             connection.send(client.Refused(name, quote))
+        elif _may_have_been_forgotten(link, connection, request.submitted):
+            connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
         else:
@@ -66,6 +68,12 @@ class Ordering:
     ) -> Ticket:
         weight = self._clients.config.applications[connection.app].weight
         return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
+
+
+def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int) -> bool:
+    """Whether it may have had a first life, on two lost disks, that any answer could contradict."""
+    is_retry = submitted < connection.greeted_at
+    return is_retry and connection.clock.local_after(submitted) < link.end.replica.cold_at
 
 
 def _place_again(

@@ -41,11 +41,12 @@ class Book:
         self._link_of_order = link_of_order  # for every open order on this node
         self._filed_through = 0
         self._forgotten_through = 0
+        self._lineage = 0
 
     @property
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
-        return Marks(self.epoch, self._filed_through, forgotten)
+        return Marks(self.epoch, self._filed_through, forgotten, self._lineage)
 
     def find(self, name: str) -> Order | None:
         """An open order, or a copy of a filed one."""
@@ -79,12 +80,15 @@ class Book:
                 return order
             case Forgotten(name):
                 return self._close(name)
-            case Epoch(number, _, cold):
+            case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 if cold:
+                    self._lineage = nonce
                     for order in self.open.values():
-                        order.record.doubted |= order.record.failure is None
-            case Marks(epoch, filed_through, forgotten_through):
+                        record = order.record
+                        record.doubted |= not (record.failure and record.verdict)
+            case Marks(epoch, filed_through, forgotten_through, lineage):
+                self._lineage = lineage or self._lineage
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)
                 self._forgotten_through = max(self._forgotten_through, forgotten_through)

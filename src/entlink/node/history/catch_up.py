@@ -9,6 +9,9 @@ Each end runs the same steps, and answers even while it is catching up itself.
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from entlink.model.time import NEVER
 from entlink.node.history.book import Book
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Backlog, Merged, Summary
@@ -21,7 +24,13 @@ _MAX_BYTES_IN_FLIGHT = 64 << 10
 
 class CatchUp:
     def __init__(
-        self, book: Book, channel: Channel, save: Callable[[Entry], object], *, restarted: bool
+        self,
+        book: Book,
+        channel: Channel,
+        save: Callable[[Entry], object],
+        *,
+        restarted: bool,
+        since_cold_ns: int = NEVER,
     ) -> None:
         self.sent_all = False
         """From here on, facts go to the peer as they happen."""
@@ -34,7 +43,7 @@ class CatchUp:
         self._they_restarted = False
         self._sent_through = 0
         self._merged_here = self._merged_there = False
-        channel.send(Summary(book.marks, restarted))
+        channel.send(Summary(book.marks, restarted, since_cold_ns))
 
     @property
     def done(self) -> bool:
@@ -45,6 +54,8 @@ class CatchUp:
             case Summary(marks, restarted):
                 self._theirs, self._sent_through = marks, marks.filed_through
                 self._they_restarted = restarted
+                if self.cold and not restarted:
+                    self._drop_orders_unless_descended(marks.lineage)
                 self.cold &= restarted
             case Backlog(filed, known):
                 for entry in filed:
@@ -67,6 +78,12 @@ class CatchUp:
                 self._channel.send(Backlog(filed, known))
                 self.sent_all = True
 
+    def _drop_orders_unless_descended(self, lineage: int) -> None:
+        """A disk from before both ends last restarted may have a past that they have left."""
+        if lineage and self._book.marks.lineage not in (0, lineage):
+            for name in list(self._book.open):
+                self._save(Forgotten(name))
+
     def _merge(self, known: list[Known]) -> None:
         assert self._theirs is not None
         book, corrections = self._book, list[Filed | Forgotten]()
@@ -78,9 +95,12 @@ class CatchUp:
             if entry.record.opened <= forgotten_through and book.find(name) is None:
                 corrections.append(Forgotten(name))
                 continue
-            self._save(entry)
             if name not in book.open and (filed := book.filed(name)):
-                corrections.append(filed)
-        self._save(self._theirs)  # their archive is all here now, or else forgotten
+                corrections.append(filed)  # whatever its position, they may lack it
+            self._save(entry)
+        # Their archive is all here now, or else forgotten. A running end keeps its own lineage.
+        theirs = self._theirs
+        is_behind = theirs.epoch > book.epoch if self.cold else not self._they_restarted
+        self._save(theirs if is_behind else replace(theirs, lineage=0))
         self._merged_here = True
         self._channel.send(Merged(corrections))

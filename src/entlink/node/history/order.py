@@ -24,6 +24,7 @@ class Order:
         "side",
         "stored",
         "timed_for",
+        "vouched",
     )
 
     def __init__(self, record: Record, node: str) -> None:
@@ -52,6 +53,8 @@ class Order:
         """When the lead gives up, on the link's present clock."""
         self.holder_left = False
         """Whether this process has had a sign, other than silence, that the holder is gone."""
+        self.vouched = False
+        """Whether this process knows that a client of the receiver has gone on with the order."""
         self.left_at = 0
         """When a client of this end last stopped reading the order."""
         self.miss_noted = False

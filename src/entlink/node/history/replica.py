@@ -7,6 +7,7 @@ at once. Any other fact is synced first and travels with its `Synced`, which sav
 from collections import deque
 from collections.abc import Iterator
 
+from entlink.model.time import NEVER
 from entlink.node.express import Express
 from entlink.node.history.book import Book
 from entlink.node.history.catch_up import CatchUp
@@ -59,6 +60,8 @@ class Replica:
         """Whether an epoch has become safe in this session, and with it all older history."""
         self.caught_up = False
         """Whether this end can answer for the link. Once true, it stays true."""
+        self.cold_at = -NEVER
+        """When both ends last restarted together. Earlier orders may have left no trace."""
         self.unsynced = False
         """Whether this session has facts that this end's disk lacks."""
         self.awaits_peer = False
@@ -76,7 +79,7 @@ class Replica:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
 
-    def restart(self) -> None:
+    def restart(self, now: int) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received = _Facts(), _Facts()
         self.in_step = self.awaits_peer = False
@@ -84,7 +87,11 @@ class Replica:
         self.catch_up = None
         if self._channel.session:
             self.catch_up = CatchUp(
-                self.book, self._channel, self._merge, restarted=not self.caught_up
+                self.book,
+                self._channel,
+                self._merge,
+                restarted=not self.caught_up,
+                since_cold_ns=min(now - self.cold_at, NEVER),
             )
 
     def save(self, entry: Entry, *, urgent: bool = False) -> Order | None:

@@ -46,8 +46,8 @@ def apply(record: Record, change: Change) -> None:
             record.verdict = _join_verdicts(record.verdict, verdict)
         case Ended(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
-        case Held(_, stamp, holder) if stamp > record.revision:
-            record.revision, record.holder = stamp, holder
+        case Held(_, stamp, holder, replaced) if stamp > record.revision:
+            record.revision, record.holder, record.replaced = stamp, holder, replaced
         case Retimed(_, stamp, deadline, clock) if stamp > record.revision:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
 
@@ -68,8 +68,8 @@ def merge(one: Record, other: Record) -> Record:
         verdict=_join_verdicts(one.verdict, other.verdict),
         doubted=one.doubted or other.doubted,
     )
-    if one.revision == other.revision:
-        merged.clock = one.clock or other.clock  # an end that ran release 0.1 did not keep it
+    if one.revision == other.revision:  # an end that ran release 0.1 did not keep these
+        merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
     _trim(merged)
     return merged
 
@@ -106,7 +106,7 @@ def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
     if one is None or other is None:
         return one or other
-    return max(one, other, key=lambda verdict: (_VERDICT_RANK[verdict.state], verdict.reason or ""))
+    return max(one, other, key=lambda v: (_VERDICT_RANK[v.state], not v.refused, v.reason or ""))
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:

@@ -18,6 +18,7 @@ from entlink.node.limits import (
     MAX_LOST_RUNS,
     MAX_OPEN_PER_APPLICATION,
     MAX_OPEN_PER_LINK,
+    MAX_REPLACED_HOLDERS,
 )
 from entlink.node.refusals import refusal
 from entlink.planner import policies
@@ -31,7 +32,7 @@ from entlink.wire.peer_messages import (
     Request,
     TakeOver,
 )
-from entlink.wire.records import Epoch, Filed, Held, Retimed
+from entlink.wire.records import REQUESTER, Epoch, Filed, Held, Retimed
 from entlink.wire.station_messages import FromStation, Light
 
 
@@ -124,7 +125,8 @@ class Lead:
             case TakeOver(name, client) if self.epochs.active and name in end.book.open:
                 record = end.book.open[name].record
                 if not record.ended and record.verdict is None:
-                    end.replica.publish(Held(name, self.epochs.stamp(), client))
+                    replaced = (*record.replaced, record.holder)[-MAX_REPLACED_HOLDERS:]
+                    end.replica.publish(Held(name, self.epochs.stamp(), client, replaced))
 
     def from_station(self, message: FromStation, now: int) -> None:
         if isinstance(message, Light):
@@ -152,7 +154,7 @@ class Lead:
                 self._waste.charge(order.flow, now)
             queue.review(order, now, attended=attended_here and order.name not in self._unattended)
         if record.verdict and rules.acknowledged(record) >= record.committed:
-            self._file(order)
+            self._file(order, now)
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them."""
@@ -164,13 +166,14 @@ class Lead:
             linger_ns = long_ns if rules.acknowledged(record) < record.committed else short_ns
             lingered = order.quiet_since is not None and now - order.quiet_since >= linger_ns
             if lingered and (record.verdict or (record.failure and not record.doubted)):
-                self._file(order)
+                self._file(order, now)
 
     def _note_attendance(self, names: list[str], *, present: bool) -> None:
         for name in names:
             if order := self._end.book.open.get(name):
                 self._end.replica.touched[order] = None
                 if present:
+                    order.vouched |= order.side == REQUESTER
                     self._unattended.discard(name)
                 else:
                     self._unattended.add(name)
@@ -182,11 +185,16 @@ class Lead:
             self.epochs.end(order, record.verdict.reason or Reason.HISTORY_LOST)
         elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
             self.epochs.end(order, Reason.HANDOVER_MISSED)
+        elif record.doubted and not order.vouched:
+            return  # its receiver may have heard that it failed, and says so when it returns
         elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
             self.epochs.end(order, None)
 
-    def _file(self, order: Order) -> None:
+    def _file(self, order: Order, now: int) -> None:
         end, record = self._end, order.record
+        undecided = record.verdict is None or record.verdict.state == "unconfirmed"
+        if undecided and now < deadlines.passed_at(order) + order.doubt_ns:
+            return  # its holder may yet return
         if order.name in end.replica.unsafe_verdicts:
             return  # filing starts the retention time, which the follower's absence could outlast
         if record.ended and end.replica.is_safe(order) and order.name in end.book.open:

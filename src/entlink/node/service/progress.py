@@ -4,7 +4,7 @@ from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
 from entlink.model.time import MS
 from entlink.node.end import End
-from entlink.node.history import deadlines
+from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
 from entlink.node.limits import (
     HOUSEKEEPING_NS,
@@ -61,8 +61,7 @@ class Progress:
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         record = order.record
-        if max(request.through, request.send_from) > record.committed:
-            # The client has seen pairs that neither disk has: both are old.
+        if _knows_more(connection.client, request, order):  # so both disks are old
             self._end.cancel(order, Reason.HISTORY_LOST)
             connection.send(client.Status(order.name, "unknown"))
             return
@@ -74,6 +73,9 @@ class Progress:
             return
         self.acknowledge(order, connection.client, request.through, request.lost)
         order = self._end.book.open.get(order.name, order)
+        if stranger and _may_have_been_fulfilled(order):
+            connection.send(status(self._end, order, now))
+            return
         self.claims[order.name] = (connection, request)
         if stranger and not record.ended:
             self._end.to_lead.append(TakeOver(order.name, connection.client))
@@ -91,6 +93,8 @@ class Progress:
                 return
             if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
+            if not holding and record.failure and not (record.verdict or record.doubted):
+                self._speak_for_holder(order)
         del self.claims[order.name]
         if not connection.closed:
             answer = status(self._end, order, now, holding=holding)
@@ -103,8 +107,13 @@ class Progress:
     def decide(
         self, order: Order, connection: Connection, request: client.Verdict, now: int
     ) -> None:
-        """Record the holder's verdict."""
+        """Record the holder's verdict. A receiver can only recall a failure."""
         end, record = self._end, order.record
+        if order.side == RECEIVER:
+            if record.doubted and not record.ended and request.outcome == "failed":
+                end.cancel(order, request.reason or Reason.HISTORY_LOST)
+            connection.send(client.Recorded(order.name))
+            return
         sealed = record.ended and record.failure is None
         if request.outcome == "fulfilled" and not (sealed or record.doubted):
             end.cancel(order, Reason.HISTORY_LOST)  # it was never `complete`, by these disks
@@ -116,7 +125,7 @@ class Progress:
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
             expires = order.expires if order.stored and not order.doubt_ns else None
             self._tally.decided(verdict, None if expires is None else allowed_ns - (expires - now))
-        else:
+        elif not record.verdict.refused:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
         self._unrecorded[order.name] = (connection, decided)
@@ -137,26 +146,43 @@ class Progress:
                 end.replica.publish(decided)
 
     def note_missing_verdicts(self, now: int) -> None:
-        """Where only a holder that is gone could know the outcome, say that nobody does."""
-        end = self._end
-        for order in list(end.book.open.values()):
-            record = order.record
-            unknowable = record.ended and (record.failure is None or record.doubted)
-            if order.side != REQUESTER or record.verdict or not unknowable:
-                continue
-            lost_at = self._holder_lost_at(order)
-            if lost_at <= now:
-                end.replica.publish(Decided(order.name, Verdict("unconfirmed")))
-            elif lost_at < now + HOUSEKEEPING_NS:
-                soonest = end.alarms.get(self.note_missing_verdicts, lost_at)
-                end.alarms[self.note_missing_verdicts] = min(soonest, lost_at)
+        for order in list(self._end.book.open.values()):
+            self.await_verdict(order, now)
 
-    def _holder_lost_at(self, order: Order) -> int:
-        """A holder that this process has not seen hang up may only be paused, so it gets longer."""
+    def await_verdict(self, order: Order, now: int) -> None:
+        """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
+        end, record = self._end, order.record
+        if order.side != REQUESTER or record.verdict or not record.ended:
+            return
         deadline = deadlines.passed_at(order)
+        if record.failure is None:
+            due = self._holder_lost_at(order, deadline + order.doubt_ns, not_before=deadline)
+        elif end.replica.is_safe(order) and order.name in end.book.open:
+            told_at = (order.quiet_since or now) if order in self._readers else order.left_at
+            due = self._holder_lost_at(order, told_at)
+            if not record.doubted:
+                due = min(due, deadline + order.doubt_ns)
+        else:
+            return
+        if due <= now:
+            self._speak_for_holder(order)
+        elif due < now + HOUSEKEEPING_NS:
+            soonest = end.alarms.get(self.note_missing_verdicts, due)
+            end.alarms[self.note_missing_verdicts] = min(soonest, due)
+
+    def _speak_for_holder(self, order: Order) -> None:
+        """Where only the holder could know the outcome, say that nobody does."""
+        record, verdict = order.record, Verdict("unconfirmed")
+        if record.failure and not record.doubted:
+            verdict = Verdict("failed", record.failure)
+            self._tally.decided(verdict, None)
+        self._end.replica.publish(Decided(order.name, verdict))
+
+    def _holder_lost_at(self, order: Order, silent_since: int, not_before: int = 0) -> int:
+        """A holder that this process has not seen hang up may only be paused, so it gets longer."""
         if order.holder_left and not self._readers.has_holder(order):
-            return max(deadline, max(order.left_at, self.listening_since) + VERDICT_GRACE_NS)
-        return max(deadline + order.doubt_ns, self.listening_since) + SILENT_HOLDER_NS
+            return max(not_before, max(order.left_at, self.listening_since) + VERDICT_GRACE_NS)
+        return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
 
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
@@ -169,6 +195,23 @@ class Progress:
             return Pace.TWICE if order.stored else Pace.URGENT
         unheard = record.committed - order.cursor.through
         return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
+
+
+def _knows_more(client_id: str, request: client.Resume, order: Order) -> bool:
+    """Whether the client has seen pairs, or has taken the order over, unknown to the record."""
+    record = order.record
+    if max(request.through, request.send_from) > record.committed:
+        return True
+    held = order.side == REQUESTER and request.deadline is not None and not request.take_over
+    unheard_of = client_id != record.holder and client_id not in record.replaced
+    return held and unheard_of and record.doubted and not record.verdict
+
+
+def _may_have_been_fulfilled(order: Order) -> bool:
+    """Old disks may have lost that verdict, which a new holder could contradict."""
+    record = order.record
+    has_all = order.cursor.through >= record.committed and rules.missing(record) <= 0
+    return record.doubted and has_all and not record.verdict
 
 
 def _is_new(run: Lost, acknowledged: int, through: int, committed: int) -> bool:

@@ -43,6 +43,10 @@ class Readers:
         reader = self._readers.get(order.name)
         return reader is not None and reader.connection.client == order.record.holder
 
+    def has_told_the_end(self, order: Order, connection: Connection) -> bool:
+        reader = self._readers.get(order.name)
+        return reader is not None and reader.connection is connection and reader.concluded
+
     def connections(self) -> list[Connection]:
         return [reader.connection for reader in self._readers.values()]
 
@@ -56,6 +60,7 @@ class Readers:
         connection.reading[order.name] = self._end.link
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
+            order.vouched = True
         self._end.replica.touched[order] = None
         is_new = order.record.opened > self._end.replica.safe_stamp and not order.left_at
         if not is_new:  # a new one counts as attended
@@ -71,9 +76,9 @@ class Readers:
         """The lead makes no pairs for an application that is not there to get them."""
         if self._end.leads:
             return
+        running = [order for order in orders if not order.record.ended]
         for present in (True, False):
-            names = [o.name for o in orders if (o in self) == present and not o.record.ended]
-            if names:
+            if names := [o.name for o in running if (o in self and not o.cancelled) == present]:
                 self._end.to_lead.append(Attendance(names, present))
 
     def update(self, order: Order, now: int) -> bool:
@@ -109,7 +114,8 @@ class Readers:
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
         if record.receiver_bases is None or given_up:  # the client may have missed that refusal
             if record.failure and replica.is_safe(order):
-                self._refuse(order, connection, record.failure, now)
+                reason = Reason.LINK_DOWN if given_up else record.failure
+                self._refuse(order, connection, reason, now)
             return False
         if order.side == REQUESTER:
             self._tally.counters["acknowledged"] += 1
@@ -125,10 +131,11 @@ class Readers:
         return True
 
     def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
-        """A refused client gives no verdict, so both disks must have one before it is told."""
+        """A client gives a verdict after `link_down`. Otherwise both disks must have one first."""
         replica, verdict = self._end.replica, order.record.verdict
-        if verdict is None or verdict.state == "unconfirmed":
-            replica.publish(Decided(order.name, Verdict("failed", reason), hurry=True), Pace.TWICE)
+        if reason is not Reason.LINK_DOWN and (verdict is None or verdict.state == "unconfirmed"):
+            verdict = Verdict("failed", reason, refused=True)
+            replica.publish(Decided(order.name, verdict, hurry=True), Pace.TWICE)
         recorded = replica.in_step and order.name not in replica.unsafe_verdicts
         if recorded or order.name not in self._end.book.open:
             self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
@@ -160,8 +167,8 @@ class Readers:
             if state == "running":
                 return
             event = client.Ended(order.name, state, reason, record.committed)
-        elif record.verdict and record.verdict.state != "unconfirmed":
-            return  # the holder has spoken
+        elif record.verdict and record.verdict.state != "unconfirmed" and not record.failure:
+            return  # the holder has spoken, as only it can for a sealed order
         elif reason := record.failure or _reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
         elif order.far_cursor.through >= record.committed:

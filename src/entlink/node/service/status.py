@@ -9,12 +9,12 @@ from entlink.wire.client_messages import State, Status
 
 
 def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
-    """A node never says `fulfilled` unless the holder did, nor `failed` if the holder might not."""
+    """Only a verdict is final: two old disks can undo a failure that the holder has not heard."""
     record = order.record
     if record.verdict:
         return record.verdict.state, record.verdict.reason
-    if record.failure and not record.doubted and end.replica.is_safe(order):
-        return "failed", record.failure
+    if record.failure and order.name not in end.book.open:
+        return "failed", record.failure  # it was filed with none, past its deadline
     return "running", None
 
 

@@ -16,7 +16,7 @@ from entlink.node.limits import VERDICT_GRACE_NS
 from entlink.runtime.faults import Fault
 from entlink.virtual.injector import ON_TIME, Moment
 from entlink.virtual.search.case import Meddler, Meddling, Request, Strike
-from entlink.virtual.search.strikes import PATIENCE_NS, log_uniform
+from entlink.virtual.search.strikes import PATIENCE_NS, log_uniform, some_of
 
 APP = "z"
 """The order's application. No other fault is aimed at it."""
@@ -72,6 +72,11 @@ def _forgetting(rng: Random, request: Request, ends_s: float, at_s: float) -> It
         age_s = at_s - copied_s if action == "rollback" else 0
         strike = _at(at_s, action, node, log_uniform(rng, 0.001, 0.6), age_s)
         yield Strike(strike.fault, moment)
+    if rng.random() < 0.25:  # once more, to a copy from before
+        at_s += log_uniform(rng, 0.3, 3)
+        for node in some_of(rng, (request.node, request.peer)):
+            age_s = at_s - rng.uniform(request.at_s, ends_s)
+            yield _at(at_s, "rollback", node, log_uniform(rng, 0.001, 0.6), age_s)
 
 
 def _absence(rng: Random, who: str, at_s: float, for_s: float, *, is_seen: bool) -> list[Strike]:

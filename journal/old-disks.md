@@ -1,0 +1,51 @@
+# Two old disks, and a failure that only some had heard
+
+## The problem
+
+Seed 8015720: a receiver heard that its order was cancelled, the holder did not, and both ends then
+came back with disks from before. The order ran again and was fulfilled. The first mend had the
+receiver repeat a `cancel`, which raced with the order.
+
+The search met this once in 85,000 seeds, so it first learnt to aim: a party is cut off, the order
+ends, others look it up, and both nodes forget. With the `cancel` in place, 22 of the first 2,026
+such seeds failed, 17 of them with an order that was both `failed` and `fulfilled`.
+
+## Options
+
+These were settled by argument, and then checked by that search.
+
+| Option | What it leaves |
+|---|---|
+| The receiver's client never acknowledges such an order again | An old disk can already have its last acknowledgement, so the order completes without it. It does nothing for a look-up, a new client or a client of 0.1.0. |
+| Fail every open order when both ends restart | No measured order survives a power cut. |
+| Report no failure without the holder's verdict | A cancelled key order whose holder is dead stays `running` for days. |
+| The same, but say `unconfirmed` for a lost holder | A cancelled order must fail as `cancelled`. A holder that heard, and is replaced before it saved that, still revives it. |
+| **Wait for the holder until it is lost; beyond that, the receiver recalls the failure and must return before the order can be sealed** | Only the case in `docs/guarantees.md`, where all who knew are gone. |
+
+Others now hear of a failure one exchange with the holder later. The cost is greater when the holder
+is away: 3 s, or 60 s if its connection stays open, but never past the deadline. Orders that are
+fulfilled send and sync nothing more.
+
+The receiver recalls a failure as a `verdict`, which acts only on a doubted order. A `cancel` that is
+repeated for days could hit a later order with the same ID.
+
+## The rest of the kind
+
+| Fault | Found by | Cure |
+|---|---|---|
+| A holder that had taken the order over was told `unconfirmed`, and the order stood still | seeds 260, 13005818 | The record lists earlier holders, so a holder that it never knew shows that the disks are old. |
+| An unanswered order was repeated after two wipes, and refused or fulfilled. Its receiver had pairs, or a failure, of its first life. | seed 13000564 | Such a repeat fails. |
+| A verdict in an archive from before the loss never reached the other end | seed 13013254 | An end that has filed an order always says so to one that has it open. |
+| A new holder failed an order that its predecessor had fulfilled | reading | With every pair saved, it cannot take a doubted order over. |
+| A refusal after admission was `failed` in look-ups, though its client might miss it and try again | reading | It is `unknown`, like other refusals. |
+| After two wipes, one end got an older disk back, and its orders were not doubted | reading | A disk names its last cold epoch. |
+| A failure that had reached only the lead's disk was trusted after a cold start | reading | Only a verdict is. |
+
+`tests/virtual/test_old_disks.py` has scripts for them.
+
+## Tests that changed
+
+- A hub's test cancels an order and hangs up with no verdict. It now looks the order up after 3.1 s,
+  not 0.1 s, and asserts the same reason.
+- A test of a refusal after admission reads its reason from `refusal`, where it read `failed`.
+- A client's test expects a `verdict` where it expected the `cancel`.

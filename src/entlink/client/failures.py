@@ -1,0 +1,35 @@
+"""The failures that a receiver has heard of, for as long as two old disks could undo them."""
+
+from collections.abc import Iterator
+
+from entlink.model.orders import Reason, Terms
+from entlink.model.time import MAX_DRIFT
+from entlink.wire import client_messages as wire
+
+MAX_FAILURES = 1024
+"""Past this, the one whose deadline is soonest is forgotten."""
+
+
+class Failures:
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[int, str, Reason | None]] = {}  # until when, peer and reason
+
+    def add(self, name: str, peer: str, terms: Terms, reason: Reason | None, now: int) -> None:
+        """The order was submitted before now, so its holder cannot fulfil it for longer."""
+        self._heard[name] = now + int(terms.deadline_ns * (1 + 3 * MAX_DRIFT)), peer, reason
+        if len(self._heard) > MAX_FAILURES:
+            self._forget_expired(now)
+        if len(self._heard) > MAX_FAILURES:
+            del self._heard[min(self._heard, key=lambda each: self._heard[each][0])]
+
+    def discard(self, name: str) -> None:
+        """The name is now another order's."""
+        self._heard.pop(name, None)
+
+    def verdicts(self, now: int) -> Iterator[wire.Verdict]:
+        self._forget_expired(now)
+        for name, (_, peer, reason) in self._heard.items():
+            yield wire.Verdict(name, peer, "failed", reason, now=now)
+
+    def _forget_expired(self, now: int) -> None:
+        self._heard = {name: heard for name, heard in self._heard.items() if heard[0] > now}

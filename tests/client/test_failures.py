@@ -1,0 +1,41 @@
+"""A receiver recalls the failures that two old disks could undo."""
+
+from msgspec.structs import replace
+
+from entlink.client.failures import MAX_FAILURES, Failures
+from entlink.model.orders import Reason
+from entlink.model.time import SECOND
+from entlink.wire import client_messages as wire
+from tests.support.scripted_node import INCOMING, MEASURE, OWN, Script
+
+
+def recalled(script):
+    script.disconnect()
+    return [(r.order, r.reason) for r in script.connect() if isinstance(r, wire.Verdict)]
+
+
+def test_a_failure_is_recalled_on_each_connection_until_its_deadline_has_passed():
+    script = Script()
+    script.incoming(MEASURE)
+    script.say(wire.Ended(INCOMING, "failed", Reason.CANCELLED))
+    script.now += MEASURE.deadline_ns
+    assert recalled(script) == recalled(script) == [(INCOMING, "cancelled")]
+    script.now += SECOND // 100
+    assert recalled(script) == []
+
+
+def test_so_is_one_that_the_receiver_only_looked_up():
+    script = Script()
+    for name in (INCOMING, OWN):
+        ref = script.session.ask(wire.LookUp, script.now, order=name)
+        script.say(wire.Status(name, "failed", ref, Reason.CANCELLED, peer="b", terms=MEASURE))
+    assert recalled(script) == [(INCOMING, "cancelled")]
+
+
+def test_a_flood_of_failures_pushes_out_those_that_could_be_undone_for_least_long():
+    failures = Failures()
+    failures.add("key", "b", replace(MEASURE, deadline_ms=3_600_000), None, 0)
+    for number in range(MAX_FAILURES + 10):
+        failures.add(str(number), "b", MEASURE, None, number)
+    names = [verdict.order for verdict in failures.verdicts(SECOND // 2)]
+    assert (len(names), names[:2]) == (MAX_FAILURES, ["key", "11"])

@@ -1,0 +1,260 @@
+"""Both ends come back with old or empty disks, and nothing that was reported is contradicted."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.wire import client_messages as wire
+from tests.support.virtual import delivered, key, link, recorded, run_to_end
+
+ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+STORED = Terms("keep", 1, 0.9, 60_000)
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()], warm_up_ns=10**9)
+
+
+def acknowledged(cluster, requester, receiver, terms):
+    order = cluster.app(requester).order(receiver, terms)
+    cluster.run_until(lambda: order.chance)
+    return order
+
+
+def copy_disks(cluster):
+    return {name: node.disk.snapshot() for name, node in cluster.nodes.items()}
+
+
+def restart(cluster, disks):
+    """Each of these nodes comes back with that disk, or for None an empty one."""
+    for name in disks:
+        cluster.inject("kill", name, for_s=0.1)
+    cluster.run(0.001)
+    for name, copy in disks.items():
+        disk = cluster.nodes[name].disk
+        disk.restore(copy) if copy else disk.wipe()
+
+
+def cut_off(cluster, node, for_s):
+    """Its application reads nothing more from this connection, and its node sees that."""
+    cluster.inject("pause_app", node, for_s=for_s)
+    cluster.inject("disconnect", node, for_s=0)
+
+
+def look_up(cluster, name):
+    for node in "ab":
+        operator = cluster.operator(node)
+        operator.post(lambda operator=operator: operator.player.look_up(name))
+    cluster.run(0.05)
+
+
+def reports(cluster, order):
+    """All that anyone is ever told of how it ended."""
+    cluster.run(130)
+    look_up(cluster, order.name)
+    told = recorded(cluster, records.Outcome | records.LookedUp, order=order)
+    return {each.state for each in told} & {"fulfilled", "failed"}
+
+
+def cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s):
+    """Returns the order, and the disks from just before the operator cancels it."""
+    order = acknowledged(cluster, requester, receiver, STORED if stage == "stored" else key(20))
+    if stage == "all saved":  # by the receiver, which need not be there for the order to complete
+        cluster.inject("pause_app", requester, for_s=0.6)
+        cluster.run(0.5)
+    else:
+        cluster.inject("dark", "a:b", for_s=1)
+    cut_off(cluster, requester, away_s)
+    run_to_end(cluster, cluster.app(receiver).order(requester, key(1, 100)))  # which syncs both
+    disks = copy_disks(cluster)
+    cluster.operator(receiver).ask(wire.Cancel, order=order.name)
+    return order, disks
+
+
+@ENDS
+@pytest.mark.parametrize("stage", ["stored", "none made", "all saved"])
+def test_nobody_hears_of_a_failure_before_its_holder(cluster, requester, receiver, stage):
+    order, disks = cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s=2)
+    cluster.run(1)
+    look_up(cluster, order.name)
+    restart(cluster, disks)
+    cluster.inject("kill_app", receiver, for_s=0.1)
+    assert reports(cluster, order) == {"fulfilled"}
+
+
+@ENDS
+@pytest.mark.parametrize("stage", ["stored", "none made", "all saved"])
+@pytest.mark.parametrize("receiver_late_s", [0, 10])
+def test_a_receiver_recalls_a_failure_that_a_lost_holder_missed(
+    cluster, requester, receiver, stage, receiver_late_s
+):
+    order, disks = cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s=41)
+    cluster.run_until(lambda: recorded(cluster, records.Outcome, receiver, order), within_s=3.1)
+    cluster.run(36)
+    restart(cluster, disks)
+    cluster.inject("pause_app", receiver, for_s=receiver_late_s)
+    assert reports(cluster, order) == {"failed"}
+    assert str(order.outcome) == "failed: cancelled"
+
+
+@ENDS
+def test_a_holder_whose_node_is_down_is_not_taken_for_lost(cluster, requester, receiver):
+    order = acknowledged(cluster, requester, receiver, key(2000))
+    cluster.inject("dark", "a:b", for_s=1)
+    cluster.run(0.5)
+    disks = copy_disks(cluster)
+    cut_off(cluster, requester, for_s=12)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(0.1)
+    cluster.inject("kill", requester, for_s=9.5)
+    cluster.run(9)
+    look_up(cluster, order.name)
+    restart(cluster, disks)
+    cluster.inject("kill_app", receiver, for_s=0.1)
+    assert reports(cluster, order) == {"fulfilled"}
+
+
+@ENDS
+@pytest.mark.parametrize(("fault", "within_s"), [("kill_app", 3.1), ("pause_app", 62.1)])
+def test_a_cancelled_order_fails_once_its_holder_is_lost(
+    cluster, requester, receiver, fault, within_s
+):
+    order = acknowledged(cluster, requester, receiver, key(100_000, deadline_ms=86_400_000))
+    cluster.inject(fault, requester, for_s=100)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(within_s)
+    (told,) = recorded(cluster, records.Outcome, receiver, order)
+    assert (told.state, told.reason) == ("failed", "cancelled")
+
+
+@ENDS
+def test_a_receiver_waits_for_a_holder_no_longer_than_the_deadline(cluster, requester, receiver):
+    order = acknowledged(cluster, requester, receiver, key(100, deadline_ms=1000))
+    cluster.inject("pause_app", requester, for_s=100)
+    cluster.run(1.01)
+    assert [told.state for told in recorded(cluster, records.Outcome, receiver, order)] == [
+        "failed"
+    ]
+
+
+@ENDS
+def test_a_take_over_is_told_at_once_that_the_order_has_failed(cluster, requester, receiver):
+    order = acknowledged(cluster, requester, receiver, key(2000))
+    cluster.inject("kill_app", requester, for_s=0.5)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(1)
+    assert [told.state for told in recorded(cluster, records.LookedUp, requester)] == ["failed"]
+
+
+@ENDS
+def test_a_new_holder_does_not_fail_what_its_predecessor_fulfilled(cluster, requester, receiver):
+    cluster.app(requester).habits = Habits(saves_outcomes=False)
+    order = acknowledged(cluster, requester, receiver, key(20, deadline_ms=10_000))
+    cluster.inject("pause_app", receiver, for_s=1)
+    cluster.run(0.5)
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(0.1)
+    restart(cluster, disks)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    cluster.inject("pause_app", receiver, for_s=20)
+    assert reports(cluster, order) == {"fulfilled"}
+
+
+@ENDS
+def test_a_holder_whose_take_over_is_forgotten_gets_an_outcome(cluster, requester, receiver):
+    order = acknowledged(cluster, requester, receiver, key(20))
+    cluster.inject("dark", "a:b", for_s=2)
+    cluster.run(0.2)
+    disks = copy_disks(cluster)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    cluster.run(0.5)
+    restart(cluster, disks)
+    cluster.run(1)
+    (told,) = recorded(cluster, records.Outcome, requester, order)
+    assert (told.state, told.reason) == ("failed", "history_lost")
+
+
+@ENDS
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_a_repeated_order_is_not_given_a_second_life(cluster, requester, receiver, restarts_again):
+    order = cluster.app(requester).order(receiver, key(20))
+    cluster.run(0.0003)
+    cut_off(cluster, requester, for_s=8)
+    cluster.run(0.1)
+    cluster.operator(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(4)
+    look_up(cluster, order.name)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    if restarts_again:
+        cluster.inject("kill", requester, for_s=0.1)
+    assert reports(cluster, order) == {"failed"}
+    assert order.chance is None
+
+
+def test_a_refusal_that_its_client_missed_is_not_called_a_failure(cluster):
+    cluster.inject("kill_app", "b", for_s=1)
+    cluster.run(0.01)
+    order = cluster.app("a").order("b", key(20))
+    cluster.inject("pause_app", "a", for_s=2)
+    cluster.run(0.1)
+    found = cluster.operator("a").ask(wire.LookUp, order=order.name)
+    assert (found.state, found.refusal.reason) == ("unknown", "not_accepting")
+
+
+@ENDS
+@pytest.mark.parametrize("late", "ab")
+def test_a_disk_from_before_the_history_was_lost_revives_nothing(
+    cluster, requester, receiver, late
+):
+    order = acknowledged(cluster, requester, receiver, key(20, deadline_ms=5000))
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(3)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    restart(cluster, {late: disks[late]})
+    assert reports(cluster, order) == {"fulfilled"}
+    assert len(delivered(cluster, receiver, order)) == 20
+
+
+@ENDS
+@pytest.mark.parametrize("late", "ab")
+def test_a_verdict_that_turns_up_in_an_old_archive_reaches_both_ends(
+    cluster, requester, receiver, late
+):
+    order = acknowledged(cluster, requester, receiver, key(20, deadline_ms=2000))
+    while_running = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(5)
+    when_filed = copy_disks(cluster)
+    restart(cluster, while_running)
+    cluster.run(1)
+    assert run_to_end(cluster, cluster.app("a").order("b", STORED)) == ["fulfilled"]
+    cluster.run(5)
+    restart(cluster, {late: when_filed[late]})
+    cluster.run(1)
+    states = [cluster.app(node).ask(wire.LookUp, order=order.name).state for node in "ab"]
+    assert states == ["fulfilled", "fulfilled"]
+
+
+@ENDS
+def test_an_abandoned_order_can_be_ended_after_both_ends_restart(requester, receiver):
+    cluster = Cluster([link()], retention_s=1, checkpoint_bytes=200)
+    order = acknowledged(cluster, requester, receiver, key(100_000, deadline_ms=86_400_000))
+    restart(cluster, copy_disks(cluster))
+    cluster.run(1)
+    cluster.app(requester).habits = Habits(resumes=False)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(3.1)
+    (told,) = recorded(cluster, records.Outcome, receiver, order)
+    assert told.state == "unconfirmed"
+    for _ in range(10):  # past the retention time, but its holder has a day to return
+        run_to_end(cluster, cluster.app(receiver).order(requester, STORED))
+        cluster.run(4)
+    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "unconfirmed"
