@@ -45,7 +45,7 @@ def assert_serves_all_links(cluster):
 
 def test_a_key_order_outlives_kills_pauses_and_lost_disks(cluster):
     supervisor = cluster.supervisor
-    with key_order(cluster.layout, KEY_PAIRS) as key:
+    with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         key.await_progress()
         pids, cpu_s = processes(cluster), supervisor.cpu_by_part()[HUB]
         assert len(pids) == 3
@@ -67,7 +67,7 @@ def test_a_key_order_outlives_kills_pauses_and_lost_disks(cluster):
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
 @pytest.mark.parametrize("victim", [0, 2], ids=["front", "worker"])
 def test_the_end_of_any_process_restarts_them_all(cluster, victim, how):
-    with key_order(cluster.layout, KEY_PAIRS // 4) as key:
+    with key_order(cluster.layout, KEY_PAIRS // 4, restarts=True) as key:
         key.await_progress()
         pids = processes(cluster)
         os.kill(pids[victim], how)
@@ -86,7 +86,7 @@ def test_orders_and_their_ids_survive_changes_in_the_number_of_workers(cluster):
         requester.cancel(order.name)
         order.outcome()
     cluster.supervisor.kill("c")  # so that it cannot make up for a loss
-    with key_order(cluster.layout, KEY_PAIRS) as key:
+    with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         for workers, count in ((4, 5), (1, 1), (2, 3)):
             key.await_progress()
             set_workers(cluster, workers)

@@ -27,7 +27,7 @@ def operate(cluster, *arguments):
 
 def test_both_ends_restart(cluster):
     before = cluster.supervisor.pids()
-    with key_order(cluster.layout, KEY_PAIRS) as key:
+    with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         for node in "ab":
             key.await_progress()
             operate(cluster, "restart", node)
@@ -94,7 +94,7 @@ def test_an_application_comes_and_goes(cluster):
 
 def test_every_secret_rotates(cluster):
     old = Credential.load(cluster.credential("a", "alice"))
-    with key_order(cluster.layout, KEY_PAIRS) as key:
+    with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         for phase, part in (("prepare", "a"), ("switch", "a:b"), ("retire", None)):
             key.await_progress()
             operate(cluster, "rotate", phase)

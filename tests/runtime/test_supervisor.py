@@ -60,7 +60,7 @@ def test_each_host_runs_only_its_own_parts(tmp_path):
 
 def test_a_key_order_outlives_a_kill_of_each_part(make_cluster):
     cluster = make_cluster(KEY_CHAIN)
-    with key_order(cluster.layout, KEY_PAIRS) as key:
+    with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         for part in ("a", "b", "a:b"):
             key.await_progress()
             cluster.kill_and_restart(part)

@@ -20,12 +20,15 @@ class KeyOrder:
     def __init__(self, size):
         self.size = size
         self.pairs = [], []
+        self.lost = set(), set()
         self.may_end = threading.Event()
 
     def read(self, end, order):
         for block in order:
             self.pairs[end].extend(zip(block.ids, block.bells, strict=True))
-            if block.end == self.size:
+            if block.lost:
+                self.lost[end].update(block.ids)
+            if block.end >= self.size:
                 self.may_end.wait()  # Asking for the next block would acknowledge this one.
         return order.outcome()
 
@@ -36,8 +39,11 @@ class KeyOrder:
 
 
 @contextmanager
-def key_order(layout, pairs=10, node="a", peer="b"):
-    """Is open throughout the body, and must end fulfilled with the same pairs at both ends."""
+def key_order(layout, pairs=10, node="a", peer="b", *, restarts=False):
+    """Is open throughout the body, and must end fulfilled with the same pairs at both ends.
+
+    Only with `restarts` may any be lost: a node that stops takes the batch that it was reading.
+    """
     key = KeyOrder(pairs)
     with (
         ThreadPoolExecutor() as pool,
@@ -54,7 +60,13 @@ def key_order(layout, pairs=10, node="a", peer="b"):
             key.may_end.set()
         assert [end.result().state for end in ends] == ["fulfilled"] * 2
     assert key.pairs[0] == key.pairs[1]
-    assert len(set(key.pairs[0])) == pairs
+    ids, lost = [pair for pair, _ in key.pairs[0]], key.lost[0] | key.lost[1]
+    assert ids == sorted(set(ids))
+    assert len(ids) - len(lost) == pairs, f"{len(ids)} were reported, and {len(lost)} lost"
+    assert restarts or not lost
+    for order, ours, theirs in zip((placed, received), key.lost, key.lost[::-1], strict=True):
+        void = {pair for run in order.void for pair in ids[run.position : run.end]}
+        assert theirs - ours <= void <= theirs
 
 
 def assert_serves(layout, node="a", peer="b"):
