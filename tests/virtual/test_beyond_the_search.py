@@ -12,7 +12,16 @@ from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient
-from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, recorded, run_to_end
+from tests.support.virtual import (
+    ONE_PAIR,
+    SENSING,
+    audited,
+    delivered,
+    key,
+    link,
+    recorded,
+    run_to_end,
+)
 
 
 def outlast_retention(cluster, peer):
@@ -151,3 +160,21 @@ def test_pairs_that_an_earlier_client_was_sent_are_left_alone_whatever_a_later_o
         cluster.run(0.01)
     assert cluster.inspect("b").links[0].held_qubits >= len(sent["seqs"])
     assert cluster.loop.now < sent["deliver_by"]
+
+
+@pytest.mark.parametrize("absence", ["kill", "pause"])
+def test_pairs_wait_for_a_node_that_is_away_past_the_retention_time(absence):
+    cluster = Cluster([link(), link("a", "c")], retention_s=5, checkpoint_bytes=200)
+    order = cluster.app("a").order("b", key(20, deadline_ms=500))
+    cluster.run_until(lambda: order.chance)
+    cluster.run(0.001)
+    cluster.inject("pause_app", "b", for_s=3)
+    cluster.inject("disconnect", "b", for_s=1)
+    assert run_to_end(cluster, order) == ["failed: deadline"]
+    cluster.run(2.2)  # so both disks have the verdict
+    cluster.inject(absence, "b", for_s=40)
+    for _ in range(3):
+        outlast_retention(cluster, "c")
+    cluster.run(15)
+    assert delivered(cluster, "b", order) == delivered(cluster, "a", order) != []
+    audited(cluster)

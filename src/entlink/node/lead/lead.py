@@ -7,6 +7,7 @@ from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MS
 from entlink.node.end import End
+from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
 from entlink.node.lead.delays import Delays
@@ -157,15 +158,23 @@ class Lead:
             self._file(order, now)
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
-        """File the ended orders whose applications are not coming back for them."""
-        if not self.epochs.active:
-            return
+        """File the ended orders whose applications are not coming back for them.
+
+        The follower's cannot while it is away itself, so that time does not count.
+        """
+        peer = self._end.peer
+        is_away = not self.epochs.active or is_silent(peer, now)
         short_ns, long_ns = sorted((LINGER_NS, retention_ns))
         for order in list(self._end.book.open.values()):
-            record = order.record
-            linger_ns = long_ns if rules.acknowledged(record) < record.committed else short_ns
-            lingered = order.quiet_since is not None and now - order.quiet_since >= linger_ns
-            if lingered and (record.verdict or (record.failure and not record.doubted)):
+            record, since = order.record, order.quiet_since
+            if since is None or not (record.verdict or (record.failure and not record.doubted)):
+                continue
+            if rules.acknowledged(record) >= record.committed:
+                lingered = now - since >= short_ns
+            else:
+                lingered = peer.heard_at - since >= long_ns
+                order.quiet_since = now if is_away and record.verdict else since
+            if lingered and not is_away:
                 self._file(order, now)
 
     def _note_attendance(self, names: list[str], *, present: bool) -> None:
