@@ -1,6 +1,7 @@
 """Fixtures for tests on real processes."""
 
 import itertools
+import socket
 from contextlib import ExitStack
 
 import pytest
@@ -30,6 +31,20 @@ def make_cluster(tmp_path):
         yield make
         crashes = [str(death) for s in supervisors for death in s.deaths() if death.status > 0]
     assert not crashes
+
+
+@pytest.fixture
+def closed_sockets(monkeypatch):
+    """A part's sockets close only with its process. Left open, they would warn in a later test."""
+    create = socket.socket.__init__
+
+    def create_and_keep(self, *arguments, **options):
+        create(self, *arguments, **options)
+        stack.callback(self.close)
+
+    with ExitStack() as stack:
+        monkeypatch.setattr(socket.socket, "__init__", create_and_keep)
+        yield
 
 
 @pytest.fixture

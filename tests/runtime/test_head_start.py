@@ -16,6 +16,8 @@ from entlink.runtime.station_host import StationHost
 from entlink.simulator.midpoint import Midpoint
 from tests.support.cluster import CHAIN
 
+pytestmark = pytest.mark.usefixtures("closed_sockets")
+
 
 class Clock:
     now = 0

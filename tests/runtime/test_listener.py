@@ -17,6 +17,8 @@ from entlink.runtime.listener import Listener
 from entlink.runtime.loop import Loop
 from entlink.runtime.tls import server_context
 
+pytestmark = pytest.mark.usefixtures("closed_sockets")
+
 
 class Rig:
     """A service that keeps what it is told."""

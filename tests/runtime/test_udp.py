@@ -13,6 +13,8 @@ from entlink.runtime.linux import now_ns
 from entlink.runtime.loop import Loop
 from entlink.runtime.udp import StampedUdpPort, UdpPort
 
+pytestmark = pytest.mark.usefixtures("closed_sockets")
+
 
 def test_only_a_copy_that_directly_follows_its_original_is_dropped():
     address, received = (LOOPBACK, next(free_ports(LOOPBACK))), []
