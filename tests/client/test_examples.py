@@ -91,6 +91,13 @@ def test_order_and_receive_print_the_same_pairs(cluster, options):
     assert [line.split()[0] for line in pairs] == [line["id"] for line in theirs[1:6]]
 
 
+def test_order_prints_its_pairs_on_a_terminal_without_greek(cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    order = *ENTLINK, "order", "--credential", cluster.credential("a", "alice"), "b/bob"
+    with receiver(cluster), started(*order) as near:
+        assert re.search(r"GREEK CAPITAL LETTER P[HS]I.*\n.*fulfilled", output_of(near))
+
+
 def test_a_script_that_never_closes_its_client_still_passes_on_its_verdict(cluster):
     script = (
         f"import entlink; client = entlink.Client({str(cluster.credential('a', 'alice'))!r});"

@@ -182,6 +182,13 @@ def test_cancelling_closing_and_reusing_an_id(cluster, alice, bob):
         other.links()
 
 
+def test_an_order_can_stand_for_its_name(alice, bob):
+    order = alice.create_measure("b", "bob", **MEASURE)
+    assert alice.look_up(order).state == "running"
+    bob.cancel(bob.receive())
+    assert order.outcome().reason == "cancelled"
+
+
 def test_tls_trusts_only_the_credentials_certificate(make_cluster):
     cluster = make_cluster(tls=True)
     with Client(cluster.credential("a", "alice")) as client:

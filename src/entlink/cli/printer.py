@@ -1,5 +1,6 @@
 """Prints orders and their pairs, as text or as JSON lines."""
 
+import io
 import math
 import sys
 import threading
@@ -24,6 +25,8 @@ class Printer:
     def __init__(self, *, as_json: bool) -> None:
         self._as_json = as_json
         self._lock = threading.Lock()
+        if isinstance(sys.stdout, io.TextIOWrapper):
+            sys.stdout.reconfigure(errors="namereplace")  # or a label could fail its order
 
     def say(self, kind: str, text: str, **fields: object) -> None:
         self._write([_json(kind, fields) if self._as_json else text])

@@ -21,7 +21,7 @@ from entlink.client.errors import (
 )
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
 from entlink.client.order import Order
-from entlink.client.reader import Reader, Steps, T
+from entlink.client.reader import BaseOrder, Reader, Steps, T
 from entlink.client.session import Question, Session, error_for
 from entlink.client.stream import Cursor
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Terms
@@ -310,17 +310,17 @@ def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
     return (yield from _ask(client, wire.GetQuote, wire.Quoted, peer=peer, terms=terms)).quote
 
 
-def look_up(client: BaseClient, /, order: str) -> Steps[wire.Status]:
+def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.Status]:
     """An order as this node knows it, by its name or by this application's own ID for it."""
-    return _ask(client, wire.LookUp, wire.Status, order=client.session.name_of(order))
+    return _ask(client, wire.LookUp, wire.Status, order=_name_of(client, order))
 
 
-def cancel(client: BaseClient, /, order: str) -> Steps[None]:
+def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[None]:
     """Cancel an order by its name or ID, whichever client holds it.
 
     Nothing happens if it has ended, or is this application's own and was refused or never placed.
     """
-    yield from _ask(client, wire.Cancel, wire.Ok, order=client.session.name_of(order))
+    yield from _ask(client, wire.Cancel, wire.Ok, order=_name_of(client, order))
 
 
 def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:
@@ -367,6 +367,10 @@ def _after(seconds: float) -> int:
 
 def _no_answer(client: BaseClient) -> NodeUnreachable:
     return NodeUnreachable(f"node {client.credential.node} did not answer in {client.timeout_s} s")
+
+
+def _name_of(client: BaseClient, order: str | BaseOrder[Any]) -> str:
+    return order.name if isinstance(order, BaseOrder) else client.session.name_of(order)
 
 
 def _listed(pairs: Pairs) -> list[StoredPair]:
