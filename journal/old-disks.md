@@ -39,9 +39,14 @@ repeated for days could hit a later order with the same ID.
 | A new holder failed an order that its predecessor had fulfilled | reading | With every pair saved, it cannot take a doubted order over. |
 | A refusal after admission was `failed` in look-ups, though its client might miss it and try again | reading | It is `unknown`, like other refusals. |
 | After two wipes, one end got an older disk back, and its orders were not doubted | reading | A disk names its last cold epoch. |
+| Disks that were lost twice brought back pairs that nobody had read. One end had others in their place, and the order was `fulfilled`. | reading | `resume` names the last pair seen. It does so only for a doubted order, so older nodes never get the field. |
 | A failure that had reached only the lead's disk was trusted after a cold start | reading | Only a verdict is. |
 
 `tests/virtual/test_old_disks.py` has scripts for them.
+
+Reading the other limits against the contract found one more. The lead counted its follower's outage
+towards the retention time, so a receiver that had paused for 3 s never reported pairs that the
+requester had. That time no longer counts.
 
 ## Tests that changed
 

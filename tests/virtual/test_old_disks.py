@@ -258,3 +258,27 @@ def test_an_abandoned_order_can_be_ended_after_both_ends_restart(requester, rece
         run_to_end(cluster, cluster.app(receiver).order(requester, STORED))
         cluster.run(4)
     assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "unconfirmed"
+
+
+@ENDS
+@pytest.mark.parametrize("reader", "ab")
+def test_pairs_of_two_different_pasts_do_not_add_up(cluster, requester, receiver, reader):
+    order = acknowledged(cluster, requester, receiver, key(20))
+    cluster.run(0.002)
+    before_any = copy_disks(cluster)
+    for node in "ab":
+        cluster.inject("pause_app", node, for_s=1)
+        cluster.inject("disconnect", node, for_s=1)
+    cluster.run(0.5)
+    with_unread_pairs = copy_disks(cluster)
+    restart(cluster, before_any)
+    (other,) = set("ab") - {reader}
+    cluster.run_until(lambda: not cluster.app(other).session.connected)
+    cluster.run_until(lambda: cluster.app(other).session.connected)
+    cluster.run(0.002)
+    cluster.inject("pause_app", other, for_s=2)
+    cluster.inject("disconnect", other, for_s=2)
+    cluster.run_until(lambda: len(delivered(cluster, reader)) == 20)
+    assert delivered(cluster, other) == []
+    restart(cluster, with_unread_pairs)
+    assert reports(cluster, order) == {"failed"}

@@ -82,8 +82,8 @@ class Order:
     @property
     def cursor(self) -> Cursor:
         """The place after everything that has been reported."""
-        stream, deadline = self.stream, self._known_deadline
-        return Cursor(self.name, self.peer, stream.reported, stream.lost, deadline, self._clock)
+        stream, timing = self.stream, (self._known_deadline, self._clock)
+        return Cursor(self.name, self.peer, stream.reported, stream.lost, *timing, stream.last_seen)
 
     @property
     def wake_at(self) -> int:
@@ -114,10 +114,12 @@ class Order:
     def offered(self, incoming: wire.Incoming) -> None:
         self.stream.terms, self.stream.bases = incoming.terms, incoming.bases
         self.stream.skip_to(incoming.position, incoming.lost)
+        self.stream.doubted |= incoming.doubted
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.resuming = True
         self.stream.skip_to(cursor.through, cursor.lost)
+        self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
             self._known_deadline = cursor.deadline
         self.repeat(now)
@@ -142,6 +144,7 @@ class Order:
                 send_from=stream.seen,
                 take_over=self.resuming and self.is_requester,
                 deadline=self._known_deadline,
+                last_seen=stream.last_seen,
                 now=now,
             )
         )
@@ -283,6 +286,7 @@ class Order:
     def _receive_status(self, status: wire.Status, now: int) -> None:
         if status.state == "catching_up":
             return
+        self.stream.doubted |= status.doubted
         if self.outcome:
             self.unrecorded &= status.state != "unknown"
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):

@@ -195,7 +195,7 @@ class Session:
         """Carry on with a measured order where an earlier client, now gone, left off."""
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
-        check(wire.Resume(*place, deadline=cursor.deadline, now=now))
+        check(wire.Resume(*place, deadline=cursor.deadline, last_seen=cursor.last_seen, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self.name_of(""))

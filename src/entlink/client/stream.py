@@ -37,12 +37,14 @@ class Cursor(Struct, frozen=True):
     """The requester's, as a reading of `clock`."""
     clock: str = ""
     """Names one boot of one machine."""
+    last_seen: wire.Landmark | None = None
+    """By this a node can tell that old disks have changed the order's past."""
 
 
 class PairStream:
     __slots__ = (
-        "_at_requester", "_last_pair", "acknowledged", "bases", "expires_at", "lost", "reported",
-        "seen", "terms", "waiting",
+        "_at_requester", "_last_pair", "acknowledged", "bases", "doubted", "expires_at",
+        "last_seen", "lost", "reported", "seen", "terms", "waiting",
     )  # fmt: skip
 
     def __init__(self, at_requester: bool) -> None:
@@ -53,6 +55,9 @@ class PairStream:
         self.waiting: list[Pairs] = []  # bounded by the node's window
         self.expires_at = NEVER
         """When the next pairs in line can no longer be handed over."""
+        self.doubted = False
+        """Whether both nodes have restarted, so that its pairs may differ from an older disk's."""
+        self.last_seen: wire.Landmark | None = None
         self._last_pair = ("", 0)  # as prefix and number, which sort as its ID does
         self._at_requester = at_requester
 
@@ -92,6 +97,8 @@ class PairStream:
                 del getattr(pairs, column)[:repeated]
         self.seen += count - repeated
         self._last_pair = pairs.prefix, pairs.seqs[-1]
+        if self.doubted:
+            self.last_seen = self.seen - 1, pair_id(*self._last_pair)
         if not self.waiting:
             self.expires_at = _expiry(pairs)
         self.waiting.append(pairs)

@@ -213,8 +213,9 @@ class QuirkyPlayer(Player):
     def _save(self, order: Order, through: int) -> None:
         saved = self._notebook.cursors.get(order.name)
         if saved and saved.through < through:
-            lost = tuple(run for run in order.cursor.lost if run.position < through)
-            self._notebook.cursors[order.name] = structs.replace(saved, through=through, lost=lost)
+            cursor = order.cursor
+            lost = tuple(run for run in cursor.lost if run.position < through)
+            self._notebook.cursors[order.name] = structs.replace(cursor, through=through, lost=lost)
         now = self._clock()
         self._record(records.Cursor(*self._about(order.name, now), through))
         self._session.acknowledge(order, through, now)

@@ -22,6 +22,8 @@ OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
 Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_/*-]{1,130}\Z")]
+Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
+"""A position, and the ID of its pair."""
 Outcome = Literal["fulfilled", "failed"]
 State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
 
@@ -96,7 +98,7 @@ class Ack(_Request):
     lost: tuple[Lost, ...] = ()
 
 
-class Resume(_Request):
+class Resume(_Request, omit_defaults=True):
     """Carry on with an order on a new connection. It is an `ack` too, answered by `status`."""
 
     order: OrderName
@@ -109,6 +111,8 @@ class Resume(_Request):
     """Become the holder of a measured order whose requesting client is gone."""
     deadline: Count | None = None
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
+    last_seen: Landmark | None = None
+    """Once the order is `doubted`. Two old disks may have given that position another pair."""
 
 
 class Verdict(_Request):
@@ -227,6 +231,7 @@ class Incoming(_Event):
     position: int = 0
     lost: tuple[Lost, ...] = ()
     """What this end has already reported lost."""
+    doubted: bool = False
 
 
 class _Pairs(_Event):
@@ -312,6 +317,8 @@ class Status(_Event):
     void: tuple[Lost, ...] = ()
     refusal: Quote | None = None
     """For an unknown order that this node recently refused."""
+    doubted: bool = False
+    """Both nodes restarted together while it was open."""
 
 
 class Results(_Event):

@@ -1,5 +1,6 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
+from entlink.model.names import link_of, pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
 from entlink.model.time import MS
@@ -202,6 +203,13 @@ def _knows_more(client_id: str, request: client.Resume, order: Order) -> bool:
     record = order.record
     if max(request.through, request.send_from) > record.committed:
         return True
+    if request.last_seen:
+        position, pair = request.last_seen
+        for commit in record.commits:
+            if commit.position <= position < commit.end:
+                prefix = pair_prefix(link_of(pair), commit.epoch, commit.nonce)
+                if pair != pair_id(prefix, commit.seqs[position - commit.position]):
+                    return True
     held = order.side == REQUESTER and request.deadline is not None and not request.take_over
     unheard_of = client_id != record.holder and client_id not in record.replaced
     return held and unheard_of and record.doubted and not record.verdict

@@ -123,7 +123,9 @@ class Readers:
         else:
             peer, terms, lost = self._end.config.peer, record.ticket.terms, order.cursor.lost
             connection.send(
-                client.Incoming(order.name, peer, terms, order.bases, reader.sent, lost)
+                client.Incoming(
+                    order.name, peer, terms, order.bases, reader.sent, lost, record.doubted
+                )
             )
             if order.stored and now - connection.heard_at > _STALE_CLOCK_NS:
                 connection.ping()

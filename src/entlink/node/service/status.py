@@ -39,4 +39,5 @@ def status(
         (record.cursors[0].through, record.cursors[1].through),
         order.cursor.lost,
         order.far_cursor.lost,
+        doubted=record.doubted,
     )
