@@ -5,6 +5,7 @@ a part has anything to do are made here, on plain attributes.
 """
 
 from collections.abc import Callable
+from itertools import chain
 from typing import Any
 
 from entlink.model.time import NEVER
@@ -19,6 +20,7 @@ from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
 from entlink.node.service import handover
 from entlink.node.service.clients import Clients
+from entlink.node.service.connection import Connection
 from entlink.node.service.placing import Placing
 from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
@@ -28,6 +30,7 @@ from entlink.node.watch import SLOW_ROUND_TRIP_NS, Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Channel, Pace
+from entlink.wire.client_messages import Error
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram
 from entlink.wire.device_messages import Done, Outcomes
@@ -130,6 +133,13 @@ class Link:
             queue.stale = True  # for the next turn, which an acknowledgement will soon bring
         decide_at = queue.wake_at if queue else NEVER
         return min(self._alarm_at, decide_at, to_peer.wake_at, station.wake_at, device.wake_at)
+
+    def dismiss_clients(self, *others: Connection) -> None:
+        """It is being removed or replaced. Clients that it owes a word reconnect and ask again."""
+        self.end.memory.fail_operations()
+        owed = (self.readers, self.placing, self.progress)
+        for connection in chain(others, *(part.connections() for part in owed)):
+            connection.reject(Error("busy", f"link {self.end.link} has been changed or removed"))
 
     def forget_the_past(self, retention_ns: int, now: int) -> None:
         self.tally.refusals.forget_before(now - retention_ns)

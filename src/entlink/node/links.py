@@ -12,7 +12,6 @@ from entlink.node.service.clients import Clients
 from entlink.node.strain import Strain
 from entlink.node.turns import Turns
 from entlink.wire.channel import Channel
-from entlink.wire.client_messages import Error
 from entlink.wire.records import Entry
 
 
@@ -90,11 +89,8 @@ class Links:
             elif link.end.config.calibration == end.calibration:
                 _readdress(link, end)
             else:  # new hardware: as a restart of this link alone
-                history = list(link.end.book.snapshot())
                 self._remove(name)
-                book = self._add(config.name, end, now).end.book
-                for entry in history:
-                    book.apply(entry)
+                self._add(config.name, end, now).end.book.succeed(link.end.book)
         self.drain(self.draining)  # new links too
 
     def _add(self, node: str, config: LinkEnd, now: int) -> Link:
@@ -121,8 +117,6 @@ class Links:
             del self.by_channel[channel.id]
         for order in link.end.book.open:
             self._link_of_order.pop(order, None)
-        for connection in link.readers.connections():
-            connection.reject(Error("busy", f"link {name} has been changed or removed"))
 
 
 def _readdress(link: Link, config: LinkEnd) -> None:

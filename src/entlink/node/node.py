@@ -162,8 +162,14 @@ class Node:
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         self._clients.reconfigure(config)
+        before = list(self._links)
         self._links.configure(config, now)
-        self._unsynced = {link: None for link in self._links if link in self._unsynced}
+        kept = set(self._links)
+        for link in before:
+            if link not in kept:
+                self._unsynced.pop(link, None)
+                self._synced.pop(link, None)
+                link.dismiss_clients(*self._desk.parking.waiting_for(link))
 
     def stop(self, now: int) -> None:
         """Before a planned exit: the next output asks for a last sync."""

@@ -9,7 +9,7 @@ from entlink.audit.records import HistoryRecord
 from entlink.client import events
 from entlink.client.credential import Credential
 from entlink.client.order import Order
-from entlink.client.session import Question, Session
+from entlink.client.session import MAX_OPEN_ORDERS, Question, Session
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
 from entlink.virtual.loop import Loop
@@ -81,6 +81,10 @@ class ApplicationProcess(Process):
     def disconnect(self, node_notices_after_ns: int) -> None:
         if self._stream:
             self._stream.sever((0, node_notices_after_ns))
+
+    def accept_orders(self, *, accepting: bool) -> None:
+        senders = [f"*/{self.credential.app}"] * accepting
+        self.post(lambda: self.session.accept(senders, self.now(), max_open=MAX_OPEN_ORDERS))
 
     def stream_data(self, stream: Stream, data: bytes) -> None:
         self.post(self._read, stream, data)

@@ -77,7 +77,13 @@ class Cluster:
         self._operators: dict[str, ApplicationProcess] = {}
         self._build(applications, policy, retention_s, checkpoint_bytes, workers)
         self.faults = Injector(
-            loop, self.network, self.nodes, self.stations, self.applications, self.history.append
+            loop,
+            self.network,
+            self.nodes,
+            self.stations,
+            self.applications,
+            self.operator,
+            self.history.append,
         )
         self._start()
         loop.run_until(warm_up_ns)

@@ -18,12 +18,15 @@ from entlink.virtual.network import TAMPERING, Network
 from entlink.virtual.node import IO_STEPS, NodeProcess
 from entlink.virtual.process import Process, Step
 from entlink.virtual.station import StationProcess
+from entlink.wire import client_messages as wire
 
 NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
-NODE_ACTIONS = NODE_KILLS | {"pause", "skew", "disk_full", "disk_slow", "disk_error", "rekey"}
+NODE_ACTIONS = NODE_KILLS | {
+    "pause", "skew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate", "drain",
+}  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark"}
-APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect"})
+APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
 
 Heal = Callable[[], object]
 
@@ -53,6 +56,7 @@ class Injector:
         nodes: Mapping[str, NodeProcess],
         stations: Mapping[str, StationProcess],
         applications: Mapping[str, ApplicationProcess],
+        operator: Callable[[str], ApplicationProcess],
         record: Callable[[HistoryRecord], object],
     ) -> None:
         self._loop = loop
@@ -60,6 +64,7 @@ class Injector:
         self._nodes = nodes
         self._stations = stations
         self._applications = applications
+        self._operator = operator
         self._record = record
         self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
         self._full_disks: Counter[str] = Counter()
@@ -190,9 +195,21 @@ class Injector:
                 return partial(victim.disk.fail_after, NEVER)
             case "rekey", NodeProcess():
                 victim.rekey()
+            case "recalibrate", NodeProcess():
+                victim.recalibrate()
+            case "drain", NodeProcess():
+                self._drain(victim.name, True)
+                return partial(self._drain, victim.name, False)
+            case "stop_accepting", ApplicationProcess():
+                victim.accept_orders(accepting=False)
+                return partial(victim.accept_orders, accepting=True)
             case "disconnect", ApplicationProcess():
                 victim.disconnect(node_notices_after_ns=_length_ns(fault))
         return None
+
+    def _drain(self, node: str, draining: bool) -> None:
+        operator = self._operator(node)
+        operator.post(lambda: operator.player.ask(wire.Drain, None, draining=draining))
 
     def _fill_disk(self, node: NodeProcess, change: int) -> None:
         self._full_disks[node.name] += change

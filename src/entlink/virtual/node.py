@@ -83,6 +83,15 @@ class NodeProcess(Process):
         for config in (replace(self.config, links=links), self.config):
             self.post(self._reconfigure, config)
 
+    def recalibrate(self) -> None:
+        """Change each link's calibration by a hair and back, which restarts it in the process."""
+        links = tuple(
+            replace(end, calibration=replace(end.calibration, km=end.calibration.km + 0.001))
+            for end in self.config.links
+        )
+        for config in (replace(self.config, links=links), self.config):
+            self.post(self._reconfigure, config)
+
     def datagrams_arrived(self, datagrams: list[bytes]) -> None:
         self.post(self._read_datagrams, datagrams)
 

@@ -37,6 +37,9 @@ class Parking:
                     connection.parked -= 1
                     yield connection, request
 
+    def waiting_for(self, link: Link) -> list[Connection]:
+        return [who for on, requests in self.orders.values() if on is link for who, _ in requests]
+
     def forget(self, connection: Connection) -> None:
         if not connection.parked:
             return

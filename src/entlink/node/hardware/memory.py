@@ -222,6 +222,11 @@ class Memory:
     def forget_operations(self, retention_ns: int, now: int) -> None:
         self._recent.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
 
+    def fail_operations(self) -> None:
+        """The device's answers will not come, and its qubits are about to be reset."""
+        for number, operation in list(self._pending.items()):
+            self.done(Done(number, [None] * len(operation.command.actions)))
+
     def done(self, done: Done) -> None:
         if operation := self._pending.pop(done.operation, None):
             self._forget(operation.measured)

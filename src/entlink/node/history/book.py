@@ -100,6 +100,12 @@ class Book:
             yield Known(order.record)
             yield from order.outcomes.values()
 
+    def succeed(self, old: "Book") -> None:
+        """Take over as from its snapshot, but without reading the archive, which may be corrupt."""
+        self.apply(old.marks)
+        for order in old.open.values():
+            self._open(order.record).outcomes = order.outcomes
+
     def _change(self, change: Change) -> Order | None:
         if order := self.open.get(change.name):
             rules.apply(order.record, change)
@@ -121,6 +127,10 @@ class Book:
             record = rules.merge(filed.record, record)
             if record == filed.record:
                 return None
+        return self._open(record)
+
+    def _open(self, record: Record) -> Order:
+        name = record.ticket.name
         order = self.open[name] = Order(replace(record), self._node)
         self.open_by_flow[order.flow] += 1
         self._link_of_order[name] = self.link

@@ -33,6 +33,9 @@ class Placing:
         self._readers = readers
         self._tally = tally
 
+    def connections(self) -> list[Connection]:
+        return [asked.connection for asked in self.asked.values() if asked.connection]
+
     def ask(self, request: Request, connection: Connection, ref: int | None, now: int) -> None:
         ticket = request.ticket
         give_up_at = now + min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)

@@ -37,6 +37,10 @@ class Progress:
         self._tally = tally
         self._unrecorded: dict[str, tuple[Connection, Decided]] = {}  # verdicts not yet safe
 
+    def connections(self) -> list[Connection]:
+        """Those that are waiting for an answer."""
+        return [waiting[0] for waiting in (*self.claims.values(), *self._unrecorded.values())]
+
     def acknowledge(
         self, order: Order, client_id: str, through: int, lost: tuple[Lost, ...]
     ) -> None:

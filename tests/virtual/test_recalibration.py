@@ -1,0 +1,60 @@
+"""A new calibration restarts a link within its process, whatever its clients are waiting for."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.support.virtual import ONE_PAIR, key, link, recorded, run_to_end
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()])
+
+
+def test_a_verdict_that_was_not_yet_on_disk_is_recorded(cluster):
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+    for _ in range(2):  # the second time, the order is filed and has no reader to hang up on
+        cluster.run(0.15)
+        cluster.inject("recalibrate", "a", for_s=0)
+    cluster.run(15)
+    assert cluster.app("a").session.settled
+
+
+def test_a_resumption_that_was_waiting_for_the_peer_is_answered(cluster):
+    order = cluster.app("b").order("a", key(400))
+    cluster.run(0.1)
+    cluster.inject("kill", "a", for_s=1)
+    cluster.inject("kill", "b", for_s=0)
+    cluster.run(0.5)
+    cluster.inject("recalibrate", "b", for_s=0)
+    assert run_to_end(cluster, order, within_s=61) == ["fulfilled"]
+
+
+def test_an_order_that_was_with_the_lead_is_answered(cluster):
+    cluster.inject("cut", "b>a", for_s=0.05)
+    order = cluster.app("b").order("a", key(10))
+    cluster.run(0.01)
+    cluster.inject("recalibrate", "b", for_s=0)
+    cluster.run(1)
+    assert order.chance or order.declined
+
+
+def test_an_operation_that_was_with_the_device_is_answered(cluster):
+    cluster.app("b").order("a", Terms("keep", 1, 0.9, 1000, hold_ms=60_000))
+    cluster.run(30)  # until it is filed, and has no reader to hang up on
+    (stored,) = recorded(cluster, records.Stored, "b")
+    cluster.inject("device_loss", "b", for_s=1, value=1)
+    cluster.at(cluster.now_s + 0.002, cluster.nodes["b"].recalibrate)
+    turn = wire.Rotation(f"{stored.prefix}{stored.seqs[0]:012x}", "x", 1.0)
+    assert cluster.app("b", "app").ask(wire.Operate, actions=[turn]).results == [None]
+
+
+def test_a_corrupt_archive_does_not_end_the_node(cluster):
+    order = cluster.app("b").order("a", key(400))
+    cluster.run(0.1)
+    cluster.inject("corrupt", "a", for_s=1, value=1)
+    cluster.inject("recalibrate", "a", for_s=0)
+    assert run_to_end(cluster, order) == ["fulfilled"]
