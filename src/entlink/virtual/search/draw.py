@@ -27,6 +27,7 @@ from entlink.virtual.search.strikes import (
     log_uniform,
     some_of,
 )
+from entlink.virtual.search.twists import TWISTS
 from entlink.virtual.timing import Span, Timing
 
 TOPOLOGIES = {("ab",): 14, ("ab", "bc"): 4, ("ab", "ac"): 1, ("ab", "bc", "ac"): 1}
@@ -37,13 +38,22 @@ PERFECT_DECAY_MS = 1e12
 PATIENCE_S = 30
 """A patient order's time after the last fault. It needs the link for a second at most."""
 MAX_DRIFT_PPM = 200
+SHORT_RETENTION_S = 0.2
 AMNESIA_CHANCE = 0.2
+TWIST_CHANCE = 0.1
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
 
 def draw_case(seed: int) -> Case:
-    case, rng = _draw_plain_case(seed), Random(f"amnesia/{seed}")
-    return _with_amnesia(case, rng) if rng.random() < AMNESIA_CHANCE else case
+    case, rng = _draw_plain_case(seed), Random(f"twists/{seed}")
+    for twist in TWISTS:
+        if rng.random() < TWIST_CHANCE:
+            case = twist(rng, case)
+    rng = Random(f"amnesia/{seed}")
+    if rng.random() < AMNESIA_CHANCE:
+        case = _with_amnesia(case, rng)
+    least_retention_s = _least_retention_s([strike.fault for strike in case.strikes])
+    return replace(case, retention_s=max(case.retention_s, least_retention_s))
 
 
 def _draw_plain_case(seed: int) -> Case:
@@ -70,7 +80,6 @@ def _draw_plain_case(seed: int) -> Case:
         meddling = tuple(_draw_meddling(rng) for _ in range(3) if rng.random() < meddlesome)
         app, patient = rng.choice(apps), shape == "patient"
         requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
-    least_retention_s = _least_retention_s([strike.fault for strike in strikes])
     return Case(
         seed,
         links,
@@ -78,7 +87,7 @@ def _draw_plain_case(seed: int) -> Case:
         tuple(requests),
         strikes,
         _draw_timing(rng),
-        retention_s=rng.choice((least_retention_s, DEFAULT_RETENTION_S)),
+        retention_s=rng.choice((SHORT_RETENTION_S, DEFAULT_RETENTION_S)),
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
         drains_first=rng.random() < 0.3,
         workers=rng.choice((1, 1, 2, 4)) if len(links) > 1 else 1,
@@ -108,15 +117,14 @@ def _with_amnesia(case: Case, rng: Random) -> Case:
         habits=habits,
         requests=(*case.requests, replace(request, meddling=meddling)),
         strikes=strikes,
-        retention_s=max(case.retention_s, _least_retention_s([s.fault for s in strikes])),
     )
 
 
 def _least_retention_s(faults: list[Fault]) -> float:
     """What an application or a lost disk has missed is kept for the retention time, no longer."""
     if not any(fault.action in (*APPLICATION_ACTIONS, *LOSES_DISK) for fault in faults):
-        return 0.2
-    return round(sum(fault.for_s + 0.1 for fault in faults if fault.at_s) + 0.2, 1)
+        return SHORT_RETENTION_S
+    return round(sum(fault.for_s + 0.1 for fault in faults if fault.at_s) + SHORT_RETENTION_S, 1)
 
 
 def _draw_link(rng: Random, a: str, b: str) -> Link:

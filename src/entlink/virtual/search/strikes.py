@@ -73,7 +73,7 @@ def draw_strikes(
         if action in APPLICATION_ACTIONS:
             target = rng.choice(applications)
         fault = Fault(at_s, action, target, _draw_length_s(rng, action), _draw_value(rng, action))
-        strikes.append(Strike(fault, _draw_moment(rng, action)))
+        strikes.append(Strike(fault, draw_moment(rng, action)))
     if rng.random() < 0.4:
         until_s = max((strike.fault.at_s for strike in strikes), default=busy_times[-1]) + 0.3
         loss = rng.choice((0.01, 0.01, 0.1, 0.3))
@@ -117,7 +117,7 @@ def _draw_value(rng: Random, action: str) -> float:
     return 0
 
 
-def _draw_moment(rng: Random, action: str) -> Moment:
+def draw_moment(rng: Random, action: str) -> Moment:
     cue = rng.choice(CUES) if rng.random() < 0.6 else None
     lag_ns = round(log_uniform(rng, 10 * US, 5 * MS)) if cue else 0
     step = _draw_step(rng, action) if cue is None or rng.random() < 0.3 else None

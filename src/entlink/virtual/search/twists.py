@@ -1,0 +1,107 @@
+"""Additions to a case that drawing one fault, or one ordinary order, at a time would not make."""
+
+from collections.abc import Callable
+from random import Random
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Terms
+from entlink.runtime.faults import Fault
+from entlink.scenario import Link
+from entlink.virtual.injector import ON_TIME
+from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Strike
+from entlink.virtual.search.strikes import MIN_REBOOT_S, draw_moment, log_uniform, some_of
+
+_OPERATORS: tuple[Meddler, ...] = ("operator", "far_operator")
+
+
+def _blackout(rng: Random, case: Case) -> Case:
+    """Several parts of a link go down together, and come back in any order."""
+    link, request = _pick(rng, case)
+    parts = [("power_cut_station", link.name)]
+    for node in (link.a, link.b):
+        parts += [(rng.choice(("kill", "power_cut")), node), ("kill_app", f"{node}/{request.app}")]
+    at_s, moment = _soon_after(rng, request), replace(draw_moment(rng, "kill"), step=None)
+    strikes = [
+        Strike(Fault(at_s, action, target, round(log_uniform(rng, MIN_REBOOT_S, 2), 4)), moment)
+        for action, target in rng.sample(parts, rng.randint(2, len(parts)))
+    ]
+    return replace(case, strikes=(*case.strikes, *strikes))
+
+
+def _flapping(rng: Random, case: Case) -> Case:
+    """One thing fails again and again, often before it has recovered."""
+    link, request = _pick(rng, case)
+    node = rng.choice((link.a, link.b))
+    app = f"{node}/{request.app}"
+    targets = {"kill": node, "rekey": node, "kill_station": link.name, "disconnect": app}
+    action, at_s, strikes = rng.choice(list(targets)), _soon_after(rng, request), []
+    for _ in range(rng.randint(4, 12)):
+        for_s = round(log_uniform(rng, 0.001, 0.05), 4)
+        strikes.append(Strike(Fault(at_s, action, targets[action], for_s), ON_TIME))
+        at_s = round(at_s + for_s + log_uniform(rng, 0.001, 0.4), 5)
+    return replace(case, strikes=(*case.strikes, *strikes))
+
+
+def _planned_changes(rng: Random, case: Case) -> Case:
+    strikes = []
+    for action in some_of(rng, ("recalibrate", "recalibrate", "drain", "stop_accepting")):
+        link, request = _pick(rng, case)
+        target = rng.choice((link.a, link.b)) + f"/{request.app}" * (action == "stop_accepting")
+        fault = Fault(
+            _soon_after(rng, request), action, target, round(log_uniform(rng, 1e-3, 1), 4)
+        )
+        strikes.append(Strike(fault, replace(draw_moment(rng, action), step=None)))
+    return replace(case, strikes=(*case.strikes, *strikes))
+
+
+def _burst(rng: Random, case: Case) -> Case:
+    """Many copies of one order, from both ends at once."""
+    _, first = _pick(rng, case)
+    copies = []
+    for number in range(rng.randint(5, 40)):
+        node, peer = rng.sample((first.node, first.peer), 2)
+        copies.append(Request(first.at_s, f"burst{number}", first.app, node, peer, first.terms))
+    return replace(case, requests=(*case.requests, *copies))
+
+
+def _odd_orders(rng: Random, case: Case) -> Case:
+    requests = []
+    for number in range(rng.randint(1, 3)):
+        link, near = _pick(rng, case)
+        pair_ms = 1000 / (link.emitters * link.calibration.emitter_rate)
+        instant_ms, many = round(log_uniform(rng, 0.2, 6), 2), rng.randint(250, 300)
+        terms = rng.choice((
+            Terms("keep", 1, 0.5, instant_ms, confidence=0),
+            Terms("measure", 1, 0.5, instant_ms, confidence=0),
+            Terms("keep", many, 0.5, min(4 * many * pair_ms, 5000), confidence=0),
+            Terms("keep", link.qubits, 0.25, 3000, together=True, hold_ms=500, confidence=0.5),
+            Terms("keep", 2, link.fidelity, 500, confidence=0),
+        ))  # fmt: skip
+        at_s = _soon_after(rng, near)
+        requests.append(Request(at_s, f"odd{number}", near.app, near.node, near.peer, terms))
+    return replace(case, requests=(*case.requests, *requests))
+
+
+def _meddling_operators(rng: Random, case: Case) -> Case:
+    def meddled(request: Request) -> Request:
+        after_s, by = round(log_uniform(rng, 0.0001, 1), 5), rng.choice(_OPERATORS)
+        meddling = Meddling(after_s, rng.choice(("cancel", "look_up")), by)
+        return replace(request, meddling=(*request.meddling, meddling))
+
+    return replace(case, requests=tuple(map(meddled, case.requests)))
+
+
+def _pick(rng: Random, case: Case) -> tuple[Link, Request]:
+    request = rng.choice(case.requests)
+    ends = {request.node, request.peer}
+    return next(link for link in case.links if {link.a, link.b} == ends), request
+
+
+def _soon_after(rng: Random, request: Request) -> float:
+    return round(request.at_s + log_uniform(rng, 0.0001, 0.3), 5)
+
+
+TWISTS: tuple[Callable[[Random, Case], Case], ...] = (
+    _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes,
+)  # fmt: skip
