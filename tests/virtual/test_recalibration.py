@@ -58,3 +58,14 @@ def test_a_corrupt_archive_does_not_end_the_node(cluster):
     cluster.inject("corrupt", "a", for_s=1, value=1)
     cluster.inject("recalibrate", "a", for_s=0)
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_cancel_and_the_loss_of_the_holder_are_remembered(cluster):
+    order = cluster.app("b").order("a", key(4000))
+    cluster.run(0.1)
+    cluster.inject("kill_app", "b", for_s=100)
+    cluster.inject("cut", "b>a", for_s=0.5)
+    cluster.operator("b").ask(wire.Cancel, order=order.name)
+    cluster.inject("recalibrate", "b", for_s=0)
+    cluster.run(4)
+    assert [told.reason for told in recorded(cluster, records.Outcome, "a")] == ["cancelled"]

@@ -104,7 +104,9 @@ class Book:
         """Take over as from its snapshot, but without reading the archive, which may be corrupt."""
         self.apply(old.marks)
         for order in old.open.values():
-            self._open(order.record).outcomes = order.outcomes
+            heir = self._open(order.record)
+            heir.outcomes, heir.cancelled = order.outcomes, order.cancelled
+            heir.holder_left, heir.left_at = order.holder_left, order.left_at
 
     def _change(self, change: Change) -> Order | None:
         if order := self.open.get(change.name):
