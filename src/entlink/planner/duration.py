@@ -24,16 +24,13 @@ class Duration(NamedTuple):
     mean: float
     variance: float = 0.0
     third: float = 0.0
-    fourth: float = 0.0
 
     def then(self, other: "Duration") -> "Duration":
         """This, followed by an independent `other`."""
-        return Duration(
-            self[0] + other[0], self[1] + other[1], self[2] + other[2], self[3] + other[3]
-        )
+        return Duration(self[0] + other[0], self[1] + other[1], self[2] + other[2])
 
     def plus(self, fixed_ns: float) -> "Duration":
-        return Duration(self[0] + fixed_ns, self[1], self[2], self[3])
+        return Duration(self[0] + fixed_ns, self[1], self[2])
 
     @property
     def usual_limit(self) -> float:
@@ -52,15 +49,7 @@ class Duration(NamedTuple):
         if self.variance <= 0:
             return float(self.mean > limit_ns)
         shape, scale = self._gamma()
-        x = shape + (limit_ns - self.mean) / scale
-        chance, edge = _upper_gamma(shape, x)
-        # Laguerre's series, for the part of the fourth cumulant that the gamma does not have.
-        a, b, c = shape + 1, shape + 2, shape + 3
-        surplus = min(max(self.fourth / scale**4 - 6 * shape, -shape * a / 2), shape * a / 2)
-        wave = ((x / c - 3) * x + 3 * b) * x - a * b
-        bend = surplus / 24 * edge / (shape * a * b) * wave
-        most = min(chance, 1 - chance) / 3
-        return chance + min(max(bend, -most), most)
+        return _upper_gamma(shape, shape + (limit_ns - self.mean) / scale)[0]
 
     def overrun(self, limit_ns: float) -> tuple[float, float]:
         """The same, and by how much on average, counting 0 if it does not."""
@@ -69,9 +58,7 @@ class Duration(NamedTuple):
         return chance, (self.mean - limit_ns) * chance + edge * scale
 
     def scaled(self, factor: float) -> "Duration":
-        return Duration(
-            self[0] * factor, self[1] * factor**2, self[2] * factor**3, self[3] * factor**4
-        )
+        return Duration(self[0] * factor, self[1] * factor**2, self[2] * factor**3)
 
     def past(self, limit_ns: float) -> tuple[float, "Duration"]:
         """The chance of lasting longer than `limit_ns`, and the whole duration if it does."""
@@ -89,10 +76,8 @@ class Duration(NamedTuple):
         m1 = edge / chance - above
         m2 = (1 - above) * m1 + x
         m3 = (2 - above) * m2 + 2 * x * m1
-        m4 = (3 - above) * m3 + 3 * x * m2
         variance, third = max(m2 - m1 * m1, 0.0), m3 - 3 * m1 * m2 + 2 * m1**3
-        fourth = m4 - 4 * m1 * third - 6 * m1**2 * variance - m1**4 - 3 * variance**2
-        return chance, Duration(m1, variance, third, fourth).scaled(scale).plus(limit_ns)
+        return chance, Duration(limit_ns + m1 * scale, variance * scale**2, third * scale**3)
 
     def quantile(self, risk: float) -> float:
         """A time that is exceeded with a chance of at most `risk`, and not much less."""
@@ -107,7 +92,7 @@ class Duration(NamedTuple):
         return high
 
     def _gamma(self) -> tuple[float, float]:
-        _, variance, third, _ = self
+        _, variance, third = self
         scale = max(third / variance, MIN_SKEW * math.sqrt(variance)) / 2
         return variance / (scale * scale), scale
 
@@ -118,30 +103,19 @@ FOREVER = Duration(1e24)
 
 def stages(count: float, rate: float) -> Duration:
     """The time to `count` Poisson successes, at `rate` a nanosecond."""
-    return Duration(count / rate, count / rate**2, 2 * count / rate**3, 6 * count / rate**4)
-
-
-def gamma(mean: float, variance: float, third: float) -> Duration:
-    return Duration(mean, variance, third, 1.5 * third**2 / variance if variance else 0.0)
+    return Duration(count / rate, count / rate**2, 2 * count / rate**3)
 
 
 def mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
     """One of `parts`, by weights that sum to 1. A negative weight takes a case back out."""
-    mean = variance = third = fourth = 0.0
+    mean = variance = third = 0.0
     for weight, part in parts:
         mean += weight * part[0]
-    for weight, (part_mean, part_variance, part_third, part_fourth) in parts:
+    for weight, (part_mean, part_variance, part_third) in parts:
         offset = part_mean - mean
         variance += weight * (part_variance + offset * offset)
         third += weight * (part_third + offset * (3 * part_variance + offset * offset))
-        square = offset * offset
-        fourth += weight * (
-            part_fourth
-            + 4 * offset * part_third
-            + 3 * (part_variance + square) ** 2
-            - 2 * square**2
-        )
-    return Duration(mean, max(variance, 0.0), third, fourth - 3 * variance**2)
+    return Duration(mean, max(variance, 0.0), third)
 
 
 def from_scores(score: Callable[[float], float], guess: float, reach: float) -> list[float]:
@@ -184,7 +158,7 @@ def fitted(times: Sequence[float], then: Duration = INSTANT) -> Duration:
         too_skewed = (third - second) * (usual - median) > (rare - usual) * (second - first)
         low, high = (low, skew) if too_skewed else (skew, high)
     spread = max(rare - usual, 0) / (third - second)
-    return gamma(usual - spread * second, spread**2, skew * spread**3)
+    return Duration(usual - spread * second, spread**2, skew * spread**3)
 
 
 def _gamma_at(score: float, skew: float) -> float:

@@ -9,7 +9,7 @@ from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.cutoffs import cutoff_ns, settled_wait, settling_ns
 from entlink.planner.dispatch import earliest_completion
-from entlink.planner.duration import INSTANT, Duration, gamma, mixture, stages
+from entlink.planner.duration import INSTANT, Duration, mixture, stages
 from entlink.planner.handovers import beyond
 from entlink.planner.holds import Holds, all_but, brief_delay, grouped, long_delay, round_delay
 from entlink.planner.interface import View
@@ -104,7 +104,7 @@ class Forecast:
         self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
         spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
-        start = gamma(0 if storing else self._hop, spread**2, 2 * spread**3)
+        start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
         self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, 0, {})
         self._works: dict[tuple[Shape, Holds], Duration] = {}

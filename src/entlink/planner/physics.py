@@ -29,14 +29,13 @@ class Source:
     def fill(self, pairs: int, qubits: int) -> Duration:
         """The time to store `pairs` if none decays or leaves: exponential stages."""
         at_full_rate = min(max(qubits - self.emitters + 1, 0), pairs)
-        mean, variance, third, fourth = stages(at_full_rate, self.emitters)
+        mean, variance, third = stages(at_full_rate, self.emitters)
         for free in range(qubits - pairs + 1, qubits - at_full_rate + 1):
             mean += 1 / free
             variance += 1 / (free * free)
             third += 2 / (free * free * free)
-            fourth += 6 / free**4
         unit = 1 / self.emitter_rate
-        return Duration(mean * unit, variance * unit**2, third * unit**3, fourth * unit**4)
+        return Duration(mean * unit, variance * unit**2, third * unit**3)
 
     def together(
         self,
@@ -99,11 +98,9 @@ class Source:
         rounds, rest = divmod(pairs - 1, qubits)
         at_worst = self.fill(rest + 1, qubits)
         if rounds:
-            mean, variance, third, fourth = self.fill(qubits, qubits).plus(occupied_ns)
+            mean, variance, third = self.fill(qubits, qubits).plus(occupied_ns)
             variance += rounds * doubt_ns**2
-            at_worst = at_worst.then(
-                Duration(rounds * mean, rounds * variance, rounds * third, rounds * fourth)
-            )
+            at_worst = at_worst.then(Duration(rounds * mean, rounds * variance, rounds * third))
         elif rest <= max(qubits - self.emitters, 0) or at_worst.exceeds(occupied_ns) < _UNLIKELY:
             return at_worst
         cycling = self.rounds(qubits, occupied_ns)

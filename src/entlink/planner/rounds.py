@@ -11,7 +11,7 @@ The unit of time here is the mean wait of one emitter for a success.
 import math
 from itertools import pairwise
 
-from entlink.planner.duration import Duration, fitted, from_scores, gamma, stages
+from entlink.planner.duration import Duration, fitted, from_scores, stages
 
 _SETTLED = 0.2
 """Rounds are ignored once the pauses between them are this many standard deviations."""
@@ -76,7 +76,7 @@ class Rounds:
         variance = pairs * (chancy / qubits) ** 2 * (1 + saturation * (1 - saturation))
         phases = 1 / 12 + part**2 / 2 - 4 / 3 * part**3 + 3 / 4 * part**4
         variance += (qubits - 1) * phases * (cycle / qubits) ** 2 + 0.38 * self._crowded
-        return gamma(mean, variance, 2 * variance * chancy / qubits)
+        return Duration(mean, variance, 2 * variance * chancy / qubits)
 
     def _in_rounds(self, pairs: int, distinct: float) -> Duration:
         """By counting successes."""
