@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from benchmarks.planner.empty_link import compare, simulate
+from benchmarks.planner.empty_link import KINDS, compare, simulate
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.planner.physics import Source
@@ -58,8 +58,21 @@ def test_the_last_round_waits_for_qubits_that_joined_late():
     assert planner(link).quote(job(terms), view(held=[(40, 15)])).chance > 0.95
 
 
+def test_a_set_that_has_only_one_real_try_gets_the_chance_of_that():
+    link = hardware(55, 24, 990)  # if the first half expires, the memory is never full again
+    quote = planner(link).quote(job(Terms("keep", 55, 0.9, 1500, together=True)), view())
+    assert quote.chance == pytest.approx(0.985, abs=0.01)
+
+
+def test_an_expired_half_seldom_keeps_the_last_qubit_from_a_set():
+    link, terms = hardware(2, 1, 4, emitter_rate=200), Terms("keep", 2, 0.9, 220, together=True)
+    assert planner(link).quote(job(terms), view()).chance > 0.97
+
+
 @pytest.mark.parametrize("seed", range(40))
-def test_a_quote_on_an_empty_link_is_close_to_the_truth(seed):
-    case = compare(seed, "one by one", RUNS // 2)
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_quote_on_an_empty_link_is_close_to_the_truth(kind, seed):
+    case = compare(seed, kind, RUNS // 2)
     assert case.risk_at_threshold < 0.07, case
+    assert case.chance_at_median < 0.6, case
     assert case.excess < (0.06 if case.link.emitters < case.link.qubits else 0), case

@@ -13,6 +13,8 @@ MIN_SKEW = 0.1
 NEGLIGIBLE = 1e-9
 SCORES = (0.0, 1.75, 2.9)
 """As normal scores, the median and the risks of 4% and 0.2%, at which a duration is fitted."""
+_CANCELLED = 0.003
+"""Less than this is lost in the difference between two cases."""
 _PRECISION = 1e-10
 _MAX_TERMS = 256
 _MAX_PROBES = 24
@@ -24,13 +26,16 @@ class Duration(NamedTuple):
     mean: float
     variance: float = 0.0
     third: float = 0.0
+    cases: Sequence[tuple[float, "Duration"]] | None = None
+    """If one gamma would fit badly: its weighted parts, each less the whole's cumulants."""
 
     def then(self, other: "Duration") -> "Duration":
         """This, followed by an independent `other`."""
-        return Duration(self[0] + other[0], self[1] + other[1], self[2] + other[2])
+        cases = self[3] if self[1] > other[1] else other[3]
+        return Duration(self[0] + other[0], self[1] + other[1], self[2] + other[2], cases)
 
     def plus(self, fixed_ns: float) -> "Duration":
-        return Duration(self[0] + fixed_ns, self[1], self[2])
+        return Duration(self[0] + fixed_ns, self[1], self[2], self[3])
 
     @property
     def usual_limit(self) -> float:
@@ -48,6 +53,9 @@ class Duration(NamedTuple):
         """The chance of lasting longer than `limit_ns`."""
         if self.variance <= 0:
             return float(self.mean > limit_ns)
+        if self.cases:
+            chance = sum(weight * part.exceeds(limit_ns) for weight, part in self._parts())
+            return min(max(chance, 0.0), 1.0)
         shape, scale = self._gamma()
         return _upper_gamma(shape, shape + (limit_ns - self.mean) / scale)[0]
 
@@ -64,6 +72,11 @@ class Duration(NamedTuple):
         """The chance of lasting longer than `limit_ns`, and the whole duration if it does."""
         if self.variance <= 0:
             return float(self.mean > limit_ns), self
+        if self.cases:
+            pasts = [(weight, *part.past(limit_ns)) for weight, part in self._parts()]
+            if (total := sum(weight * chance for weight, chance, _ in pasts)) > _CANCELLED:
+                late = uneven_mixture([(w * chance / total, part) for w, chance, part in pasts])
+                return min(total, 1.0), late
         shape, scale = self._gamma()
         above = (limit_ns - self.mean) / scale
         x = shape + above
@@ -91,8 +104,15 @@ class Duration(NamedTuple):
             low, high = (middle, high) if self.exceeds(middle) > risk else (low, middle)
         return high
 
+    def _parts(self) -> list[tuple[float, "Duration"]]:
+        mean, variance, third, cases = self
+        return [
+            (weight, Duration(mean + part[0], variance + part[1], third + part[2]))
+            for weight, part in cases or ()
+        ]
+
     def _gamma(self) -> tuple[float, float]:
-        _, variance, third = self
+        _, variance, third, _ = self
         scale = max(third / variance, MIN_SKEW * math.sqrt(variance)) / 2
         return variance / (scale * scale), scale
 
@@ -111,11 +131,18 @@ def mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
     mean = variance = third = 0.0
     for weight, part in parts:
         mean += weight * part[0]
-    for weight, (part_mean, part_variance, part_third) in parts:
+    for weight, (part_mean, part_variance, part_third, _) in parts:
         offset = part_mean - mean
         variance += weight * (part_variance + offset * offset)
         third += weight * (part_third + offset * (3 * part_variance + offset * offset))
     return Duration(mean, max(variance, 0.0), third)
+
+
+def uneven_mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
+    """The same, but it remembers its parts for as long as it is the widest term of a sum."""
+    mean, variance, third, _ = mixture(parts)
+    less = Duration(-mean, -variance, -third)
+    return Duration(mean, variance, third, tuple((w, part.then(less)) for w, part in parts))
 
 
 def from_scores(score: Callable[[float], float], guess: float, reach: float) -> list[float]:

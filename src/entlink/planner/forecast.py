@@ -25,7 +25,7 @@ MAX_CACHED_SHAPES = 512
 CLOSE_ENTRIES = 3
 """The rounds of a one-by-one order are slow to work out, so only those at the front get that."""
 _SAFE_SIGMAS = 12
-_BODY_ERROR = 0.3
+_BODY_ERROR = 0.1
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
 

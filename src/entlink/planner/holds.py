@@ -56,12 +56,15 @@ def long_delay(holds: Holds, work_without: Callable[[int], Duration]) -> tuple[i
     away = sum(count for _, count in holds)
     slow = work_without(away)
     best_ns, best = slow.usual_limit, (away, 0.0)
+    since = done = 0.0  # `done` is the share of its work
     for until, count in holds:
+        done += (until - since) / slow.mean
         away -= count
         fast = work_without(away)
-        delay = until * (1 - fast.mean / slow.mean)
+        delay = until - done * fast.mean
         if fast.usual_limit + delay < best_ns:
             best_ns, best = fast.usual_limit + delay, (away, delay)
+        since, slow = until, fast
     return best
 
 

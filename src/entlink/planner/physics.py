@@ -5,12 +5,22 @@ from collections.abc import Sequence
 
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
-from entlink.planner.duration import FOREVER, INSTANT, SCORES, Duration, mixture, stages
+from entlink.planner.duration import (
+    FOREVER,
+    INSTANT,
+    SCORES,
+    Duration,
+    mixture,
+    stages,
+    uneven_mixture,
+)
 from entlink.planner.rounds import Rounds
 
 MAX_EXPIRY_STEPS = 8
 """Beyond this many stored halves, neighbours are taken to expire with the oldest among them."""
 _UNLIKELY = 1e-4
+_UNEVEN = 2
+"""A steady wait of this many standard deviations of a first try is a case of its own."""
 
 
 class Source:
@@ -29,7 +39,7 @@ class Source:
     def fill(self, pairs: int, qubits: int) -> Duration:
         """The time to store `pairs` if none decays or leaves: exponential stages."""
         at_full_rate = min(max(qubits - self.emitters + 1, 0), pairs)
-        mean, variance, third = stages(at_full_rate, self.emitters)
+        mean, variance, third, _ = stages(at_full_rate, self.emitters)
         for free in range(qubits - pairs + 1, qubits - at_full_rate + 1):
             mean += 1 / free
             variance += 1 / (free * free)
@@ -73,11 +83,13 @@ class Source:
             finish = late.then(stages(lost, self.rate(qubits - pairs + 1 + missing)))
             cases += (-waiting, late), (waiting, finish)
         chance, late = finish.past(life_ns)
-        if waiting := waiting * chance:
-            wait_ns = self.steady_wait(pairs, qubits, life_ns, drop_ns)
-            steady = stages(1, 1 / wait_ns).plus(life_ns)
-            cases += (-waiting, late), (waiting, steady)
-        return mixture(cases)
+        finish = mixture(cases)
+        if not (waiting := waiting * chance):
+            return finish
+        wait_ns = self.steady_wait(pairs, qubits, life_ns, drop_ns)
+        steady = stages(1, 1 / wait_ns).plus(life_ns)
+        mix = uneven_mixture if wait_ns**2 > _UNEVEN**2 * finish.variance else mixture
+        return mix(((1.0, finish), (-waiting, late), (waiting, steady)))
 
     def one_by_one(
         self,
@@ -98,7 +110,7 @@ class Source:
         rounds, rest = divmod(pairs - 1, qubits)
         at_worst = self.fill(rest + 1, qubits)
         if rounds:
-            mean, variance, third = self.fill(qubits, qubits).plus(occupied_ns)
+            mean, variance, third, _ = self.fill(qubits, qubits).plus(occupied_ns)
             variance += rounds * doubt_ns**2
             at_worst = at_worst.then(Duration(rounds * mean, rounds * variance, rounds * third))
         elif rest <= max(qubits - self.emitters, 0) or at_worst.exceeds(occupied_ns) < _UNLIKELY:
@@ -132,13 +144,12 @@ class Source:
         """The mean wait for a set in a memory whose halves are of all ages.
 
         The count of live halves is taken as a birth-death chain, whose passage time from its
-        stationary state has a closed form. Real lifetimes are fixed and not exponential; the last
-        factor corrects for that, to about 3% (benchmarks/planner/steady_wait.py).
+        stationary state has a closed form. Real lifetimes are fixed and not exponential; the fitted
+        factors correct for that, to about 3% (benchmarks/planner/steady_wait.py).
         """
-        per_half = 1 + drop_ns / life_ns
         wait, fullest = 0.0, 1.0  # `fullest`: the chance of `stored` halves, given at most that
         for stored in range(pairs):
-            rate = self.rate(max(qubits - stored * per_half, (qubits - stored) / (2 * per_half)))
+            rate = self._rate_beside_expired(qubits - stored, drop_ns)
             wait += 1 / (fullest * rate)
             if wait > FOREVER.mean:
                 return FOREVER.mean
@@ -146,6 +157,15 @@ class Source:
                 weight = fullest * rate * life_ns / (stored + 1)
                 fullest = weight / (1 + weight)
                 wait /= 1 + weight
-        last = self.rate(qubits - pairs + 1) * life_ns
+        last_rate = self.rate(qubits - pairs + 1)
+        last = last_rate * life_ns
         wait = max(wait, 1 / self.full_rate)
-        return float(wait * (1 + life_ns / wait) ** 0.132 * math.exp(-0.229 * last / (1 + last)))
+        wait *= (1 + life_ns / wait) ** 0.132 * math.exp(-0.229 * last / (1 + last))
+        # A short wait mostly starts near a set, and ends before many halves have expired.
+        return float(wait * (rate / last_rate) ** (1.6 * life_ns / (life_ns + wait)))
+
+    def _rate_beside_expired(self, qubits: int, drop_ns: float) -> float:
+        """Some of the qubits that have no live half still have an expired one."""
+        free = qubits / (1 + self.emitter_rate * drop_ns)
+        borderline = abs(qubits - self.emitters * (1 + self.emitter_rate * drop_ns)) < 2
+        return self.throughput(qubits, drop_ns) if borderline else self.rate(free)
