@@ -54,6 +54,19 @@ def settled_wait(source: Source, pairs: int, cutoff_ns: int, *, lacking: bool) -
     return wait if lacking else mixture(((1 - chance, INSTANT), (chance, wait)))
 
 
+def head_start_ns(source: Source, entry: Entry, view: View) -> float:
+    """An idle memory has at least the halves for this order that an empty one gets in this time."""
+    timed, cutoff = view.unheralded, cutoff_ns(entry, view)
+    if not timed or (cutoff < timed.cutoff_ns and not timed.serves(cutoff)):
+        return 0.0
+    cutoff = min(cutoff, timed.cutoff_ns)
+    if view.now - timed.since <= cutoff:
+        return max(view.now - timed.since, 0)
+    # It is emptiest as its first halves expire. Shared emitters then only just keep up.
+    refill = min(source.emitter_rate, 2 * source.full_rate / source.qubits)
+    return -math.expm1(-refill * cutoff) / refill
+
+
 def _usable_ns(entry: Entry, view: View) -> int:
     if entry.is_set:
         return entry.usable_ns(view.slow_handover_ns) - view.handover_ns // 4  # less its herald

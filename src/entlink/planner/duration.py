@@ -126,6 +126,11 @@ def stages(count: float, rate: float) -> Duration:
     return Duration(count / rate, count / rate**2, 2 * count / rate**3)
 
 
+def sooner(one: Duration, other: Duration) -> Duration:
+    """The tighter of two bounds on a duration, at the usual risk."""
+    return one if one.at_score(SCORES[1]) <= other.at_score(SCORES[1]) else other
+
+
 def mixture(parts: Sequence[tuple[float, Duration]]) -> Duration:
     """One of `parts`, by weights that sum to 1. A negative weight takes a case back out."""
     mean = variance = third = 0.0

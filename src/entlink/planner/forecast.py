@@ -1,5 +1,6 @@
 """When each order in a queue will finish, and how likely it is to be late."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
@@ -7,9 +8,9 @@ from typing import NamedTuple
 
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
-from entlink.planner.cutoffs import cutoff_ns, settled_wait, settling_ns
+from entlink.planner.cutoffs import cutoff_ns, head_start_ns, settled_wait, settling_ns
 from entlink.planner.dispatch import earliest_completion
-from entlink.planner.duration import INSTANT, Duration, mixture, stages
+from entlink.planner.duration import INSTANT, Duration, mixture, sooner, stages, uneven_mixture
 from entlink.planner.handovers import beyond
 from entlink.planner.holds import Holds, all_but, brief_delay, grouped, long_delay, round_delay
 from entlink.planner.interface import View
@@ -28,6 +29,8 @@ _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.1
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
+_AMPLE = 0.25
+"""An order that seldom needs this much of its time needs no credit for unheralded halves."""
 
 Shape = tuple[bool, int, int, int, bool]
 """Together or not, pairs, qubits, the life of a half or the time that it keeps its qubit, and
@@ -224,7 +227,7 @@ class Forecast:
     ) -> tuple[Duration, list[int] | None]:
         """The work of an entry that has first call on `halves`, and the halves that it leaves."""
         now = self.view.now
-        together, pairs, qubits, time_ns, rough = shape
+        together, pairs, _, time_ns, _ = shape
         usable_ns = entry.usable_ns(self._slow) - (0 if entry.job.ready else self._hop * 3)
         usable = halves[bisect_right(halves, now - usable_ns) :]
         if len(usable) >= pairs:
@@ -246,13 +249,43 @@ class Forecast:
             expiries = [at + time_ns - now + unheard_ns for at in usable]
             work = self._hindered(shape, holds, expiries)
         else:
-            if usable:
-                holds = grouped((*holds, (time_ns + unheard_ns, len(usable))))
-            work = self._hindered((False, pairs - len(usable), qubits, time_ns, rough), holds)
+            work = self._after_halves(shape, holds, len(usable), unheard_ns)
+        if not (storing or halves or unheard_ns):
+            work = self._warmed(entry, shape, holds, work)
         if unheard_ns and storing and storing.head:
             work = work.past(unheard_ns)[1]
         work = work.plus(-unheard_ns)
         return work, None
+
+    def _after_halves(self, shape: Shape, holds: Holds, halves: int, ago_ns: int = 0) -> Duration:
+        """The work that is left to a one-by-one order that takes so many stored halves now."""
+        _, pairs, qubits, time_ns, rough = shape
+        if halves:
+            holds = grouped((*holds, (time_ns + ago_ns, halves)))
+        return self._hindered((False, pairs - halves, qubits, time_ns, rough), holds)
+
+    def _warmed(self, entry: Entry, shape: Shape, holds: Holds, cold: Duration) -> Duration:
+        """The work of an order that may find unheralded halves, and needs `cold` without them."""
+        source, pairs = self.source, entry.job.remaining
+        qubits = source.qubits - sum(count for _, count in holds)
+        if qubits < 1 or cold.usual_limit < _AMPLE * (entry.job.deadline - self.view.now):
+            return cold
+        if not (start_ns := head_start_ns(source, entry, self.view)):
+            return cold
+        warm = cold
+        if pairs <= qubits:
+            chance, late = source.fill(pairs, qubits).past(start_ns)
+            late = cold if entry.is_set else late.plus(-start_ns)  # a set's halves may expire
+            warm = uneven_mixture(((1 - chance, INSTANT), (chance, late)))
+        if not shape[0] and (pairs > qubits or shape[3] < warm.usual_limit):
+            # It will use some qubits twice. The halves are taken to be either few or many.
+            share = -math.expm1(-source.rate(qubits) * start_ns / qubits)
+            spread = math.sqrt(qubits * share * (1 - share))
+            counts = [round(qubits * share + spread * sign - 0.25) for sign in (-1, 1)]
+            counts = [min(max(count, 0), qubits, pairs - 1) for count in counts]
+            cases = [(0.5, self._after_halves(shape, holds, count)) for count in counts]
+            warm = sooner(warm, mixture(cases))
+        return sooner(cold, warm.plus(self._hop))  # their heralds must come first
 
     def _hindered(self, shape: Shape, holds: Holds, expiries: Sequence[float] = ()) -> Duration:
         """An order's work while some qubits are still away."""

@@ -8,9 +8,9 @@ from entlink.model.time import SECOND
 from entlink.planner.duration import (
     FOREVER,
     INSTANT,
-    SCORES,
     Duration,
     mixture,
+    sooner,
     stages,
     uneven_mixture,
 )
@@ -118,7 +118,7 @@ class Source:
         cycling = self.rounds(qubits, occupied_ns)
         work = cycling.time_for(pairs, rough=rough).scaled(1 / self.emitter_rate)
         work = work.then(Duration(0, (rounds * cycling.felt * doubt_ns) ** 2))
-        return min(work, at_worst, key=lambda duration: duration.at_score(SCORES[1]))
+        return sooner(work, at_worst)
 
     def rounds(self, qubits: int, occupied_ns: float) -> Rounds:
         cycle_ns = qubits / self.throughput(qubits, occupied_ns)
