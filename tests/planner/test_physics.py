@@ -5,10 +5,11 @@ from random import Random
 import pytest
 
 from benchmarks.planner.empty_link import KINDS, compare, simulate
+from benchmarks.planner.link_model import Delays, LinkModel, Request
 from entlink.model.orders import Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.planner.physics import Source
-from tests.support.planning import hardware, job, planner, view
+from tests.support.planning import hardware, job, kept, planner, view
 
 RUNS = 4000
 
@@ -60,13 +61,36 @@ def test_the_last_round_waits_for_qubits_that_joined_late():
 
 def test_a_set_that_has_only_one_real_try_gets_the_chance_of_that():
     link = hardware(55, 24, 990)  # if the first half expires, the memory is never full again
-    quote = planner(link).quote(job(Terms("keep", 55, 0.9, 1500, together=True)), view())
-    assert quote.chance == pytest.approx(0.985, abs=0.01)
+    quote = planner(link).quote(job(Terms("keep", 55, 0.9, 600, together=True)), view())
+    times = [simulate(Random(seed), link, 55, 990, True) for seed in range(1000)]
+    assert quote.chance == pytest.approx(sum(time < 585 * MS for time in times) / 1000, abs=0.04)
 
 
 def test_an_expired_half_seldom_keeps_the_last_qubit_from_a_set():
     link, terms = hardware(2, 1, 4, emitter_rate=200), Terms("keep", 2, 0.9, 220, together=True)
     assert planner(link).quote(job(terms), view()).chance > 0.97
+
+
+def on_an_idle_link(link, terms, *, cutoffs):
+    """The mean quote, and the share fulfilled."""
+    requests = [Request(i * SECOND, "a/app", terms) for i in range(500)]
+    LinkModel(link, planner(link), 1, Delays(), cutoffs=cutoffs).run(requests, 501 * SECOND)
+    return sum(r.quote.chance for r in requests) / len(requests), kept(requests)
+
+
+def test_a_short_lived_set_that_lacks_one_pair_keeps_its_halves():
+    terms = Terms("keep", 3, 0.9, 50, together=True, confidence=0)
+    stated, achieved = on_an_idle_link(hardware(3, 3, 4.5, 494), terms, cutoffs=False)
+    assert achieved > stated - 0.02 > 0.85
+
+
+@pytest.mark.parametrize(
+    ("pairs", "deadline_ms", "together"), [(24, 200, False), (8, 30, False), (1, 10, True)]
+)
+def test_the_quote_counts_the_halves_of_a_warm_memory(pairs, deadline_ms, together):
+    terms = Terms("keep", pairs, 0.9, deadline_ms, together, hold_ms=100, confidence=0)
+    stated, achieved = on_an_idle_link(hardware(20, 20, 61), terms, cutoffs=True)
+    assert achieved - 0.15 < stated < achieved + 0.03
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -154,15 +154,15 @@ class Dispatcher:
         doomed = 0
         for half in halves:
             free = source.qubits - len(halves) + doomed
-            if free >= source.emitters:
-                break
             left_ns, lacking = half - oldest, pairs - len(halves) + doomed
+            if free >= source.emitters or lacking == 1:
+                break
             expected = source.rate(free) * (left_ns + self._unheard_ns)
             if expected >= lacking or _at_least(lacking, expected) >= source.emitter_rate * left_ns:
                 break
             doomed += 1
         # Wait until the first has nearly expired: more will have joined it by then.
-        return doomed if doomed and halves[0] - oldest < entry.life_ns // 5 else 0
+        return doomed if doomed and halves[0] - oldest < (self._view.now - oldest) // 5 else 0
 
 
 def earliest_completion(view: View) -> int:

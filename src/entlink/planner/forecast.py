@@ -29,8 +29,6 @@ _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.1
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
-_AMPLE = 0.25
-"""An order that seldom needs this much of its time needs no credit for unheralded halves."""
 
 Shape = tuple[bool, int, int, int, bool]
 """Together or not, pairs, qubits, the life of a half or the time that it keeps its qubit, and
@@ -148,7 +146,7 @@ class Forecast:
             finish = self._relieved(finish, work, entry, last.entry, clock)
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
         outlook = Outlook(committed, due, last.entry is not None)
-        may_fail = due >= last.latest_due and finish.usual_limit * 2 - finish.mean > due
+        may_fail = due >= last.latest_due and _may_exceed(finish, due)
         holds = self._holds_after(entry, work.mean, last.holds)
         latest_due = max(last.latest_due, due)
         return _Step(
@@ -268,15 +266,18 @@ class Forecast:
         """The work of an order that may find unheralded halves, and needs `cold` without them."""
         source, pairs = self.source, entry.job.remaining
         qubits = source.qubits - sum(count for _, count in holds)
-        if qubits < 1 or cold.usual_limit < _AMPLE * (entry.job.deadline - self.view.now):
+        if qubits < 1 or not _may_exceed(
+            cold, entry.job.deadline - self.view.now - self._finale_ns
+        ):
             return cold
         if not (start_ns := head_start_ns(source, entry, self.view)):
             return cold
         warm = cold
         if pairs <= qubits:
             chance, late = source.fill(pairs, qubits).past(start_ns)
-            late = cold if entry.is_set else late.plus(-start_ns)  # a set's halves may expire
-            warm = uneven_mixture(((1 - chance, INSTANT), (chance, late)))
+            if chance < 0.9:
+                late = cold if entry.is_set else late.plus(-start_ns)  # a set's halves may expire
+                warm = uneven_mixture(((1 - chance, INSTANT), (chance, late)))
         if not shape[0] and (pairs > qubits or shape[3] < warm.usual_limit):
             # It will use some qubits twice. The halves are taken to be either few or many.
             share = -math.expm1(-source.rate(qubits) * start_ns / qubits)
@@ -336,6 +337,10 @@ class Forecast:
         if chance > 1 - _NOTICEABLE_RISK:
             return instead
         return mixture(((1.0, finish), (-chance, late.then(work)), (chance, instead)))
+
+
+def _may_exceed(duration: Duration, limit_ns: float) -> bool:
+    return duration.usual_limit * 2 - duration.mean > limit_ns
 
 
 def _not_before(finish: Duration, earliest_ns: float) -> Duration:
