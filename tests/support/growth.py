@@ -48,6 +48,8 @@ class Churn:
         links = [link("a", "b"), link("b", "c")]
         self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S, workers=workers)
         self.orders = 0
+        for cache in _function_caches():
+            cache.cache_clear()
         self._rng = Random(seed)
         self.cluster.inject("loss", "*", for_s=1e9, value=0.01)
         for node in NEIGHBOURS:
@@ -76,7 +78,9 @@ class Churn:
         roots = {f"node {name}": p.node for name, p in cluster.nodes.items() if p.alive}
         roots |= {f"station {name}": p.midpoint for name, p in cluster.stations.items() if p.alive}
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
-        return {name: census(root) for name, root in roots.items()}
+        cached = Counter({f.__qualname__: f.cache_info().currsize for f in _function_caches()})
+        counts = {name: census(root) for name, root in roots.items()}
+        return counts | {"any process": (cached, Counter())}
 
     def _order(self):
         rng = self._rng
@@ -130,6 +134,13 @@ def grown(before, after, slack):
         for holder, count in (after[process][0] - before[process][0]).items()
         if count > slack and holder not in CAPPED
     }
+
+
+def _function_caches():
+    """No process's own objects lead to these."""
+    names = [name for name in sys.modules if name.startswith("entlink.")]
+    modules = [sys.modules[name] for name in names if not name.startswith("entlink.bench")]
+    return {f for module in modules for f in vars(module).values() if hasattr(f, "cache_info")}
 
 
 def _parts(thing, holder, in_table):

@@ -74,7 +74,7 @@ def _usable_ns(entry: Entry, view: View) -> int:
     return entry.life_ns * 3 // 4 - int(2 * entry.margin * view.slow_handover_ns)
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=32)  # Cut-offs drift, so a large cache would go on filling for hours.
 def _shortfall(source: Source, pairs: int, cutoff_ns: int) -> tuple[float, Duration]:
     """The chance of fewer than `pairs` halves, and the wait for them if so."""
     chance = fullest = 1.0  # `fullest`: the chance of `stored` halves, given at most that
