@@ -4,13 +4,12 @@ It is a fresh interpreter with one thread, which makes it safe to fork whatever 
 ends when its owner does, and the kernel ends its children when it does.
 """
 
-import gc
 import importlib
 import logging
 import sys
 from multiprocessing.connection import Connection
 
-from entlink.runtime import control, linux, locks
+from entlink.runtime import control, heap, linux, locks
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.fleet import STOP_GRACE_S, Fleet
 from entlink.runtime.logs import start_logging
@@ -86,8 +85,7 @@ def main(fd: int, owner_pid: int) -> None:
         owner.send(error)
         return
     owner.send(None)
-    gc.collect()
-    gc.freeze()  # Or each child's first full collection would copy the pages that they share.
+    heap.prepare_to_share()
     launcher.serve()
 
 

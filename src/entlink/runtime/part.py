@@ -12,7 +12,7 @@ from typing import Protocol
 import msgspec
 
 from entlink.model.time import NEVER, SECOND
-from entlink.runtime import control, files, linux, locks
+from entlink.runtime import control, files, heap, linux, locks
 from entlink.runtime.control import PartOptions, Schedule, Status
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
@@ -26,7 +26,6 @@ from entlink.runtime.udp import UdpPort
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
 GC_EVERY_NS = 60 * SECOND
-"""Only a full collection empties CPython's free lists, which a node would fill for hours."""
 MAX_REPORTED_LINKS = 100
 
 log = logging.getLogger(__name__)
@@ -120,7 +119,7 @@ class _Part:
             while not signals:
                 wake_at = turn()
                 if linux.now_ns() >= collect_at:
-                    gc.collect()
+                    heap.give_back()
                     collect_at = linux.now_ns() + GC_EVERY_NS
                 wait(wake_at)
         host.stop()

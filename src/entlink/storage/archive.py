@@ -3,7 +3,6 @@
 import sqlite3
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from typing import Any
 from zlib import crc32
@@ -17,11 +16,13 @@ from entlink.storage.name_filter import MAX_NAMES_AT_START, NameFilter
 MAX_EXTRA_FORGOTTEN = 256
 """A commit forgets at most this many more entries than it files, which bounds its duration."""
 
+# The cache is small enough to be full from the start. A commit may exceed it, and not write twice.
 _SETTINGS = """
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA wal_autocheckpoint = 128;
-    PRAGMA cache_size = -256;
+    PRAGMA cache_size = -64;
+    PRAGMA cache_spill = OFF;
 """
 
 # A new row gets the highest rowid, so rowid order is the order of filing.
@@ -89,7 +90,7 @@ class SqliteArchive:
             forgotten = self._forget(forget_before_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
             db.executemany(
                 "REPLACE INTO filed VALUES (?, ?, ?, ?, ?, ?, ?)",
-                [_checksummed(*entry, head.running_ns) for entry in entries],
+                (_checksummed(*entry, head.running_ns) for entry in entries),
             )
             db.execute(
                 "REPLACE INTO head (rowid, state, checksum) VALUES (1, ?, ?)",
@@ -148,11 +149,14 @@ class SqliteArchive:
         """Delete the oldest entries, and return what `forgotten_through` becomes."""
         forgotten = dict(self._forgotten)
         oldest = self._db.execute("SELECT * FROM filed ORDER BY rowid LIMIT ?", (limit,))
-        expired = list(takewhile(lambda row: row[-2] < before_ns, map(self._verified, oldest)))
-        oldest.close()
-        for _, link, _, opened, *_ in expired:
+        expired = []  # Names alone, or the heap would keep room for hundreds of rows.
+        for name, link, _, opened, _, filed_ns, _ in map(self._verified, oldest):
+            if filed_ns >= before_ns:
+                break
             forgotten[link] = max(forgotten.get(link, 0), opened)
-        self._db.executemany("DELETE FROM filed WHERE name = ?", [row[:1] for row in expired])
+            expired.append(name)
+        oldest.close()
+        self._db.executemany("DELETE FROM filed WHERE name = ?", zip(expired))
         return forgotten
 
     def _select(self, query: str, *values: object) -> list[_Row]:
