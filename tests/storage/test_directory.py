@@ -4,6 +4,7 @@ import random
 import resource
 import shutil
 import sqlite3
+import tracemalloc
 from contextlib import closing, contextmanager, suppress
 
 import pytest
@@ -195,3 +196,18 @@ def test_a_rotten_archive_raises_only_disk_errors_and_returns_nothing_false(tmp_
             ledger.file(ENTRIES[0])
             ledger.checkpoint([], now=0)
         shutil.rmtree(directory)
+
+
+def test_a_checkpoint_holds_one_forgotten_row_at_a_time(tmp_path):
+    with opened(tmp_path, retention_s=1) as ledger:
+        for n in range(200):
+            ledger.file(Filed(f"order{n}", "a:b", n, n, bytes(5000)))
+        ledger.checkpoint([], now=0)
+        tracemalloc.start()
+        try:
+            ledger.checkpoint([], now=2 * SECOND)
+            _, peak = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+        assert ledger.forgotten_through("a:b") == 199
+    assert peak < 200_000
