@@ -17,16 +17,19 @@ def parser() -> argparse.ArgumentParser:
     whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
     whole.add_argument("--hub", action="store_true", help="give one node 26 links, and workers")
+    whole.add_argument("--disk-faults", action="store_true", help="also fill and corrupt disks")
 
-    scripted = commands.add_parser("drills", help="time the waits and deadlines, in about 80 s")
+    scripted = commands.add_parser("drills", help="stage what a random run cannot show")
+    scripted.add_argument("names", nargs="*", help="only the drills whose names start so")
     scripted.add_argument("--out", type=Path, required=True, help="a new folder")
 
     apps = commands.add_parser("apps", help="record some nodes' applications on a running network")
     apps.add_argument("--network", type=Path, required=True, help="the network's folder")
     apps.add_argument("--nodes", nargs="+", required=True)
+    apps.add_argument("--out", type=Path, required=True, help="a new folder, or its own to resume")
+    whole.add_argument("--out", type=Path, required=True, help="a new folder")
 
     for command in (whole, apps):
-        command.add_argument("--out", type=Path, required=True, help="a new folder")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--seconds", type=float, default=60)
 
@@ -41,7 +44,7 @@ def parser() -> argparse.ArgumentParser:
 
 def main() -> int:
     args = parser().parse_args()
-    if args.command in ("run", "drills", "apps") and args.out.exists():
+    if args.command in ("run", "drills") and args.out.exists():
         sys.exit(f"{args.out} exists; give --out a new folder")
     if args.command == "apps":
         run.applications_only(args.network, args.nodes, args.out, args.seed, args.seconds)
@@ -53,10 +56,11 @@ def main() -> int:
         return int("MISSED" in results.values())
     if args.command == "run":
         load = args.out, args.seed, args.seconds
-        run.whole_network(*load, args.fault_gap, args.datagram_faults, hub=args.hub)
+        options = {"hub": args.hub, "disk_faults": args.disk_faults}
+        run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":
-        drills.run(args.out)
+        drills.run(args.out, args.names)
         findings = judge(files.read([args.out]))
     else:
         findings = judge(files.read(args.folders), args.calm)

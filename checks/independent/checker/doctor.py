@@ -8,6 +8,7 @@ from functools import partial
 from .files import Records
 from .findings import Findings
 from .history import MS, SECOND, History, Order
+from .service import MODEST_APP
 from .verdict import judge
 
 FORGERIES: dict[str, tuple[str, Callable]] = {}
@@ -61,6 +62,14 @@ class Forger:
     def order(self, mode: str = "keep") -> Order:
         """One that was fulfilled with nothing lost."""
         return next(o for o in self.orders(mode) if len(o.receiver.reports) == o.terms["pairs"])
+
+    def uncancelled(self) -> Order:
+        """A stored one that was read promptly, too."""
+        return next(
+            order
+            for order in self.orders()
+            if not any(end["cancel"] or end["dawdled"] for _, end, _ in order.ends)
+        )
 
     def edit(self, entry: dict, **changes) -> None:
         part = self._parts[entry["client"].name]
@@ -120,6 +129,17 @@ def a_void_for_a_good_pair(f: Forger):
     f.add(f.order().outcome, kind="void", void=[[0, 1]])
 
 
+@forgery("1.8")
+def terms_changed_on_the_way(f: Forger):
+    f.order().receiver["incoming"][0]["terms"]["min_fidelity"] = 0.1
+
+
+@forgery("1.9")
+def pairs_that_nobody_ordered(f: Forger):
+    order = f.order()
+    f.add(order.receiver["pairs"][0], order=f"{order.id}.stray")
+
+
 @forgery("2.1")
 def a_pair_delivered_too_old(f: Forger):
     f.order().requester["pairs"][0]["pairs"][0]["delivered"] += 2 * SECOND
@@ -138,12 +158,25 @@ def a_flattering_bound(f: Forger):
     f.order().requester["pairs"][0]["pairs"][0]["bound"] = 0.999
 
 
+@forgery("2.3")
+def a_backdated_delivery(f: Forger):
+    f.order().requester["pairs"][0]["pairs"][0]["delivered"] -= 10 * SECOND
+
+
 @forgery("2.4")
 def labels_renumbered_at_both_ends(f: Forger):
     for order in f.history.orders:
         for entry in order.requester["pairs"] + order.receiver["pairs"]:
             for pair in entry["pairs"]:
                 pair["bell"] ^= 2
+
+
+@forgery("2.5")
+def a_qubit_gone_within_its_hold(f: Forger):
+    f.forget_faults()
+    order = next(o for o in f.orders() if o.terms["hold_ms"])
+    pair_id, pair = next(iter(order.requester.got.items()))
+    f.add(order.outcome, kind="qubits", t=pair["delivered"], results=[[pair_id, [0, 0], None]])
 
 
 @forgery("2.6")
@@ -186,6 +219,13 @@ def every_qubit_kept_until_its_limit(f: Forger):
             entry |= {"by_application": False, "t": entry["t"] + 200 * MS}
 
 
+@forgery("2.10")
+def weights_ignored(f: Forger):
+    next(order for order in f.orders("measure") if order.terms["pairs"] >= 500)  # enough to tell
+    for order in f.history.orders:
+        order.submit["bases"][0][2] = 100
+
+
 @forgery("3.1")
 def an_order_silently_dropped(f: Forger):
     f.remove(f.order().requester["outcome"])
@@ -205,6 +245,11 @@ def a_late_outcome(f: Forger):
 @forgery("3.3")
 def a_failure_with_no_reason(f: Forger):
     f.edit(f.order().outcome, state="failed", reason=None)
+
+
+@forgery("3.3")
+def a_reason_that_is_not_in_the_manual(f: Forger):
+    f.edit(f.order().outcome, state="failed", reason="error")
 
 
 @forgery("3.4")
@@ -233,6 +278,22 @@ def a_forgotten_order(f: Forger):
     f.edit(f.order().requester["lookup"][-1], state="unknown")
 
 
+@forgery("3.9")
+def a_retry_that_places_it_again(f: Forger):
+    f.add(f.order().outcome, kind="retry", placed=True)
+
+
+@forgery("3.10")
+def a_set_that_comes_in_parts(f: Forger):
+    block = next(o for o in f.orders() if o.terms["together"]).receiver["pairs"][0]
+    f.add(block, pairs=[block["pairs"].pop()])
+
+
+@forgery("3.11")
+def a_receiver_that_is_never_told(f: Forger):
+    f.remove(f.order().receiver["outcome"])
+
+
 @forgery("3.12")
 def a_hasty_unconfirmed(f: Forger):
     order = f.order()
@@ -245,10 +306,27 @@ def a_fulfilled_pair_lost_later(f: Forger):
     f.add(block, pairs=[pair | {"lost": True} for pair in block["pairs"]])
 
 
+@forgery("3.16")
+def a_cancel_that_nobody_sent(f: Forger):
+    f.edit(f.uncancelled().outcome, state="failed", reason="cancelled")
+
+
+@forgery("3.17")
+def a_cancel_that_is_ignored(f: Forger):
+    f.forget_faults()
+    order = f.order()
+    f.add(order.outcome, kind="cancel", t=order.outcome["t"] - 2 * SECOND)
+
+
 @forgery("4.1")
 def two_pairs_swapped(f: Forger):
     blocks = (entry["pairs"] for order in f.orders("measure") for entry in order.receiver["pairs"])
     next(pairs for pairs in blocks if len(pairs) > 1).reverse()
+
+
+@forgery("4.2")
+def a_stream_that_resumes_elsewhere(f: Forger):
+    f.add(f.order("measure").outcome, kind="resumed", cursor=1)
 
 
 @forgery("5.1")
@@ -267,6 +345,21 @@ def every_stored_order_starved(f: Forger):
 def a_stream_that_stands_still(f: Forger):
     order = next(o for o in f.orders("measure") if not o.requester["dawdled"])
     f.edit(order.outcome, t=order.outcome["t"] + 3600 * SECOND)
+
+
+@forgery("5.5")
+def a_modest_application_shut_out(f: Forger):
+    f.forget_faults()
+    for order in f.orders():
+        if order.client.app == MODEST_APP:
+            f.edit(order.outcome, state="failed", reason="deadline")
+
+
+@forgery("5.6")
+def an_easy_order_called_hopeless(f: Forger):
+    for order in f.history.orders:
+        if order.answer == "refused":
+            f.edit(order.requester["answer"][0], reason="hopeless")
 
 
 @forgery("5.7")
@@ -295,6 +388,19 @@ def a_stream_given_up_at_once(f: Forger):
 def a_refusal_with_no_offer(f: Forger):
     refusal = {"state": "refused", "reason": "hopeless", "retry_ms": None, "offers": 0}
     f.edit(f.order().requester["answer"][0], **refusal)
+
+
+@forgery("5.11")
+def an_evicted_order(f: Forger):
+    f.forget_faults()
+    f.edit(f.uncancelled().outcome, state="failed", reason="overloaded")
+
+
+@forgery("5.12")
+def stored_orders_given_up_at_once(f: Forger):
+    f.forget_faults()
+    for order in f.orders():
+        f.edit(order.outcome, state="failed", reason="deadline", t=order.submit["t"])
 
 
 @forgery("7.2")

@@ -33,6 +33,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
             sample = (agreed, chance) if chance < 0.5 else (not agreed, 1 - chance)
             surprises[order.link, order.terms["mode"], bell, sample[1] < 0.25].append(sample)
     _forgotten_qubits_come_back(history, truth, findings)
+    _draws_are_fair(history, findings)
     for group, samples in surprises.items():
         seen, expected = map(sum, zip(*samples, strict=True))
         holds = odds.is_plausible(seen, expected, len(samples))
@@ -129,6 +130,29 @@ def _forgotten_qubits_come_back(history: History, truth: Truth, findings: Findin
         findings.figures[check] = summary
         holds = odds.at_least(len(slow), [SLOW_SHARE] * total) >= odds.SIGNIFICANCE
         findings.expect(check, holds, (summary, slow[:5]))
+
+
+def _draws_are_fair(history: History, findings: Findings) -> None:
+    """On each link, bases follow their weights, and labels and outcomes are fair."""
+    tallies: dict[tuple, list] = defaultdict(lambda: [0, 0.0, 0])
+
+    def count(*group, happened: bool, chance: float) -> None:
+        tally = tallies[group]
+        tally[:] = tally[0] + happened, tally[1] + chance, tally[2] + 1
+
+    for order in history.orders:
+        for node, end, _ in order.ends:
+            bases = next((entry["bases"] for entry in end["submit"] + end["bases"]), None)
+            for pair in end.got.values():
+                count(order.link, node, "Φ+", happened=pair["bell"] == 0, chance=0.25)
+                if "bit" in pair and bases:
+                    *heaviest, weight = max(bases, key=lambda basis: basis[2])
+                    share = weight / sum(basis[2] for basis in bases)
+                    drawn = pair["basis"] == heaviest
+                    count(order.link, node, "basis", happened=drawn, chance=share)
+                    count(order.link, node, "bit", happened=pair["bit"], chance=0.5)
+    for group, tally in tallies.items():
+        findings.expect("2.10 draws are fair", odds.is_plausible(*tally), (group, tally))
 
 
 def _measured_samples(order: Order, calibration: dict):

@@ -6,7 +6,16 @@ from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
+HARMLESS = ("pause", "pause_worker", "fill", "cut", "lose", "jumble")  # no process ends
 STANDS_STILL = 600 * MS  # a paused hub's workers do within 0.5 s
+
+REASONS = {
+    *("fidelity_unreachable", "too_few_qubits", "hopeless", "overloaded", "over_share"),
+    *("link_dark", "link_down", "catching_up", "disk_trouble", "draining", "too_many_orders"),
+    *("no_such_link", "not_accepting", "over_receiver_limit", "id_in_use", "deadline"),
+    *("handover_missed", "cancelled", "node_unreachable", "history_lost"),
+}
+CANCELLED_WITHIN = SECOND
 
 
 def check(history: History, findings: Findings) -> None:
@@ -15,6 +24,7 @@ def check(history: History, findings: Findings) -> None:
         _consistent(order, history, findings)
         _fulfilment(order, history, findings)
         _remembered(order, findings)
+        _cancelling_works(order, history, findings)
         _waits_for_its_holder(order, history, findings)
         _fulfilled_loses_nothing(order, history, findings)
         _stopped_nodes_admit_nothing(order, history, findings)
@@ -34,7 +44,7 @@ def _fate(order: Order) -> str:
 def _one_timely_outcome(order: Order, findings: Findings) -> None:
     if order.answer == "refused":
         findings.expect(
-            "3.3 a reason is given", bool(order.requester["answer"][0]["reason"]), order.id
+            "3.3 a reason is given", order.requester["answer"][0]["reason"] in REASONS, order.id
         )
         return
     outcomes = order.requester["outcome"]
@@ -45,7 +55,7 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
     findings.expect("3.1 exactly one outcome", holds, evidence, killed and not own)
     for entry in outcomes:
         if entry["state"] == "failed":
-            findings.expect("3.3 a reason is given", bool(entry["reason"]), order.id)
+            findings.expect("3.3 a reason is given", entry["reason"] in REASONS, order.id)
         if entry["client"].clock == order.client.clock:
             late = entry["t"] - order.deadline
             frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
@@ -88,6 +98,20 @@ def _waits_for_its_holder(order: Order, history: History, findings: Findings) ->
             findings.expect("3.12 unconfirmed waits", entry["t"] >= earliest, evidence, unknown)
 
 
+def _cancelling_works(order: Order, history: History, findings: Findings) -> None:
+    """Either application's cancel ends a calm order at once, and nothing else is called one."""
+    if order.answer != "acknowledged" or not order.outcome:
+        return
+    asked, ended = order.requester["cancel"] + order.receiver["cancel"], order.outcome["t"]
+    if order.outcome["reason"] == "cancelled":
+        findings.expect("3.16 cancelled means cancelled", bool(asked), order.id)
+    for entry in asked:
+        give_up = entry["t"] + CANCELLED_WITHIN
+        timed = entry["client"].clock == order.client.clock == order.outcome["client"].clock
+        if timed and history.is_calm(order, order.submit["t"], give_up):
+            findings.expect("3.17 a cancel ends it", ended < give_up, order.id)
+
+
 def _fulfilled_loses_nothing(order: Order, history: History, findings: Findings) -> None:
     """No later client is told that such stored pairs are lost, unless all who knew were lost."""
     if order.terms["mode"] != "keep" or not order.outcome or order.outcome["state"] != "fulfilled":
@@ -99,7 +123,7 @@ def _fulfilled_loses_nothing(order: Order, history: History, findings: Findings)
             faults = history.faults_during(
                 order.link, order.client.clock, order.submit["t"], lost["t"]
             )
-            crashed = {f["target"] for f in faults if not f["action"].startswith("pause")}
+            crashed = {f["target"] for f in faults if f["action"] not in HARMLESS}
             all_lost = not history.faults_known or crashed >= set(order.link.split(":"))
         evidence = order.id, node, lost and lost["client"].name
         findings.expect("3.13 fulfilled loses nothing", not lost, evidence, all_lost)

@@ -16,6 +16,8 @@ LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
 NOT_NOW = ("overloaded", "over_share", "too_many_orders")
+OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
+HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP = "modest"
 MODEST_SHARE_FULFILLED = 0.85
 
@@ -40,6 +42,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         findings.expect("5.1 chance meets confidence", holds, (order.id, _chance(order)))
         if calm and order.outcome:
             by_link[order.link].append(order)
+            _not_evicted(order, history, findings)
         if order.terms["mode"] == "measure" and order.outcome:
             _keeps_moving(order, history, truth, findings)
             _survives(order, findings)
@@ -69,6 +72,17 @@ def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
     for order in history.orders:
         if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
             findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+
+
+def _not_evicted(order: Order, history: History, findings: Findings) -> None:
+    """A calm order fails only for time or a hand-over, and not while it has ample time left."""
+    reason, left_ms = order.outcome["reason"], (order.deadline - order.outcome["t"]) / MS
+    findings.expect("5.11 no order is evicted", reason in OWN_BAD_LUCK, (order.id, reason))
+    if order.terms["mode"] == "keep" and reason in ("deadline", "hopeless"):
+        link = history.calibrations[order.link]
+        rest = order.terms | {"deadline_ms": left_ms - HOLDS_END_MS}
+        easy = order.terms["pairs"] <= link["qubits"] / 2 and _needs_no_spares(rest, link)
+        findings.expect("5.12 stored is not given up", not easy, (order.id, f"{left_ms:.0f} ms"))
 
 
 def _refusal_helps(order: Order, findings: Findings) -> None:

@@ -1,4 +1,4 @@
-"""The process of one application: NETWORK NODE APP RECORDS SEED UNTIL_NS."""
+"""The process of one application: NETWORK NODE APP RECORDS SEED UNTIL_NS DURABLE."""
 
 import asyncio
 import sys
@@ -9,7 +9,8 @@ from .network import Layout
 from .raw_app import RawApplication
 
 if __name__ == "__main__":
-    network, node, app, records, seed, until = sys.argv[1:]
+    network, node, app, records, seed, until, durable = sys.argv[1:]
     kind = RawApplication if app == "raw" else LibraryApplication
-    application = kind(Layout(Path(network)), node, app, Path(records), int(seed), int(until))
+    schedule = int(seed), int(until), durable == "True"
+    application = kind(Layout(Path(network)), node, app, Path(records), *schedule)
     asyncio.run(application.live())

@@ -1,7 +1,6 @@
 """One life of an application: its schedule, whichever client it speaks through."""
 
 import asyncio
-import json
 import traceback
 from abc import ABC, abstractmethod
 from pathlib import Path
@@ -9,7 +8,7 @@ from random import Random
 
 from . import load
 from .network import Layout
-from .record import Record, now
+from .record import Record, now, read_earlier
 
 SECOND = 1_000_000_000
 TICK_NS = 2_000_000
@@ -18,16 +17,26 @@ PATIENCE_S = 20  # for the last outcomes and look-ups
 
 
 class Application(ABC):
-    def __init__(self, layout: Layout, node: str, app: str, records: Path, seed: int, until: int):
-        earlier = sorted(records.glob(f"{node}.{app}.*.jsonl"))
+    def __init__(
+        self,
+        layout: Layout,
+        node: str,
+        app: str,
+        records: Path,
+        seed: int,
+        until: int,
+        durable: bool,
+    ):
+        earlier = read_earlier(records, f"{node}.{app}")
         self.layout, self.node, self.app, self.until = layout, node, app, until
         self.life = len(earlier)
-        self.past = [entry for path in earlier for entry in _whole_lines(path)]
+        self.past = [entry for life in earlier for entry in life]
         self.rng = Random(f"{seed}/{node}/{app}/{self.life}")
         self.known = [e["order"] for e in self.past if e["kind"] in ("answer", "incoming")]
         self.record = Record(
             records,
             f"{node}.{app}.{self.life:03}",
+            durable,
             role="application",
             node=node,
             app=app,
@@ -76,7 +85,12 @@ class Application(ABC):
     def submit(self, order_id: str, peer: str, terms: dict, bases: list) -> str:
         name = f"{self.node}/{self.app}/{order_id}"
         self.record.write("submit", order=name, peer=peer, terms=terms, bases=bases)
+        self.record.sync()
         return name
+
+    def note_cancel(self, name: str) -> None:
+        self.record.write("cancel", order=name)
+        self.record.sync()
 
     async def _guarded(self, coroutine) -> None:
         try:
@@ -124,7 +138,3 @@ class Application(ABC):
             await asyncio.sleep(TICK_NS / SECOND)
             if now() > due + TICK_NS:
                 self.record.write("stall", since=due - TICK_NS)
-
-
-def _whole_lines(path: Path) -> list[dict]:
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

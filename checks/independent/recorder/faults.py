@@ -7,6 +7,8 @@ import signal
 from pathlib import Path
 from random import Random
 
+from . import disks
+from .echo import echo
 from .firewall import Firewall
 from .network import HUB, Layout
 from .processes import Process, Worker
@@ -25,7 +27,9 @@ HUB_FAULTS = [
 ]
 WORKER_COUNTS = [1, 2, 3, 4, 8]
 END_TOGETHER_S = 2
-DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams"]
+DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams", "jumble datagrams"]
+DROPPED = {"cut": 1, "lose": 0.3, "jumble": 0.3}
+DISK_FAULTS = ["corrupt node", "fill node"]
 
 
 class Faults:
@@ -46,10 +50,9 @@ class Faults:
         self._calm_since = dict.fromkeys(layout.links, 0)
         self._behind: dict[str, str] = {}  # for each link, an end that may not have caught up
 
-    async def run(self, until: int, mean_gap_s: float, hub: bool = False) -> None:
+    async def run(self, until: int, mean_gap_s: float, more_kinds: list[str]) -> None:
         """Every kind of fault comes once before any comes again."""
-        kinds = PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else [])
-        kinds += HUB_FAULTS if hub else []
+        kinds = PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else []) + more_kinds
         async with asyncio.TaskGroup() as group:
             while True:
                 for kind in self._rng.sample(kinds, len(kinds)):
@@ -63,7 +66,7 @@ class Faults:
 
     async def _inject(self, action: str, what: str, for_s: float) -> None:
         self._forget_caught_up()
-        loses_disk = action in ("wipe", "rollback")
+        loses_disk = action in ("wipe", "rollback", "corrupt")
         targets = [t for t in self._targets(what) if not loses_disk or self._may_lose_disk(t)]
         if not targets:
             return
@@ -78,7 +81,7 @@ class Faults:
             if loses_disk:
                 self._behind[link] = target
         if what == "datagrams":
-            await self._drop(name, target, 1 if action == "cut" else 0.3, for_s)
+            await self._drop(name, action, target, for_s)
         else:
             await self._upset(action, target, for_s)
         for link in links if not app else ():
@@ -103,7 +106,7 @@ class Faults:
         """The promises hold if one end of each link has its disk."""
         return all(self._behind.get(link, node) == node for link in self._layout.links_of(node))
 
-    async def _drop(self, name: str, target: str, share: float, for_s: float) -> None:
+    async def _drop(self, name: str, action: str, target: str, for_s: float) -> None:
         """To or from some of the target's correspondents: one way, or both."""
         links = self._layout.links_of(target)
         others = {
@@ -115,10 +118,12 @@ class Faults:
         here = self._layout.port(target)
         ports = [self._layout.port(other) for other in sorted(others)]
         routes = [route for port in ports for route in [(here, port), (port, here)]]
-        self._firewall.drop(
-            name, self._rng.sample(routes, self._rng.randint(1, len(routes))), share
-        )
-        await asyncio.sleep(for_s)
+        routes = self._rng.sample(routes, self._rng.randint(1, len(routes)))
+        self._firewall.drop(name, routes, DROPPED[action])
+        if action == "jumble":
+            self._record.write("echoed", count=await echo(routes, for_s, Random(name)))
+        else:
+            await asyncio.sleep(for_s)
         self._firewall.lift(name)
 
     async def _upset(self, action: str, target: str, for_s: float) -> None:
@@ -136,8 +141,12 @@ class Faults:
                 for worker in paused:
                     worker.signal(signal.SIGCONT)
             return
+        if action == "fill":
+            with process.disk_full():
+                await asyncio.sleep(for_s)
+            return
         if action == "rollback":
-            _copy_disk(process, disk, old_disk)
+            disks.copy(process, disk, old_disk)
             for_s /= 2
             await asyncio.sleep(for_s)
         self._record.observe("0.2 nothing crashes", process.exit_code() is None, target)
@@ -146,6 +155,8 @@ class Faults:
             self._layout.set_workers(target, self._rng.choice(WORKER_COUNTS))
         if action in ("wipe", "rollback"):
             shutil.rmtree(disk, ignore_errors=True)
+        if action == "corrupt":
+            disks.corrupt(disk, self._rng)
         if old_disk.exists():
             shutil.move(old_disk, disk)
         await asyncio.sleep(for_s)
@@ -178,15 +189,3 @@ class Faults:
 
 def _all_ended(front: Process, workers: list[Worker]) -> bool:
     return not front.is_running() and all(worker.has_ended() for worker in workers)
-
-
-def _copy_disk(process: Process, disk: Path, copy: Path) -> None:
-    process.pause()
-    with process.workers() as workers:
-        for worker in workers:
-            worker.pause()
-        if disk.exists():
-            shutil.copytree(disk, copy)
-        for worker in workers:
-            worker.signal(signal.SIGCONT)
-    process.resume()

@@ -20,6 +20,7 @@ class LibraryApplication(Application):
         credential = self.layout.credential(self.node, self.app)
         self._open: set[str] = set()
         self._streams: dict[str, object] = {}
+        self._written: dict[str, int] = {}  # for each order, the end of the pairs on record
         self._client = await _connect(credential, on_event=self._on_event)
         self._second_client = await _connect(credential)
         await self._resume_streams()
@@ -139,7 +140,9 @@ class LibraryApplication(Application):
         if slow:
             self.record.write("dawdled", order=order.name)
         self._save_cursor(order)
-        async for _ in order:
+        async for block in order:
+            while self._written.get(order.name, 0) < block.end:  # its event may come just after it
+                await asyncio.sleep(0)
             self._save_cursor(order)
             if slow and now() < self.until:  # later, it must catch up before the run ends
                 await asyncio.sleep(0.1)
@@ -147,6 +150,7 @@ class LibraryApplication(Application):
     def _save_cursor(self, order) -> None:
         cursor = msgspec.json.encode(order.cursor).decode()
         self.record.write("cursor", order=order.name, cursor=cursor)
+        self.record.sync()  # asking for the next block acknowledges this one
 
     async def _read_stored(self, order) -> None:
         if self.app == "sensor" and self.rng.random() < READ_LATE:
@@ -176,7 +180,7 @@ class LibraryApplication(Application):
 
     def _cancel(self, order) -> None:
         if order.name in self._open:
-            self.record.write("cancel", order=order.name)
+            self.note_cancel(order.name)
             order.cancel()
 
     def _on_event(self, event) -> None:
@@ -184,8 +188,10 @@ class LibraryApplication(Application):
             case "OrderIncoming":
                 terms = msgspec.structs.asdict(event.order.terms)
                 self.record.write("incoming", order=event.order.name, terms=terms)
+                self.record.sync()
             case "PairsReported":
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
+                self._written[event.order.name] = event.block.end
             case "PairsVoided":
                 void = [[event.run.position, event.run.count]]
                 self.record.write("void", order=event.order.name, void=void)

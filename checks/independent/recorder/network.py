@@ -1,10 +1,12 @@
 """A network folder, and its nodes and stations as separate processes."""
 
+import contextlib
 import json
 import socket
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from .processes import Process
@@ -69,14 +71,26 @@ class Layout:
 
     def set_workers(self, node: str, count: int) -> None:
         """For its next start."""
+        with self.editing() as described:
+            described["nodes"][node]["workers"] = count
+
+    @contextlib.contextmanager
+    def editing(self) -> Iterator[dict]:
         path, draft = self.folder / "network.json", self.folder / "network.draft"
         described = json.loads(path.read_text())
-        described["nodes"][node]["workers"] = count
+        yield described
         draft.write_text(json.dumps(described))
         draft.replace(path)
 
     def credential(self, node: str, app: str) -> Path:
         return self.folder / "credentials" / node / f"{app}.json"
+
+    def secrets(self) -> list[bytes]:
+        """Every token, and every secret of a channel, as the files write them."""
+        tokens = [json.loads(p.read_text())["token"] for p in self.folder.glob("credentials/*/*")]
+        shared = (json.loads(p.read_text())["shared"] for p in self.folder.glob("secrets/*"))
+        keys = [key for channels in shared for keys in channels.values() for key in keys]
+        return [secret.encode() for secret in tokens + keys]
 
 
 def service_processes(layout: Layout, seed: int, logs: Path) -> dict[str, Process]:

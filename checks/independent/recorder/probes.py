@@ -64,6 +64,11 @@ class Line:
         self.send("order", **request | {"submitted": now()} | changes)
         return self.wait("acknowledged", "refused", "status")
 
+    def give_up(self, name: str, peer: str) -> None:
+        """The holder's verdict on a cancelled order, without which nobody else hears of it."""
+        self.send("verdict", order=name, peer=peer, outcome="failed", reason="cancelled")
+        self.ask("get_links")
+
     def close(self) -> None:
         self._file.close()
         self.socket.close()
@@ -236,6 +241,8 @@ class Probes:
         self.expect(
             "6.3 privacy", "the operator cancels", alice.wait("ended", order=name), "failed"
         )
+        for order in (stored, name):
+            alice.give_up(order, b)
         self.connect(b).send("release", pairs=[pair])
         bob.send("release", pairs=[pair])
         bob.send("ack", order=stored, through=1)
@@ -271,6 +278,7 @@ class Probes:
             ended = alice.wait("ended", order=name)
             holds = ended.get("reason") == "cancelled"
             self._record.observe(check, holds, f"cancel, and hang up: {ended}")
+            alice.give_up(name, there)
             self.expect(check, "it has ended", alice.ask("cancel", order=name), "ok")
             bob.ask("accept", senders=[])
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import select
 import signal
 import subprocess
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 STOP_TIMEOUT_S = 10
+ROOM_TO_LOG = 8192
 REPOSITORY = Path(__file__).parents[3]
 
 
@@ -71,6 +73,17 @@ class Process:
     def confine(self, cpu: int) -> None:
         os.sched_setaffinity(self._child.pid, {cpu})
 
+    @contextlib.contextmanager
+    def disk_full(self) -> Iterator[None]:
+        """Its writes fail, but for those so near the start of a file that it can still log."""
+        with self.workers() as workers:
+            pids = [self._child.pid, *(worker.pid for worker in workers)]
+        _limit_files(pids, self._log.stat().st_size + ROOM_TO_LOG)
+        try:
+            yield
+        finally:
+            _limit_files(pids, resource.RLIM_INFINITY)
+
     def signal(self, number: int) -> None:
         if self._child:
             self._child.send_signal(number)
@@ -100,6 +113,12 @@ class Process:
         ended = not self.is_running()
         self.kill()
         return ended
+
+
+def _limit_files(pids: list[int], size: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
 def _is_stopped(pid: int) -> bool:

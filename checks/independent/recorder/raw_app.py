@@ -16,7 +16,7 @@ from .record import now
 MS = 1_000_000
 QUESTION_TIMEOUT_S = 5
 LINE_LIMIT = 1 << 24
-REVIVAL = 30 * SECOND  # for so long, a receiver repeats a failure when it reconnects
+REVIVAL = 30 * SECOND  # for so long, the second manual had a receiver repeat a failure
 CANCELLED_AT_ONCE = 0.03
 
 
@@ -33,6 +33,9 @@ class RawOrder:
     verdict: dict | None = None
     ended: bool = False
     failed_at: int | None = None  # at the receiver
+    reason: str | None = None
+    doubted: bool = False
+    last_seen: list | None = None  # the position and ID of the last pair, once it is doubted
 
     @property
     def deadline(self) -> int:
@@ -50,7 +53,7 @@ class RawApplication(Application):
         self._questions: dict[int, tuple[dict, asyncio.Future]] = {}
         self._refs = itertools.count(1)
         self._writer: asyncio.StreamWriter | None = None
-        self._is_old = self.rng.random() < 0.3  # it reconnects as the manual of 0.1.0 said
+        self._manual = self.rng.choice([1, 2, 3, 3])  # the release whose rules it reconnects by
         self.spawn(self._stay_connected())
 
     def open_orders(self) -> int:
@@ -59,7 +62,7 @@ class RawApplication(Application):
     def cancel_streams(self) -> None:
         for order in self._orders.values():
             if order.request and order.terms["mode"] == "measure" and not order.ended:
-                self.record.write("cancel", order=order.name)
+                self.note_cancel(order.name)
                 self.spawn(self._ask("cancel", order=order.name))
 
     async def look_up(self, name: str) -> dict | None:
@@ -79,7 +82,7 @@ class RawApplication(Application):
         for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
             self._send("order", **request)
         if self.rng.random() < CANCELLED_AT_ONCE:  # which crosses the answer
-            self.record.write("cancel", order=name)
+            self.note_cancel(name)
             self.spawn(self._ask("cancel", order=name))
         margin = min(max(terms["deadline_ms"] * 0.02, min(3, terms["deadline_ms"] / 2)), 50) * MS
         await asyncio.sleep((order.deadline - margin - now()) / SECOND)
@@ -107,15 +110,21 @@ class RawApplication(Application):
     def _carry_on(self) -> None:
         unanswered = [request for request, _ in self._questions.values()]
         for order in self._orders.values():
-            if order.failed_at and now() < order.failed_at + REVIVAL and not self._is_old:
+            if order.failed_at and self._manual == 2 and now() < order.failed_at + REVIVAL:
                 self._question("cancel", order=order.name)
+            recalled_until = (order.failed_at or 0) + order.terms["deadline_ms"] * MS
+            if order.failed_at and self._manual == 3 and now() < recalled_until:
+                failure = {"outcome": "failed", "reason": order.reason}
+                self._send("verdict", order=order.name, peer=order.peer, **failure)
         for order in self._orders.values():
             if order.request and not order.acknowledged and not order.ended:
                 self._send("order", **order.request)
             elif not order.ended or order.verdict:
                 cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
-                if order.request and not self._is_old:
+                if order.request and self._manual > 1:
                     cursor["deadline"] = order.deadline
+                if order.last_seen and self._manual == 3:
+                    cursor["last_seen"] = order.last_seen
                 self._send("resume", order=order.name, peer=order.peer, **cursor)
                 if order.verdict:
                     self._send("verdict", **order.verdict)
@@ -155,6 +164,8 @@ class RawApplication(Application):
             self._on_pairs(order, event)
         elif order:
             self._on_news(order, event)
+        if event.get("doubted") and event.get("ref") is None and event["order"] in self._orders:
+            self._orders[event["order"]].doubted = True
 
     def _on_incoming(self, event: dict) -> None:
         name = event["order"]
@@ -165,6 +176,7 @@ class RawApplication(Application):
         self.known.append(name)
         self.record.write("incoming", order=name, terms=terms)
         self.record.write("bases", order=name, bases=bases)
+        self.record.sync()
 
     def _on_news(self, order: RawOrder, event: dict) -> None:
         match event:
@@ -197,6 +209,7 @@ class RawApplication(Application):
                 order.ended = True
                 state = "unconfirmed" if event["state"] == "unknown" else event["state"]
                 order.failed_at = now() if state == "failed" else None
+                order.reason = event.get("reason")
                 self.record.write(
                     "outcome", order=order.name, state=state, reason=event.get("reason")
                 )
@@ -247,7 +260,11 @@ class RawApplication(Application):
             pairs.append(pair)
         if pairs:
             order.through = pairs[-1]["position"] + 1
+            if order.doubted:
+                order.last_seen = [pairs[-1]["position"], pairs[-1]["id"]]
             self.record.write("pairs", order=order.name, pairs=pairs)
+            if order.terms["mode"] == "measure":
+                self.record.sync()
         self._send("ack", order=order.name, through=order.through, lost=order.lost)
         if pairs and order.terms["mode"] == "keep":
             if lost:

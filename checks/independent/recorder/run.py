@@ -6,13 +6,13 @@ import time
 from pathlib import Path
 from random import Random
 
-from . import load, network, probes, spanning
+from . import disks, load, network, probes, spanning
 from .application import PATIENCE_S, SECOND, SETTLE_S
-from .faults import Faults
+from .faults import DISK_FAULTS, HUB_FAULTS, Faults
 from .firewall import Firewall
 from .network import Layout
 from .processes import Process
-from .record import Record, now
+from .record import Record, clock_name, now, read_earlier
 
 BACKGROUND_LOSS = 0.01
 LONG_RUN_S = 30
@@ -29,6 +29,7 @@ def whole_network(
     link_count: int | None = None,
     calm_s: float = 0,
     hub: bool = False,
+    disk_faults: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
@@ -48,7 +49,8 @@ def whole_network(
         apps = _start_applications(layout, list(layout.nodes), out, seed, until)
         if fault_gap_s:
             faults = Faults(layout, service | apps, firewall, record, Random(seed), out / "disks")
-            asyncio.run(faults.run(faults_until, fault_gap_s, hub))
+            more_kinds = HUB_FAULTS * hub + DISK_FAULTS * disk_faults
+            asyncio.run(faults.run(faults_until, fault_gap_s, more_kinds))
         _wait_for(apps, until, record)
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
@@ -57,13 +59,27 @@ def whole_network(
             record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
     for log in sorted((out / "logs").iterdir()):
         record.observe("0.2 nothing crashes", "Traceback" not in log.read_text(), log)
+    _check_secrecy(layout, out / "logs", record)
+
+
+def _check_secrecy(layout: Layout, logs: Path, record: Record) -> None:
+    check, data = "6.8 secrets stay private", layout.folder / "data"
+    for folder in (logs, data):
+        leaks = disks.files_holding(folder, layout.secrets())
+        record.observe(check, not leaks, f"a secret is in {leaks}")
+    for path in data.rglob("*"):
+        record.observe(check, not path.stat().st_mode & 0o077, f"others may read {path}")
 
 
 def applications_only(folder: Path, nodes: list[str], out: Path, seed: int, seconds: float):
-    out = out.resolve()
-    record = Record(out / "records", f"host-of-{nodes[0]}", role="host")
-    until = now() + round(seconds * SECOND)
-    apps = _start_applications(Layout(folder.resolve()), nodes, out, seed, until)
+    """On its own old records it carries on, until the end that its first life set."""
+    out, name = out.resolve(), f"host-of-{nodes[0]}"
+    earlier = read_earlier(out / "records", name)
+    header = {"role": "host", "wall": time.time_ns()}
+    record = Record(out / "records", f"{name}.{len(earlier):03}", durable=True, **header)
+    first = next((life[0] for life in earlier if life), None)
+    until = now() + round(seconds * SECOND) - (_time_since(first) if first else 0)
+    apps = _start_applications(Layout(folder.resolve()), nodes, out, seed, until, durable=True)
     try:
         _wait_for(apps, until, record)
     finally:
@@ -71,13 +87,20 @@ def applications_only(folder: Path, nodes: list[str], out: Path, seed: int, seco
             process.stop()
 
 
+def _time_since(header: dict) -> int:
+    """After a reboot, only the wall clock can tell."""
+    if header["clock"] == clock_name():
+        return now() - header["t"]
+    return max(0, time.time_ns() - header["wall"])
+
+
 def _start_applications(
-    layout: Layout, nodes: list[str], out: Path, seed: int, until: int
+    layout: Layout, nodes: list[str], out: Path, seed: int, until: int, durable: bool = False
 ) -> dict[str, Process]:
     apps = {}
     for node in nodes:
         for app in load.apps_at(node, next(iter(layout.links))):
-            arguments = map(str, [layout.folder, node, app, out / "records", seed, until])
+            arguments = map(str, [layout.folder, node, app, out / "records", seed, until, durable])
             command = [sys.executable, "-m", f"{__package__}.app_main", *arguments]
             apps[f"{node}/{app}"] = Process(command, out / "logs" / f"{node}.{app}.log")
             apps[f"{node}/{app}"].start()

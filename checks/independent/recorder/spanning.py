@@ -59,6 +59,8 @@ class Spanning(Probes):
         for line, answer in zip(placers, answers, strict=True):
             self.expect(CHECK, "max_open", answer, "acknowledged", "over_receiver_limit")
             line.ask("cancel", order=answer["order"])
+            if answer["type"] == "acknowledged":
+                line.give_up(answer["order"], self.b)
         receiver.ask("accept", senders=[])
 
     def a_drain_covers_every_link(self) -> None:

@@ -1,23 +1,33 @@
 """A small network of its own for one drill, and a holder that does only what it is told."""
 
+import shutil
+import signal
+import subprocess
 import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
-from . import network
-from .network import Layout
-from .probes import APPS, Line, Probes
-from .processes import Process
-from .record import Record, now
+import entlink
+
+from .. import network, skewed
+from ..network import Layout
+from ..probes import APPS, Line, Probes
+from ..processes import Process
+from ..record import Record, now
 
 MS = 1_000_000
+SECOND = 1000 * MS
 
 
 class Stage(Probes):
     def __init__(self, folder: Path, record: Record):
         layout = Layout(folder / "network")
         super().__init__(layout, record)
-        self.layout, self.record, self._logs = layout, record, folder / "logs"
-        self.parts = network.service_processes(layout, 1, self._logs)
+        self.layout, self.record, self.logs = layout, record, folder / "logs"
+        self.parts = network.service_processes(layout, 1, self.logs)
 
     @staticmethod
     def create(folder: Path, workers: int) -> None:
@@ -32,15 +42,52 @@ class Stage(Probes):
         for peer in self.layout.peers(self.b):
             self.wait_until_serving(peer)
 
+    @contextmanager
+    def clients(self, app: str = "probe") -> Iterator[tuple[entlink.Client, entlink.Client]]:
+        """Blocking ones: at b, and at a, which accepts its orders."""
+        here, there = (str(self.layout.credential(node, app)) for node in (self.b, self.a))
+        with entlink.Client(here) as client, entlink.Client(there) as receiver:
+            receiver.accept(f"*/{app}")
+            yield client, receiver
+
+    def disk(self, node: str) -> Path:
+        return self.layout.folder / "data" / node
+
+    def replace_disks(self, disks: dict[str, Path | None]) -> None:
+        """These nodes restart together, each with that disk or an empty one."""
+        for node in disks:
+            self.parts[node].kill()
+        for node, disk in disks.items():
+            shutil.rmtree(self.disk(node))
+            if disk:
+                shutil.move(disk, self.disk(node))
+        self.start(*disks)
+
+    def change(self, *command: str) -> None:
+        """Runs a command that edits the files, if one is given, and has every part reload them."""
+        if command:
+            arguments = [network.ENTLINK, *command, "-d", str(self.layout.folder)]
+            subprocess.run(arguments, check=True, capture_output=True)
+        for process in self.parts.values():
+            process.signal(signal.SIGHUP)
+        time.sleep(1)
+
+    def recalibrate(self, **changes) -> None:
+        """The link a:b."""
+        with self.layout.editing() as described:
+            described["links"][f"{self.a}:{self.b}"]["calibration"] |= changes
+        self.change()
+        self.wait_until_serving()
+
     def reboot_station(self, skew_s: int, *nodes: str) -> None:
         """The station of a:b gets a new, wrong clock, and these nodes restart with it."""
         name = self.layout.links[f"{self.a}:{self.b}"]["station"]
         for part in (name, *nodes):
             self.parts[part].kill()
         next((self.layout.folder / "nature").rglob(f"{self.a}*{self.b}.nature")).unlink()
-        command = [sys.executable, "-m", f"{__package__}.skewed", str(skew_s), network.ENTLINK]
+        command = [sys.executable, "-m", skewed.__name__, str(skew_s), network.ENTLINK]
         command += ["station", name, "-d", str(self.layout.folder)]
-        self.parts[name] = Process(command, self._logs / f"{name}.log")
+        self.parts[name] = Process(command, self.logs / f"{name}.log")
         self.start(name, *nodes)
 
     def close(self) -> None:
@@ -48,8 +95,18 @@ class Stage(Probes):
         for name, process in self.parts.items():
             self.record.observe("0.2 nothing crashes", process.is_running(), name)
             self.record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
-        for log in self._logs.iterdir():
+        for log in self.logs.iterdir():
             self.record.observe("0.2 nothing crashes", "Traceback" not in log.read_text(), log)
+
+
+def read_both(order, incoming) -> list[list[str]]:
+    """Each end's pair IDs. Neither end finishes unless the other is being read."""
+
+    def read(end) -> list[str]:
+        return [pair_id for block in end for pair_id in block.ids]
+
+    with ThreadPoolExecutor(2) as ends:
+        return list(ends.map(read, (order, incoming)))
 
 
 class Holder:
@@ -82,3 +139,7 @@ class Holder:
     def resume(self, **fields) -> dict:
         self.line.send("resume", order=self.name, peer=self._stage.a, **fields)
         return self.line.wait("status", order=self.name)
+
+    def decide(self, outcome: str, reason: str | None = None) -> None:
+        verdict = {"outcome": outcome, "reason": reason, "hurry": True}
+        self.line.send("verdict", order=self.name, peer=self._stage.a, **verdict)

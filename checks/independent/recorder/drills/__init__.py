@@ -1,0 +1,63 @@
+"""Scripted faults and loads, for what a random run is too short or too coarse to show."""
+
+import os
+import signal
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from threading import Semaphore
+
+from ..record import Record
+from . import bad_disks, changes, client_rules, sharing, waits
+from .stage import Stage
+
+TIMEOUT_S = 180
+Job = tuple[str, int, Callable[[Stage], None]]  # with the number of workers at the node b
+
+
+def run(out: Path, prefixes: list[str]) -> None:
+    """Most drills run with b as one process, and again as a front and two workers.
+
+    Those that put a link under load come afterwards, and get two CPUs each.
+    """
+    light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS
+    light_jobs = [(f"{name}.{n}", n, drill) for name, drill in light.items() for n in (1, 2)]
+    loaded_jobs = [(name, 1, drill) for name, drill in sharing.DRILLS.items()]
+    cpus = len(os.sched_getaffinity(0))
+    for jobs, at_once in (light_jobs, len(light_jobs)), (loaded_jobs, max(1, cpus // 2)):
+        chosen = [job for job in jobs if job[0].startswith(tuple(prefixes) or "")]
+        _side_by_side(out.resolve(), chosen, at_once)
+
+
+def _side_by_side(out: Path, jobs: list[Job], at_once: int) -> None:
+    free, results = Semaphore(at_once), []
+    with ProcessPoolExecutor(at_once) as pool:
+        for name, workers, drill in jobs:
+            free.acquire()
+            Stage.create(out / name, workers)
+            results.append(pool.submit(_perform, out, name, drill))
+            results[-1].add_done_callback(lambda _: free.release())
+            time.sleep(0.5)  # until it has taken its ports
+        for result in results:
+            result.result()
+
+
+def _perform(out: Path, name: str, drill: Callable[[Stage], None]) -> None:
+    record = Record(out / "records", name, role="drill")
+    stage = Stage(out / name, record)
+    signal.signal(signal.SIGALRM, _time_out)
+    signal.alarm(TIMEOUT_S)
+    try:
+        stage.start(*stage.parts)
+        drill(stage)
+    except Exception:
+        record.observe("0.3 only documented errors", False, (name, traceback.format_exc()[-350:]))
+    finally:
+        signal.alarm(0)
+        stage.close()
+
+
+def _time_out(*_) -> None:
+    raise TimeoutError(f"the drill took over {TIMEOUT_S} s")

@@ -1,0 +1,69 @@
+"""Drills on planned change, made under running orders."""
+
+import json
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import entlink
+
+from ..probes import ONE_PAIR, STREAM
+from .stage import Stage, read_both
+
+CHECK = "8.6 planned change"
+
+
+def worse_calibration(stage: Stage) -> None:
+    """It fails the open orders that it cannot meet, and only those."""
+    easy = STREAM | {"min_fidelity": 0.8, "deadline_ms": 30_000}
+    demanding = STREAM | {"min_fidelity": 0.95, "pairs": 10_000}
+    with _stream(stage, "stranger", easy), stage.clients() as (client, receiver):
+        order = client.create(stage.a, "probe", entlink.Terms(**demanding))
+        stage.recalibrate(fidelity=0.9)
+        read_both(order, receiver.receive())
+        outcome = order.outcome()
+        stage.record.observe(CHECK, outcome.reason == "fidelity_unreachable", outcome)
+
+
+def rotation(stage: Stage) -> None:
+    """A stream carries on, and the old token is then worthless."""
+    old = json.loads(stage.layout.credential(stage.a, "probe").read_text())["token"]
+    with _stream(stage, "probe", STREAM | {"pairs": 3000, "deadline_ms": 40_000}):
+        for phase in ("prepare", "switch", "retire"):
+            stage.change("rotate", phase)
+        stage.expect(CHECK, "a retired token", stage.connect(stage.a, token=old).wait(), "denied")
+
+
+def removals(stage: Stage) -> None:
+    """A removed application is shut out, and a removed link's open orders fail."""
+    stranger = stage.connect(stage.a, "stranger")
+    stage.change("app", "remove", "stranger")
+    stage.expect(CHECK, "a removed application", stranger.ask("get_links"), "busy", "closed")
+    again = stage.connect(stage.a, greet=False)
+    again.send("hello", version=1, app="stranger", token=stranger.me["token"], client="again")
+    stage.expect(CHECK, "its token", again.wait(), "denied")
+    with stage.clients() as (client, _):
+        order = client.create(stage.a, "probe", entlink.Terms(**STREAM | {"deadline_ms": 20_000}))
+        with stage.layout.editing() as described:
+            described["links"].pop(f"{stage.a}:{stage.b}")
+        stage.change()
+        list(order)
+        stage.record.observe(CHECK, order.outcome().state == "failed", order.outcome())
+    answer = stage.connect(stage.b).order(stage.a, ONE_PAIR)
+    stage.expect(CHECK, "a removed link", answer, "no_such_link")
+
+
+@contextmanager
+def _stream(stage: Stage, app: str, terms: dict) -> Iterator[None]:
+    """A measured order that is open throughout, and must then be fulfilled."""
+    with stage.clients(app) as (client, receiver):
+        order = client.create(stage.a, app, entlink.Terms(**terms))
+        incoming = receiver.receive()
+        time.sleep(0.5)
+        yield
+        here, there = read_both(order, incoming)
+        holds = order.outcome().fulfilled and here == there
+        stage.record.observe(CHECK, holds, f"{len(here)} pairs, {order.outcome()}")
+
+
+DRILLS = {"calibration": worse_calibration, "rotation": rotation, "removals": removals}
