@@ -83,7 +83,6 @@ class Planner:
         state, now = self._state, view.now
         state.handovers.observe(view)
         warm = None if view.strained else state.warmth.warm(now)
-        warm = None if view.has_cutoffs else warm
         if not (state.queue or warm or self._pacing):
             self._storing = None
             return Decision(drop=view.halves, cutoff_ns=state.warmth.cutoff_ns(now))
