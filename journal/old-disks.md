@@ -35,6 +35,7 @@ repeated for days could hit a later order with the same ID.
 |---|---|---|
 | A holder that had taken the order over was told `unconfirmed`, and the order stood still | seeds 260, 13005818 | The record lists earlier holders, so a holder that it never knew shows that the disks are old. |
 | An unanswered order was repeated after two wipes, and refused or fulfilled. Its receiver had pairs, or a failure, of its first life. | seed 13000564 | Such a repeat fails. |
+| The disks had lost an order's acceptance, and it was refused although its receiver had pairs | seed 13059403 | A doubted order fails, and is never refused. |
 | A verdict in an archive from before the loss never reached the other end | seed 13013254 | An end that has filed an order always says so to one that has it open. |
 | A new holder failed an order that its predecessor had fulfilled | reading | With every pair saved, it cannot take a doubted order over. |
 | A refusal after admission was `failed` in look-ups, though its client might miss it and try again | reading | It is `unknown`, like other refusals. |
@@ -52,5 +53,6 @@ requester had. That time no longer counts.
 
 - A hub's test cancels an order and hangs up with no verdict. It now looks the order up after 3.1 s,
   not 0.1 s, and asserts the same reason.
-- A test of a refusal after admission reads its reason from `refusal`, where it read `failed`.
+- A test of a refusal after admission became two. Its order is doubted, and so now fails where it was
+  refused; the look-up is the same. A second has a true refusal, and reads it from `refusal`.
 - A client's test expects a `verdict` where it expected the `cancel`.

@@ -87,6 +87,19 @@ def test_a_new_calibration_fails_the_orders_that_it_cannot_meet():
 
 def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     cluster = Cluster([link()])
+    cluster.inject("kill_app", "b", for_s=5)
+    cluster.run(0.01)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run_until(lambda: order.is_over)
+    assert order.declined.reason == "not_accepting"
+    cluster.inject("wipe", "b", for_s=0.05)
+    cluster.inject("kill", "a", for_s=0.05)
+    cluster.run(8)
+    assert cluster.app("a").ask(wire.LookUp, order=order.name).refusal.reason == "not_accepting"
+
+
+def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepting():
+    cluster = Cluster([link()])
     cluster.inject("kill", "b", for_s=0.05)
     cluster.inject("kill_app", "b", for_s=5)
     cluster.inject("kill", "a", for_s=0.05, step=Step.SYNCED)
@@ -94,11 +107,11 @@ def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     cluster.run(0.3)
     cluster.app("a").cancel(order)
     cluster.run_until(lambda: order.is_over)
-    assert order.declined.reason == "cancelled"
+    assert str(order.outcome) == "failed: cancelled"
     cluster.inject("wipe", "b", for_s=0.05)
     cluster.inject("kill", "a", for_s=0.05)
     cluster.run(8)
-    assert cluster.app("a").ask(wire.LookUp, order=order.name).refusal.reason == "cancelled"
+    assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "failed"
 
 
 @pytest.mark.parametrize("step", [Step.DECIDED, Step.SENDING, Step.SYNCED])

@@ -282,3 +282,25 @@ def test_pairs_of_two_different_pasts_do_not_add_up(cluster, requester, receiver
     assert delivered(cluster, other) == []
     restart(cluster, with_unread_pairs)
     assert reports(cluster, order) == {"failed"}
+
+
+def test_an_order_whose_acceptance_is_forgotten_is_not_refused(cluster):
+    order = cluster.app("a").order("b", STORED)
+    cluster.run(0.0003)
+    cluster.inject("pause_app", "a", for_s=1)
+    cluster.inject("disconnect", "a", for_s=1)
+    cluster.run_until(lambda: recorded(cluster, records.Incoming))
+    before_acceptance = copy_disks(cluster)["a"]
+    cluster.run_until(lambda: delivered(cluster, "b"))
+    restart(cluster, {"a": before_acceptance, "b": None})
+    assert run_to_end(cluster, order) == ["failed: history_lost"]
+
+
+def test_a_failed_order_frees_its_receivers_seat_before_the_verdict(cluster):
+    cluster.app("b").ask(wire.Accept, senders=("*",), max_open=1)
+    order = acknowledged(cluster, "a", "b", key(4000))
+    cluster.inject("kill_app", "a", for_s=0.1)
+    cluster.app("a").habits = Habits(resumes=False)
+    cluster.app("b").ask(wire.Cancel, order=order.name)
+    cluster.run(0.5)
+    assert run_to_end(cluster, cluster.app("a").order("b", STORED)) == ["fulfilled"]

@@ -113,9 +113,12 @@ class Readers:
             return False
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
         if record.receiver_bases is None or given_up:  # the client may have missed that refusal
-            if record.failure and replica.is_safe(order):
-                reason = Reason.LINK_DOWN if given_up else record.failure
-                self._refuse(order, connection, reason, now)
+            if not (record.failure and replica.is_safe(order)):
+                return False
+            if record.doubted and not given_up:  # old disks may have lost its acceptance
+                reader.announced = True
+                return True
+            self._refuse(order, connection, Reason.LINK_DOWN if given_up else record.failure, now)
             return False
         if order.side == REQUESTER:
             self._tally.counters["acknowledged"] += 1
@@ -134,8 +137,8 @@ class Readers:
 
     def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
         """A client gives a verdict after `link_down`. Otherwise both disks must have one first."""
-        replica, verdict = self._end.replica, order.record.verdict
-        if reason is not Reason.LINK_DOWN and (verdict is None or verdict.state == "unconfirmed"):
+        replica = self._end.replica
+        if reason is not Reason.LINK_DOWN and order.record.verdict is None:
             verdict = Verdict("failed", reason, refused=True)
             replica.publish(Decided(order.name, verdict, hurry=True), Pace.TWICE)
         recorded = replica.in_step and order.name not in replica.unsafe_verdicts
@@ -164,6 +167,8 @@ class Readers:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
         record, connection = order.record, reader.connection
         event: client.Complete | client.Ended
+        if record.failure:
+            connection.incoming.discard(order.name)  # its verdict may take a while
         if order.side == RECEIVER or record.holder != connection.client:
             state, reason = outcome(self._end, order)
             if state == "running":
