@@ -8,6 +8,7 @@ from entlink.model.time import SECOND
 from entlink.planner.duration import (
     FOREVER,
     INSTANT,
+    NEGLIGIBLE,
     Duration,
     mixture,
     sooner,
@@ -131,6 +132,9 @@ class Source:
         """Pairs a nanosecond in the steady state of `one_by_one`."""
         if qubits <= self.emitters:
             return qubits / (occupied_ns + 1 / self.emitter_rate)
+        away = self.rate(qubits) * occupied_ns  # if the emitters never lack a qubit
+        if away + 6 * math.sqrt(away) + 6 < qubits - self.emitters:
+            return self.rate(qubits)
         # Engset's recursion, from the state with every qubit taken down to that with none.
         flow, fullest = 0.0, 1.0
         for free in range(1, qubits + 1):
@@ -138,6 +142,8 @@ class Source:
             weight = fullest * (qubits - free + 1) / (rate * max(occupied_ns, 1))
             fullest = weight / (1 + weight)
             flow += (rate - flow) * fullest
+            if fullest < NEGLIGIBLE:
+                break
         return flow
 
     def steady_wait(self, pairs: int, qubits: int, life_ns: float, drop_ns: float) -> float:
