@@ -1,5 +1,6 @@
 """The closed forms against a direct simulation of the memory."""
 
+import math
 from random import Random
 
 import pytest
@@ -69,6 +70,13 @@ def test_a_set_that_has_only_one_real_try_gets_the_chance_of_that():
 def test_an_expired_half_seldom_keeps_the_last_qubit_from_a_set():
     link, terms = hardware(2, 1, 4, emitter_rate=200), Terms("keep", 2, 0.9, 220, together=True)
     assert planner(link).quote(job(terms), view()).chance > 0.97
+
+
+def test_a_single_pair_has_every_attempt_that_returning_qubits_make():
+    held = [(20, 1), (60, 1), (90, 1)]
+    quote = planner(hardware(4, 4, 60)).quote(job(Terms("keep", 1, 0.9, 70)), view(held=held))
+    attempts_ms = 64 + 44 + 4  # by the last commit that would be in time
+    assert quote.chance == pytest.approx(1 - math.exp(-attempts_ms / 100), abs=0.05)
 
 
 def on_an_idle_link(link, terms, *, cutoffs):

@@ -12,7 +12,15 @@ from entlink.planner.cutoffs import cutoff_ns, head_start_ns, settled_wait, sett
 from entlink.planner.dispatch import earliest_completion
 from entlink.planner.duration import INSTANT, Duration, mixture, sooner, stages, uneven_mixture
 from entlink.planner.handovers import beyond
-from entlink.planner.holds import Holds, all_but, brief_delay, grouped, long_delay, round_delay
+from entlink.planner.holds import (
+    Holds,
+    all_but,
+    brief_delay,
+    grouped,
+    long_delay,
+    round_delay,
+    slowed,
+)
 from entlink.planner.interface import View
 from entlink.planner.pacing import TRICKLE
 from entlink.planner.physics import Source
@@ -293,6 +301,8 @@ class Forecast:
         if not holds:
             return self._cold(shape, 0, expiries)
         together, pairs, qubits, time_ns, _ = shape
+        if pairs == 1 or not (together or time_ns):
+            return slowed(self.source, holds, self._cold(shape, 0))
         brief_ns = self._cold(shape, 0).mean / 2
         if together:
             brief_ns = min(brief_ns, time_ns / 2)

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from entlink.planner.duration import Duration
+from entlink.planner.duration import Duration, mixture
 from entlink.planner.physics import Source
 
 MAX_GROUPS = 4
@@ -46,6 +46,22 @@ def brief_delay(source: Source, holds: Holds, free: int, *, together: bool) -> f
             delay += (until - since) * (1 - speed)
         since, taken = until, taken - count
     return delay
+
+
+def slowed(source: Source, holds: Holds, work: Duration) -> Duration:
+    """The `work` of an order that keeps no qubit while it waits, at the pace that holds allow."""
+    away = sum(count for _, count in holds)
+    cases: list[tuple[float, Duration]] = []
+    since = done_ns = 0.0
+    chance, late = 1.0, work  # of not being complete by `since`, and the work if so
+    for until, count in holds:
+        if speed := source.rate(max(source.qubits - away, 0)) / source.full_rate:
+            cases.append((chance, late.plus(-done_ns).scaled(1 / speed).plus(since)))
+            start_ns, done_ns = done_ns, done_ns + (until - since) * speed
+            chance, late = work.past(done_ns)
+            cases.append((-chance, late.plus(-start_ns).scaled(1 / speed).plus(since)))
+        since, away = until, away - count
+    return mixture([*cases, (chance, late.plus(since - done_ns))])
 
 
 def long_delay(holds: Holds, work_without: Callable[[int], Duration]) -> tuple[int, float]:
