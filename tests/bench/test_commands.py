@@ -3,6 +3,7 @@
 import csv
 import json
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -12,7 +13,7 @@ import pytest
 
 from entlink.audit import records
 from entlink.audit.check import audit_folder
-from entlink.bench.multihost.kit import Kit
+from entlink.bench.multihost.kit import Kit, prepare
 from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
 from entlink.bench.outputs import Outputs
 from entlink.bench.recording import read_part
@@ -97,8 +98,8 @@ def play_on_two_hosts(folder, victim, sign, meanwhile, drain_s):
     """Kill a host once its history holds `sign`, call `meanwhile`, and start the host again."""
     kits, shares = folder / "kits", folder / "shares"
     write_scenario(Scenario(LINKS, ORDERS), folder / "in")
-    prepare = "multihost", "prepare", folder / "in", "--hosts", ",".join(HOSTS), "--out", kits
-    assert entlink(*prepare, "--drain", drain_s, "--retention", 90) == 0
+    command = "multihost", "prepare", folder / "in", "--hosts", ",".join(HOSTS), "--out", kits
+    assert entlink(*command, "--drain", drain_s, "--retention", 90) == 0
     started, latest = [], {}
 
     def start(host):
@@ -123,6 +124,14 @@ def play_on_two_hosts(folder, victim, sign, meanwhile, drain_s):
             process.wait()
 
 
+def test_on_loopback_the_hosts_probes_get_a_reserved_port(tmp_path):
+    settings = Settings(1, 10, "entlink")
+    kit, _ = prepare("t", Scenario(LINKS), settings, HOSTS, None, tmp_path)
+    port = json.loads(kit.manifest.read_text())["plan"]["beacon_port"]
+    with socket.socket() as probe, pytest.raises(OSError, match="in use"):
+        probe.bind((HOSTS[0], port))
+
+
 def test_the_applications_of_an_empty_replacement_count_as_successors(tmp_path):
     victim, shares = HOSTS[1], tmp_path / "shares"
 
@@ -135,6 +144,24 @@ def test_the_applications_of_an_empty_replacement_count_as_successors(tmp_path):
 
     assert entlink("multihost", "merge", tmp_path / "in", shares, "--out", tmp_path / "out") == 0
     assert "b" in {resumed.node for resumed in history(tmp_path / "out", records.Resumed)}
+
+
+@pytest.mark.parametrize("records_too", [False, True])
+def test_what_a_power_cut_takes_from_young_files_is_unverified(tmp_path, records_too):
+    victim, shares = HOSTS[0], tmp_path / "shares"
+
+    def lose_unsynced_writes():
+        network = tmp_path / "kits" / victim / "network"
+        paths = [*network.glob("truth/*"), *network.glob("nature/*")]
+        for path in [*paths, *(shares / victim).glob("*/*.jsonl")] if records_too else paths:
+            path.write_bytes(b"")
+
+    play_on_two_hosts(tmp_path, victim, b'"cursor"', lose_unsynced_writes, drain_s=6)
+
+    status = entlink("multihost", "merge", tmp_path / "in", shares, "--out", tmp_path / "out")
+    figures = outputs(tmp_path / "out")[1]
+    assert (status, figures["violation_details"]) == (0, [])
+    assert figures["unverified"]["pairs_without_truth"] > 0
 
 
 def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):

@@ -1,11 +1,11 @@
 """Outside faults, as inferred from the hosts' probes of each other."""
 
-from entlink.audit.records import VERSION, ClockSample, Fault, Header
+from entlink.audit.records import VERSION, ClockSample, Fault, Header, Killed
 from entlink.bench.multihost.gaps import Probes
 from entlink.bench.multihost.kit import Plan
 from entlink.bench.settings import Settings
 from entlink.model.time import MS
-from entlink.scenario import Link, Scenario
+from entlink.scenario import Link, Order, Scenario
 
 LINKS = [Link(a, b, 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for a, b in ("ab", "ac", "bc")]
 PLAN = Plan(
@@ -25,6 +25,19 @@ def cuts(answered_ms, end_ms):
     probes = Probes(PLAN, Scenario(LINKS), [Header(VERSION, CLOCK), *samples])
     records = probes.cuts(probes.silences({CLOCK: end_ms * MS}))
     return [(r.t // MS, r.until // MS, r.target) for r in records if isinstance(r, Fault)]
+
+
+def test_only_a_host_that_was_heard_while_it_recorded_nothing_has_lost_records():
+    def kills(own_ms, heard_ms):
+        own = [ClockSample(at * MS, at * MS, "y/life/boot", at * MS) for at in own_ms]
+        heard = [ClockSample(at * MS, at * MS, CLOCK, at * MS) for at in heard_ms]
+        samples = [Header(VERSION, CLOCK), *own, Header(VERSION, "y/life/boot"), *heard]
+        scenario = Scenario(LINKS, [Order(0, "app", "a", "b", "keep", 1, 0.9, 200, False, 0)])
+        records = Probes(PLAN, scenario, samples).lost_writes({"life"})
+        return [(r.t // MS, r.node) for r in records if isinstance(r, Killed)]
+
+    assert kills([0, 400, 9000], [100, 500, 1300, 9100]) == []
+    assert kills([0, 9000], [100, 2100, 2500, 3300, 9100]) == [(2500, "a"), (3300, "a")]
 
 
 def test_two_lost_probes_in_a_row_excuse_nothing():

@@ -9,7 +9,7 @@ from typing import IO, Self
 
 import msgspec
 
-from entlink.audit.records import VERSION, Header, HistoryRecord
+from entlink.audit.records import VERSION, Header, HistoryRecord, TruthRecord
 from entlink.bench.errors import BenchError
 from entlink.runtime.files import PRIVATE
 
@@ -18,14 +18,14 @@ HEADER_START = b'{"type":"header"'
 
 
 class Recorder:
-    """One part of a history. A record is in the file, and so outlives a kill, once written."""
+    """One part of a record file. A record is in it, and so outlives a kill, once written."""
 
     def __init__(self, path: Path, clock: str) -> None:
         self._file = open(path, "ab", buffering=0, opener=_private)  # noqa: SIM115
         self._encode = msgspec.json.Encoder().encode
         self.write(Header(VERSION, clock))
 
-    def write(self, record: HistoryRecord) -> None:
+    def write(self, record: HistoryRecord | TruthRecord) -> None:
         self._file.write(self._encode(record) + b"\n")
 
     def __enter__(self) -> Self:

@@ -9,6 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from entlink.audit import records
+from entlink.audit.evidence.spells import Spells
 from entlink.audit.records import VERSION, ClockSample, Header, HistoryRecord, TruthRecord
 from entlink.bench.multihost.beacon import round_ns
 from entlink.bench.multihost.kit import Plan
@@ -83,6 +84,21 @@ class Probes:
                     for app in applications[node]:
                         yield from (records.Killed(at, node, app) for at in kills)
 
+    def lost_writes(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
+        """A host that was heard, at times of which it has no samples, lost its records of then."""
+        near_ns = round(SILENT_ROUNDS * round_ns(len(self._plan.hosts)))
+        applications = self._scenario.applications
+        for clock, readings in self._readings.items():
+            if _life_of(clock) not in finished_lives:
+                continue
+            recorded = Spells((s.t - near_ns, s.until + near_ns) for s in self.own.get(clock, ()))
+            unrecorded = (at for at in sorted(readings) if not recorded.touch(at, at))
+            if kills := {at // KILL_EVERY_NS: at for at in unrecorded}.values():
+                yield Header(VERSION, clock)
+                for node, host in self._plan.node_hosts.items():
+                    for app in applications[node] if host == _host_of(clock) else ():
+                        yield from (records.Killed(at, node, app) for at in kills)
+
     def lost_truth(self, finished_lives: Collection[str]) -> Iterator[TruthRecord]:
         """The truth of its simulators went down with it, so their pairs stay unverified."""
         for clock, first, last in self._lost_clocks(finished_lives):
@@ -94,8 +110,12 @@ class Probes:
     def _lost_clocks(self, finished_lives: Collection[str]) -> Iterator[tuple[str, int, int]]:
         """With their first reading, and the latest at which they can have stopped."""
         for clock, readings in self._readings.items():
-            if clock.split("/")[1] not in finished_lives:
+            if _life_of(clock) not in finished_lives:
                 yield clock, min(readings), max(readings) + round_ns(len(self._plan.hosts))
+
+
+def _life_of(clock: str) -> str:
+    return clock.split("/")[1]
 
 
 def _host_of(clock: str) -> str:

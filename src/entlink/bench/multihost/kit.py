@@ -8,7 +8,7 @@ from tempfile import TemporaryDirectory
 
 from entlink.bench.errors import BenchError
 from entlink.bench.settings import Settings, create_network_for
-from entlink.runtime import files
+from entlink.runtime import addresses, files
 from entlink.runtime.export import export_host
 from entlink.runtime.layout import Layout
 from entlink.runtime.network_file import load_network
@@ -71,11 +71,14 @@ def prepare(
     with TemporaryDirectory() as scratch:
         layout = create_network_for(scenario, Path(scratch), settings, hosts, base_port)
         network = load_network(layout)
+        beacon_port = max(part.port for part in network.parts.values()) + 1
+        if base_port is None and addresses.is_loopback(hosts[0]):
+            beacon_port = next(addresses.free_ports(min(hosts)))  # as the parts' ports were found
         plan = Plan(
             run=os.urandom(8).hex(),
             title=title,
             hosts=list(hosts),
-            beacon_port=max(part.port for part in network.parts.values()) + 1,
+            beacon_port=beacon_port,
             settings=settings,
             node_hosts={name: node.host for name, node in network.nodes.items()},
             station_hosts={n: network.stations[e.station].host for n, e in network.links.items()},

@@ -82,6 +82,7 @@ def merge(
             RunEnded(start_ns + length_ns),
             *probes.cuts(silences),
             *probes.lost_history(finished),
+            *probes.lost_writes(finished),
         )
         lost_truth = _write(Path(scratch, "truth"), *probes.lost_truth(finished))
         history = (part for share, _ in shares for part in parts_in(share.history))

@@ -93,19 +93,25 @@ def run_share(kit: Kit, share: Share, wait_s: float, say: Say) -> None:
         say(f"{state.host} is up; waiting for time zero")
         start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s, say)
         state.starts_ns[clock] = start_ns
-        files.write_private(share.state, state)
+        _save(share, state)
         say(f"the scenario's clock reads {(now_ns() - start_ns) / SECOND:.1f} s")
         usage = stage.play(start_ns, plan.settings.drain_s, say, alone=False)
     usage.startup_s = ready_s and ready_s - began_s
     _pack_records(kit, share, state)
     state.usage = usage
+    _save(share, state)
+
+
+def _save(share: Share, state: State) -> None:
+    """Durably, and after the records that it speaks of."""
+    files.flush(share.folder.rglob("*"))
     files.write_private(share.state, state)
+    files.flush([share.state, share.folder, share.folder.parent])
 
 
 def _open_state(share: Share, manifest: Manifest) -> State:
     if not share.state.exists():
-        fresh = State(manifest.plan, manifest.host, os.urandom(4).hex())
-        files.write_private(share.state, fresh)
+        _save(share, State(manifest.plan, manifest.host, os.urandom(4).hex()))
     state = files.read(share.state, State)
     if (state.plan.run, state.host) != (manifest.plan.run, manifest.host):
         raise BenchError(f"{share.folder} holds the records of another replay or host")
@@ -113,12 +119,17 @@ def _open_state(share: Share, manifest: Manifest) -> State:
 
 
 def _record_restart(share: Share, state: State, clock: str) -> None:
-    """The audit must know that this host's nodes have forgotten what they had seen."""
-    now = now_ns()
+    """The audit must know that this host's nodes have forgotten what they had seen, and that its
+    simulators' files may lack their last writes. A power cut can take all that would show it."""
+    now, plan = now_ns(), state.plan
     with Recorder(next_part(share.clocks), clock) as recorder:
-        for node, host in state.plan.node_hosts.items():
+        for node, host in plan.node_hosts.items():
             if host == state.host:
                 recorder.write(records.Fault(now, now, "kill", node))
+    with Recorder(next_part(share.truth), clock) as recorder:
+        for link, host in plan.station_hosts.items():
+            if host == state.host:
+                recorder.write(records.Down(now, now, link, truth_lost=True))
 
 
 def _await_start(
