@@ -189,7 +189,7 @@ heard that its order was cancelled, the holder's node was cut off before it coul
 ends then lost their disks. The order ran again, and was fulfilled. The receiver's client now
 repeats such a failure as a `cancel`. That is a race, which it can lose. The full cure is to report
 no failure before the holder's verdict, and then a cancelled key order whose holder is lost would
-stay `running` for days.
+stay `running` for days. [old-disks.md](old-disks.md) has the cure that was found later.
 
 The two releases were also mixed on real processes: a station and both ends upgraded one at a time, in
 two sequences, and a node of 26 links made a hub, each under a key order from a client of 0.1.0. Every
