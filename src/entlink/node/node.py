@@ -48,8 +48,6 @@ class Output(msgspec.Struct):
     """Connections to close, after the writes."""
     sync: bool = False
     wake_at: int = NEVER
-    expecting: bool = False
-    """Stored pairs are waiting for nothing but a peer's `Synced`, which is about to come."""
 
 
 class Node:
@@ -110,8 +108,7 @@ class Node:
         """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now
         links, log, clients = self._links, self._log, self._clients
-        just_synced = list(self._synced)
-        for link in just_synced:
+        for link in self._synced:
             link.end.express.flush(link.end.peer, now)  # the peer is waiting for `Synced`
         disk = links.strain.disk
         if self._sync_began_at is not None or now >= disk.trial_at:
@@ -137,8 +134,6 @@ class Node:
             links.wake_at[link] = link.transmit(output.datagrams, now, syncing=syncing)
             if link.end.replica.unsynced:
                 self._unsynced[link] = None
-        for link in just_synced:
-            output.expecting |= link.end.replica.awaits_peer and bool(link.end.memory.holds)
         disk_at = log.retry_at if log.trouble else min(log.tidy_at, disk.trial_at)
         own_at = min(self._housekeeping_at, disk_at, links.turns.rush_ends_at)
         wake_at = min([own_at, *links.wake_at.values()])

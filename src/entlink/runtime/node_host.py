@@ -19,9 +19,6 @@ from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
 from entlink.wire.datagram import Datagram
 
-POLL_NS = 400_000
-"""How long to stay awake for a peer's `Synced`."""
-
 
 class NodeHost:
     def __init__(self, loop: Loop, settings: NodeSettings, folder: Path) -> None:
@@ -50,8 +47,6 @@ class NodeHost:
                 listener.write(connection, data)
             for connection in out.closes:
                 listener.close(connection)
-            if out.expecting and not out.sync and udp.poll_until(now + POLL_NS):
-                continue
             if not out.sync:
                 return min(out.wake_at, udp.wake_at, listener.wake_at)
             node.sync()

@@ -56,14 +56,6 @@ class UdpPort:
             except OSError:
                 pass  # A full buffer or a missing route is loss, which channels repair.
 
-    def poll_until(self, until: int) -> bool:
-        """Receive what comes by then, without sleeping. Returns whether anything did."""
-        while not self._poll(0):
-            if now_ns() >= until:
-                return False
-        self._drain(select.POLLIN)
-        return True
-
     def _drain(self, _events: int) -> None:
         read, previous = self._read, None
         for _ in _READS:
