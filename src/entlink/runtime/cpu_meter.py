@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from entlink.node.strain import CpuUse
-from entlink.runtime.linux import allowed_cpus, now_ns
+from entlink.runtime.linux import allowed_cpus, now_ns, parse_schedstat
 
 
 def usable_cpus() -> float:
@@ -32,5 +32,4 @@ class CpuMeter:
         share_ns = int(now_ns() * self._cpus)
         if self._fd is None:
             return CpuUse(time.process_time_ns(), share_ns=share_ns)
-        ran_ns, waited_ns, runs, *_ = os.pread(self._fd, 128, 0).split()
-        return CpuUse(int(ran_ns), int(waited_ns), int(runs), share_ns)
+        return CpuUse(*parse_schedstat(os.pread(self._fd, 128, 0)), share_ns)

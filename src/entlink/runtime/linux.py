@@ -59,10 +59,15 @@ def idle_ns_by_cpu() -> dict[int, int]:
     }
 
 
+def parse_schedstat(text: bytes) -> tuple[int, int, int]:
+    """How long a process has run, how long it has waited for a CPU, and how often it has run."""
+    ran_ns, waited_ns, runs, *_ = text.split() or (0, 0, 0)
+    return int(ran_ns), int(waited_ns), int(runs)
+
+
 def cpu_waits(pid: int) -> tuple[int, int]:
-    """How long a process has waited for a CPU, and how often it has run. Zeros if it is gone."""
-    _, waited_ns, runs, *_ = _read_proc(pid, "schedstat").split() or (0, 0, 0)
-    return int(waited_ns), int(runs)
+    """The last two of those. Zeros if the process is gone."""
+    return parse_schedstat(_read_proc(pid, "schedstat"))[1:]
 
 
 def children(pid: int) -> list[int]:
