@@ -203,6 +203,29 @@ def test_missed_hand_overs_lower_the_chances_for_a_while():
     assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)
 
 
+def test_two_misses_that_luck_explains_do_not_close_a_link_to_tight_orders():
+    policy, slow = planner(hardware(20, 20, 61)), view(handover_ms=3, slow_ms=7, crowded_ms=18)
+    for _ in range(40):
+        policy.remove(admitted(policy, SENSING, at=slow, flow="a/other"))
+    for ago_ms in 200, 100:
+        policy.missed(f"b/{ago_ms}", NOW - ago_ms * MS)
+    assert policy.quote(job(SENSING), slow).reason is None
+
+
+def test_waits_for_a_cpu_lower_a_chance_before_any_hand_over_has_been_slow():
+    link = hardware(20, 20, 61)
+    calm, crowded = (planner(link).quote(job(SENSING), view(crowded_ms=ms)) for ms in (0, 30))
+    assert calm.chance > 0.98 > 0.9 > crowded.chance
+
+
+def test_a_crowded_link_commits_with_less_margin_where_that_raises_the_chance():
+    def chance(crowded_ms):
+        at = view(handover_ms=4, slow_ms=24, crowded_ms=crowded_ms)
+        return planner(hardware(20, 20, 61)).quote(job(SENSING), at).chance
+
+    assert chance(crowded_ms=25) > chance(crowded_ms=0) + 0.05
+
+
 def test_every_impossible_order_gets_an_offer_however_short_the_memory():
     for seed in range(1500):
         rng, now = Random(seed), NOW

@@ -23,10 +23,11 @@ def planner(link=GOOD, name="entlink"):
     return policies.create(name, link, Random(0))
 
 
-def view(now=NOW, ages_ms=(), held=(), handover_ms=1.3, slow_ms=3):
+def view(now=NOW, ages_ms=(), held=(), handover_ms=1.3, slow_ms=3, crowded_ms=0):
     halves = sorted(now - int(age * MS) for age in ages_ms)
     holds = [(now + int(ms * MS), count) for ms, count in held]
-    return View(now, halves, now, holds, int(handover_ms * MS), int(slow_ms * MS))
+    usual_ns, slow_ns, crowded_ns = (int(ms * MS) for ms in (handover_ms, slow_ms, crowded_ms))
+    return View(now, halves, now, holds, usual_ns, slow_ns, crowded_handover_ns=crowded_ns)
 
 
 def job(terms, now=NOW, flow="a/app", ready=True):

@@ -11,7 +11,6 @@ from entlink.node.refusals import refusal
 from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
-from entlink.node.strain import is_hurried
 from entlink.node.turns import patience_ns
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
@@ -68,8 +67,7 @@ class Intake:
         strain.read(now)
         if request.holder is None:
             return False
-        hurried = is_hurried(request.ticket.terms, self._end.config.calibration)
-        return strain.ration.refuses(request, now, hurried=hurried)
+        return strain.turns_away(request, self._end.config.calibration, now)
 
     def _proceed(self, request: Request, now: int) -> None:
         if self._lead is None:

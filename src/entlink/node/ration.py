@@ -3,10 +3,13 @@
 Past that point hand-overs come too late, and the CPU goes on orders that fail. So each node limits
 how often any one application may order: tighter for as long as its machine is over full, and
 looser while it is not. The nodes of a machine see the same load, and so agree with no messages.
+
+Floods are cut first: as soon as hand-overs slow down, though a small machine then has CPU to spare.
 """
 
 import math
 from collections import defaultdict
+from typing import NamedTuple
 
 from entlink.model.names import flow_of
 from entlink.model.time import MS, SECOND
@@ -24,8 +27,12 @@ _GRACE = 1.0
 """Nothing is refused up to this tightness. Each 1 beyond it divides the limit by about e."""
 _TIGHTEST = 7.5
 _SCALE_PER_S = 30
-_MODEST = 2.4
-"""The tightness at which the limit is 10 orders a second."""
+_BRISK, _MODEST = 2.4, 2.95
+"""The tightnesses at which the limit is 10 and 5 orders a second."""
+_MODEST_PER_S = 4
+_AWAITED_NS = 3 * SECOND
+_CAUTION = 1.4
+"""While a modest application is about, floods are cut as if the load were so many times higher."""
 _DEAREST_ORDER_NS = 20 * MS
 """Several times the CPU that serving one takes."""
 _SWAMPED = 0.5
@@ -33,34 +40,45 @@ _SWAMPED = 0.5
 _PATIENT_PER_S = 10
 """Orders that slowness would not fail are limited only in a flood, which takes others' CPU."""
 _DEMAND_NS = 2 * SECOND
-_DRAWS = 1009
+_LEAST_COUNT_NS = 100 * MS
+DRAWS = 1009
+
+
+class Load(NamedTuple):
+    """Each is 1 at the point that it names."""
+
+    crowded: float
+    """Hand-overs are becoming too slow for tight orders."""
+    full: float
+    """The machine has no more to give."""
 
 
 class Ration:
     def __init__(self) -> None:
         self.applies = False
-        self._tightness = 0.0
+        self._on_floods = self._on_all = self._tightness = 0.0
         self._demand: dict[str, Fading] = defaultdict(lambda: Fading(_DEMAND_NS))
         """Each application's orders a second. They are counted only while there is tightness."""
+        self._counted_since = self._modest_awaited_until = 0
         self._passed = Fading(_DEMAND_NS)
         """The orders a second that the ration lets through, while it applies."""
 
-    def follow(self, load: float, span_ns: int, now: int, busy: float = 0) -> None:
-        """The machine has had this load for this long, and at 1 it is full.
+    def follow(self, load: Load, span_ns: int, now: int, busy: float = 0) -> None:
+        """The machine has had this load for this long.
 
         A node that is `busy` mostly with other things, such as a flood of requests, gains nothing
         by refusing more, and would only shut out the applications that ask for little.
         """
-        excess = min(load - 1, _MOST_EXCESS)
-        step_ns = min(span_ns, _LONGEST_STEP_NS) if excess > 0 else span_ns
-        tightness = self._tightness * math.exp(-span_ns / _MEMORY_NS)
-        swamped = busy > max(_SWAMPED, self._passed.value(now) * _DEAREST_ORDER_NS / SECOND)
-        tightest = max(tightness, _MODEST) if swamped else _TIGHTEST
-        tightness += _GAIN_PER_S * excess * step_ns / SECOND
-        self._tightness = min(max(tightness, 0), tightest)
-        self.applies = tightness > _GRACE
-        if tightness <= 0:
+        if not self._tightness:
             self._demand.clear()
+            self._counted_since = now
+        swamped = busy > max(_SWAMPED, self._passed.value(now) * _DEAREST_ORDER_NS / SECOND)
+        most = _BRISK if swamped else _TIGHTEST
+        crowded = load.crowded * (_CAUTION if now < self._modest_awaited_until else 1)
+        self._on_floods = _adjusted(self._on_floods, crowded, span_ns, min(most, _MODEST))
+        self._on_all = _adjusted(self._on_all, load.full, span_ns, most)
+        self._tightness = max(self._on_floods, self._on_all)
+        self.applies = self._tightness > _GRACE
 
     def refuses(self, request: Request, now: int, *, hurried: bool) -> bool:
         """Count an order, and say whether it is beyond its application's limit."""
@@ -69,6 +87,9 @@ class Ration:
         ticket = request.ticket
         demand = self._demand[flow_of(ticket.name)]
         demand.add(SECOND / _DEMAND_NS, now)
+        asks_per_s = demand.value(now) / self._part_counted(now)
+        if hurried and asks_per_s < _MODEST_PER_S * ticket.weight:
+            self._modest_awaited_until = now + _AWAITED_NS
         if not self.applies:
             return False
         limit_per_s = ticket.weight * _SCALE_PER_S / math.expm1(self._tightness - _GRACE)
@@ -76,8 +97,20 @@ class Ration:
             limit_per_s = max(limit_per_s, _PATIENT_PER_S)
         # The deadline's nanoseconds are as good as random, and the same at both ends. So an order
         # that passes through two strained nodes runs the risk only once.
-        draw = max(request.deadline % _DRAWS, 1) / _DRAWS  # 0 would pass any limit
-        if draw * demand.value(now) > limit_per_s:
+        draw = max(request.deadline % DRAWS, 1) / DRAWS  # 0 would pass any limit
+        if draw * asks_per_s > limit_per_s:
             return True
         self._passed.add(SECOND / _DEMAND_NS, now)
         return False
+
+    def _part_counted(self, now: int) -> float:
+        """A count that has only just begun stands for a much higher rate."""
+        return -math.expm1(-max(now - self._counted_since, _LEAST_COUNT_NS) / _DEMAND_NS)
+
+
+def _adjusted(tightness: float, load: float, span_ns: int, most: float) -> float:
+    """It does not rise past `most`, though it may be there already."""
+    excess = min(load - 1, _MOST_EXCESS)
+    step_ns = min(span_ns, _LONGEST_STEP_NS) if excess > 0 else span_ns
+    faded = tightness * math.exp(-span_ns / _MEMORY_NS)
+    return min(max(faded + _GAIN_PER_S * excess * step_ns / SECOND, 0), max(faded, most))

@@ -34,8 +34,7 @@ MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
 BOLD_MARGIN = 0.75
 """On an overloaded link, waiting for another pair costs the next order a sixth of a set or so."""
-STRAINED_SURPRISE = 4.0
-"""That of a full machine. Each link has too few misses to learn it in time."""
+CROWDED_MARGINS = (1.0, 0.75, 0.5)
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 REGULAR = 0.06
@@ -101,8 +100,6 @@ class Admission:
             if flow := self._state.flows.get(job.flow):
                 entry.surprise = max(entry.surprise, flow.surprise.value(self._now))
             entry.margin = self._margin(entry)
-            if self._forecast.view.strained:
-                entry.surprise = max(entry.surprise, STRAINED_SURPRISE)
             cold, view = self._forecast.work(entry), self._forecast.view
             entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:
@@ -203,16 +200,19 @@ class Admission:
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""
+        forecast, terms = self._forecast, entry.job.terms
+        view, is_set = forecast.view, terms.together and terms.pairs > 1
+        margin = 1.0
         if entry.surprise > TOLERABLE_SURPRISE:
-            return min(round(4 * math.cbrt(entry.surprise / TOLERABLE_SURPRISE)) / 4, MAX_MARGIN)
-        terms = entry.job.terms
-        bold = (
-            terms.together
-            and terms.pairs > 1
-            and entry.life_ns > 8 * self._forecast.view.slow_handover_ns
-            and self._state.warmth.demand.value(self._now) > OVERLOADED
-        )
-        return BOLD_MARGIN if bold else 1.0
+            margin = min(round(4 * math.cbrt(entry.surprise / TOLERABLE_SURPRISE)) / 4, MAX_MARGIN)
+        elif is_set and entry.life_ns > 8 * view.slow_handover_ns:
+            overloaded = self._state.warmth.demand.value(self._now) > OVERLOADED
+            return BOLD_MARGIN if overloaded else margin
+        if not is_set or view.crowded_handover_ns <= view.slow_handover_ns:
+            return margin
+        # On a crowded machine the usual margin can leave too little life to gather a set in.
+        variants = [replace(entry, margin=margin * part) for part in CROWDED_MARGINS]
+        return max(variants, key=lambda each: _chance(forecast, each, forecast.alone(each))).margin
 
     def _holding_cost(self, entry: Entry) -> float:
         """Qubits that are away for long slow other orders by more than their number says."""

@@ -3,6 +3,7 @@
 The lead times a hand-over only as far as the disks. It learns of slow applications from misses.
 """
 
+import math
 from typing import NamedTuple
 
 from entlink.model.time import MS, SECOND
@@ -17,6 +18,8 @@ MEMORY_NS = 10 * SECOND
 STALL_NS = 50 * MS
 """Misses this close together have one cause, and count once."""
 _PRIOR_MISSES = 0.5
+_LUCK = 3
+"""Misses within so many standard deviations of those expected may be bad luck, and count gently."""
 
 
 class Evidence(NamedTuple):
@@ -43,8 +46,12 @@ class Surprise:
     def value(self, now: int) -> float:
         if not (missed := self._missed.value(now)):
             return 1.0
-        prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one may be bad luck, but several are not
-        ratio = (missed + _PRIOR_MISSES) / (self._expected.value(now) + prior)
+        expected = self._expected.value(now)
+        if missed < expected + _LUCK * math.sqrt(expected):
+            ratio = (missed + 1) / (expected + 1)
+        else:
+            prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one proves little, but several do
+            ratio = (missed + _PRIOR_MISSES) / (expected + prior)
         return min(max(ratio, 1.0), self._most)
 
     def expect(self, risk: float, now: int) -> None:
@@ -77,4 +84,5 @@ class Handovers:
     def slowest_ns(self, view: View) -> float:
         """A bad spell counts for a while, but must not stop a link that has recovered."""
         slow_ns = view.slow_handover_ns
-        return min(max(self.slowest.value(view.now), slow_ns), 2 * slow_ns)
+        seen_ns = min(max(self.slowest.value(view.now), slow_ns), 2 * slow_ns)
+        return max(seen_ns, view.crowded_handover_ns)

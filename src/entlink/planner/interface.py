@@ -63,10 +63,12 @@ class View:
     slow_handover_ns: int
     """The same for nearly the slowest recent ones."""
     strained: bool = False
-    """Whether the lead's machine is full: it has no CPU to spare, and stalls more often."""
+    """Whether the lead's machine is full, and has no CPU to spare."""
     has_cutoffs: bool = False
     """Whether the hardware can reset old halves by itself."""
     unheralded: Unheralded | None = None
+    crowded_handover_ns: int = 0
+    """What the slowest ones take, to judge by the waits for a CPU. A link times too few to tell."""
 
 
 class Share(NamedTuple):

@@ -23,13 +23,16 @@ class CpuMeter:
 
     def __init__(self, cpus: float) -> None:
         self._cpus = min(cpus, 1)
+        self._machine_cpus = usable_cpus()
         try:
             self._fd: int | None = os.open("/proc/self/schedstat", os.O_RDONLY)
         except OSError:  # a kernel that does not count waits
             self._fd = None
 
     def read(self) -> CpuUse:
-        share_ns = int(now_ns() * self._cpus)
         if self._fd is None:
-            return CpuUse(time.process_time_ns(), share_ns=share_ns)
-        return CpuUse(*parse_schedstat(os.pread(self._fd, 128, 0)), share_ns)
+            counted = time.process_time_ns(), 0, 0
+        else:
+            counted = parse_schedstat(os.pread(self._fd, 128, 0))
+        now = now_ns()
+        return CpuUse(*counted, int(now * self._cpus), int(now * self._machine_cpus))

@@ -180,7 +180,7 @@ class Process(ABC):
     def _compute(self, cpus: Cpus) -> int:
         cost_ns = int(self.rng.expovariate(1 / cpus.turn_ns))
         wait_ns = cpus.book(cost_ns, self.loop.now)
-        ran_ns, waited_ns, runs, _ = self._cpu_use
+        ran_ns, waited_ns, runs, *_ = self._cpu_use
         self._cpu_use = CpuUse(ran_ns + cost_ns, waited_ns + wait_ns, runs + 1)
         return wait_ns + cost_ns
 

@@ -52,7 +52,7 @@ class Delays:
         )
         usual, slow = self._link.summary(now) or _with_syncs(node, far_sync_ns)
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
-        least_usual, least_slow = strain.least_handover_ns
+        least_usual, least_slow, _ = strain.least_handover
         usual = max(usual, least_usual)
         slow = max(slow, least_slow, node[1], usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS

@@ -248,6 +248,7 @@ class Queue:
             end.strain.ration.applies,
             self.has_cutoffs,
             attempts.unheralded(link_now),
+            end.strain.least_handover.slowest_ns,
         )
 
 
