@@ -123,6 +123,15 @@ def test_patient_orders_are_refused_only_in_a_flood():
     assert passed["hurried"] < 0.2
 
 
+def test_an_application_that_floods_with_hurried_orders_still_places_a_patient_one():
+    ration, machine = Ration(), Machine(0, {}, 1)
+    ration.follow(FAR_PAST_FULL, 250 * MS, now=0)
+    for now in range(SECOND, 10 * SECOND, STEP_NS):
+        ration.refuses(machine.request("app"), now, hurried=True)
+        if now % SECOND == 0:
+            assert not ration.refuses(machine.request("app"), now, hurried=False)
+
+
 def test_refusals_stop_soon_after_the_overload():
     machine = Machine(10, {"app": 60}, capacity=100)
     assert machine.run(5)["app"] < 0.3

@@ -57,8 +57,8 @@ class Ration:
     def __init__(self) -> None:
         self.applies = False
         self._on_floods = self._on_all = self._tightness = 0.0
-        self._demand: dict[str, Fading] = defaultdict(lambda: Fading(_DEMAND_NS))
-        """Each application's orders a second. They are counted only while there is tightness."""
+        self._demand: dict[tuple[str, bool], Fading] = defaultdict(lambda: Fading(_DEMAND_NS))
+        """Each application's orders a second, hurried or not, while there is tightness."""
         self._counted_since = self._modest_awaited_until = 0
         self._passed = Fading(_DEMAND_NS)
         """The orders a second that the ration lets through, while it applies."""
@@ -85,7 +85,7 @@ class Ration:
         if not self._tightness:
             return False
         ticket = request.ticket
-        demand = self._demand[flow_of(ticket.name)]
+        demand = self._demand[flow_of(ticket.name), hurried]
         demand.add(SECOND / _DEMAND_NS, now)
         asks_per_s = demand.value(now) / self._part_counted(now)
         if hurried and asks_per_s < _MODEST_PER_S * ticket.weight:
