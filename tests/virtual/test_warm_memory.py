@@ -72,3 +72,25 @@ def test_pairs_that_expire_while_a_set_is_gathered_count_as_made_for_it_and_idle
         cluster.run(2)
     run_to_end(cluster, cluster.app("a").order("b", key(1)))
     assert audited(cluster).heralds_for_orders == pytest.approx(100 * waited_ns / SECOND, rel=0.15)
+
+
+@pytest.mark.parametrize("centre", ["a", "z"], ids=["leading", "following"])
+def test_links_start_cold_while_a_node_gets_its_orders_in_bursts(centre):
+    spokes = [f"n{n}" for n in range(20)]
+    cluster = Cluster([link(*sorted((centre, spoke))) for spoke in spokes], workers=1)
+
+    def share_made_before(batches):
+        """Of the pairs of these orders: those that are older than their order."""
+        early = []
+        for batch in batches:
+            known, started = len(births(cluster)), cluster.loop.now
+            run_to_end(cluster, *[cluster.app(spoke).order(centre, SENSING) for spoke in batch])
+            early += [born.t < started for born in births(cluster)[known:]]
+            cluster.run(0.2)
+        return sum(early) / len(early)
+
+    singly = [[spoke] for spoke in spokes]
+    share_made_before([spokes] * 2)
+    assert share_made_before([spokes] * 2) == 0
+    share_made_before(singly * 4)
+    assert share_made_before(singly) > 0.9

@@ -104,7 +104,8 @@ class Link:
                 break
         if not lead:  # its condition can change with time only if it is in trouble, or may be
             owed = station.silent_since != NEVER or device.silent_since != NEVER
-            if owed or not readiness.reported or readiness.reported.trouble:
+            told = readiness.reported
+            if owed or not told or told.trouble or told.bursty != end.turns.bursty:
                 readiness.report(now)
 
     def transmit(self, out: list[Datagram], now: int, *, syncing: bool) -> int:

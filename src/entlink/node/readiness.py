@@ -70,10 +70,11 @@ class Readiness:
         """At the follower: tell the lead of any change."""
         end, reported = self._end, self.reported
         generation, trouble = end.hardware.generation, self._own_trouble(now)
-        if reported is None or (reported.hardware, reported.trouble) != (generation, trouble):
+        state = generation, trouble, (bursty := end.turns.bursty)
+        if reported is None or (reported.hardware, reported.trouble, reported.bursty) != state:
             moved = deadlines.corrections(end.book.open.values(), end.clock)
             sync_ns = end.strain.disk.reported_ns
-            self.reported = Condition(generation, trouble, moved, sync_ns, end.clock.name)
+            self.reported = Condition(generation, trouble, moved, sync_ns, end.clock.name, bursty)
             end.peer.send(self.reported)
 
     def _respect_handovers(self, now: int) -> None:

@@ -30,6 +30,10 @@ _RUSH_LINKS = 5
 """With fewer, the process's other work would weigh too much in the measurement."""
 _ORDER_LASTS_NS = 120 * MS
 _LONGEST_RUSH_NS = SECOND // 2
+_BURST_NS = 12 * MS
+"""An order that finds this much work booked has come in a burst."""
+_BURSTY = (0.2, 0.4)
+"""Shares of about the last 16 orders: from the second until the first, bursts are the rule."""
 
 
 def patience_ns(terms: Terms) -> int:
@@ -52,6 +56,9 @@ class Turns:
     def __init__(self, cpu_use: Callable[[], CpuUse]) -> None:
         self.rush_ends_at = NEVER
         """Until then, the node reports its timers to `woke`."""
+        self.bursty = False
+        """Its links should then start cold. Warm ones would all hand over inside the burst."""
+        self._in_bursts = 0.0
         self._cpu_use = cpu_use
         self._costs = Samples(3, 3600 * SECOND, least=1)
         self._begun: dict[str, int] = {}  # when each link's latest turn did
@@ -92,6 +99,8 @@ class Turns:
     def _queue(self, earliest: int, latest: int, now: int) -> int | None:
         at = max(now, earliest, self._booked_until - _AT_ONCE_NS)
         self._note_rush(min(at, latest), now)
+        self._in_bursts += ((self._booked_until - now > _BURST_NS) - self._in_bursts) / 16
+        self.bursty = self._in_bursts > _BURSTY[0 if self.bursty else 1]
         if at > latest:
             return None
         turn_ns, _ = self._costs.summary(now) or (_FIRST_GUESS_NS, 0)

@@ -65,7 +65,7 @@ class View:
     strained: bool = False
     """Whether the lead's machine is full, and has no CPU to spare."""
     has_cutoffs: bool = False
-    """Whether the hardware can reset old halves by itself."""
+    """Whether the hardware can reset old halves by itself, and may be left to."""
     unheralded: Unheralded | None = None
     crowded_handover_ns: int = 0
     """What the slowest ones take, to judge by the waits for a CPU. A link times too few to tell."""

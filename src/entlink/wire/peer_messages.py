@@ -86,6 +86,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=45):
     """How long the follower's syncs take, if they are slow."""
     clock: int = 0
     """The name of the link's clock, as the follower knows it."""
+    bursty: bool = False
+    """Whether the follower's process gets orders on many links at once."""
 
 
 # From the lead

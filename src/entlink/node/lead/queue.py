@@ -246,7 +246,7 @@ class Queue:
             held,
             *self.delays.estimate(end.peer.rtt_ns, now),
             end.strain.ration.applies,
-            self.has_cutoffs,
+            self.has_cutoffs and not (end.turns.bursty or self._epochs.follower.bursty),
             attempts.unheralded(link_now),
             end.strain.least_handover.slowest_ns,
         )
