@@ -212,6 +212,18 @@ def test_two_misses_that_luck_explains_do_not_close_a_link_to_tight_orders():
     assert policy.quote(job(SENSING), slow).reason is None
 
 
+def test_a_bad_spell_on_a_crowded_machine_shuts_no_application_out_but_many_misses_do():
+    def reason(misses):
+        policy, slow = planner(hardware(20, 20, 61)), view(handover_ms=3, slow_ms=7, crowded_ms=18)
+        for _ in range(15):
+            policy.remove(admitted(policy, SENSING, at=slow))
+        for n in range(misses, 0, -1):
+            policy.missed("a/app", NOW - n * 100 * MS)
+        return policy.quote(job(SENSING), slow).reason
+
+    assert (reason(misses=2), reason(misses=5)) == (None, Reason.OVERLOADED)
+
+
 def test_waits_for_a_cpu_lower_a_chance_before_any_hand_over_has_been_slow():
     link = hardware(20, 20, 61)
     calm, crowded = (planner(link).quote(job(SENSING), view(crowded_ms=ms)) for ms in (0, 30))

@@ -96,9 +96,7 @@ class Admission:
         if reason := self._impossible(entry):
             return Verdict(0.0, reason, entry)
         if entry.stored:
-            entry.surprise = self._state.handovers.surprise.value(self._now)
-            if flow := self._state.flows.get(job.flow):
-                entry.surprise = max(entry.surprise, flow.surprise.value(self._now))
+            entry.surprise = self._surprise(job)
             entry.margin = self._margin(entry)
             cold, view = self._forecast.work(entry), self._forecast.view
             entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
@@ -198,6 +196,11 @@ class Admission:
             in_the_way and self._crowds_out(entry, placement, standing)
         )
 
+    def _surprise(self, job: Job) -> float:
+        crowded, flow = self._forecast.view.crowded, self._state.flows.get(job.flow)
+        of_link = self._state.handovers.surprise.value(self._now, crowded=crowded)
+        return max(of_link, flow.surprise.value(self._now, crowded=crowded)) if flow else of_link
+
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""
         forecast, terms = self._forecast, entry.job.terms
@@ -208,7 +211,7 @@ class Admission:
         elif is_set and entry.life_ns > 8 * view.slow_handover_ns:
             overloaded = self._state.warmth.demand.value(self._now) > OVERLOADED
             return BOLD_MARGIN if overloaded else margin
-        if not is_set or view.crowded_handover_ns <= view.slow_handover_ns:
+        if not is_set or not view.crowded:
             return margin
         # On a crowded machine the usual margin can leave too little life to gather a set in.
         variants = [replace(entry, margin=margin * part) for part in CROWDED_MARGINS]

@@ -20,6 +20,8 @@ STALL_NS = 50 * MS
 _PRIOR_MISSES = 0.5
 _LUCK = 3
 """Misses within so many standard deviations of those expected may be bad luck, and count gently."""
+_CROWDED_LUCK = 8
+"""On a crowded machine they come in spells, whichever application's orders are under way."""
 
 
 class Evidence(NamedTuple):
@@ -43,11 +45,11 @@ class Surprise:
         self._missed = Fading(evidence.memory_ns)
         self._expected = Fading(evidence.memory_ns)
 
-    def value(self, now: int) -> float:
+    def value(self, now: int, *, crowded: bool = False) -> float:
         if not (missed := self._missed.value(now)):
             return 1.0
         expected = self._expected.value(now)
-        if missed < expected + _LUCK * math.sqrt(expected):
+        if missed < expected + (_CROWDED_LUCK if crowded else _LUCK) * math.sqrt(expected):
             ratio = (missed + 1) / (expected + 1)
         else:
             prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one proves little, but several do

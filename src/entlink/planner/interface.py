@@ -70,6 +70,10 @@ class View:
     crowded_handover_ns: int = 0
     """What the slowest ones take, to judge by the waits for a CPU. A link times too few to tell."""
 
+    @property
+    def crowded(self) -> bool:
+        return self.crowded_handover_ns > self.slow_handover_ns
+
 
 class Share(NamedTuple):
     """A measured order's place in the schedule."""
