@@ -74,8 +74,9 @@ worked out its timers. Medians in µs, from one pair of traced runs side by side
 | Until that application has the pairs | 198 | 181 |
 | End of the hold, until a release that came with a verdict reaches the device | 564 | 302 |
 
-The link never waited for a plan: a warm link's plan has no limit, so neither a commit nor a release needs
-an arm. Applications released within 10 µs of their hold's end, on average.
+Once warm, a link never waited for a plan: its plan has no limit, so neither a commit nor a release needs
+an arm. In the first second or two of a run, before that, links stood idle between orders. Applications began
+a release 10 to 40 µs after their hold's end, on average.
 
 Each option ran beside its control, 4 or 8 times, as `overload --scale 0.125 --seconds 10`. Other work kept
 the machine at a load of 20 to 40, so differences under 0.05 ms are noise. *Away* is the mean time from the last
