@@ -37,6 +37,8 @@ _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.1
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
+_SELDOM_WARM = 0.9
+"""A warm memory that lacks an order's pairs more often than this is taken to be empty."""
 
 Shape = tuple[bool, int, int, int, bool]
 """Together or not, pairs, qubits, the life of a half or the time that it keeps its qubit, and
@@ -112,7 +114,7 @@ class Forecast:
         # From an order's last success until its requester hears that it is complete.
         self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
-        spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
+        self._spread = spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
         self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, 0, {})
@@ -218,7 +220,7 @@ class Forecast:
             if together:
                 work = self.source.together(pairs, qubits, time_ns, (), 2 * self._hop)
             else:
-                work = self.source.one_by_one(pairs, qubits, time_ns, 2 * self._hop, rough=rough)
+                work = self.source.one_by_one(pairs, qubits, time_ns, self._spread, rough=rough)
             self._shapes[key] = work
         return work
 
@@ -272,21 +274,20 @@ class Forecast:
 
     def _warmed(self, entry: Entry, shape: Shape, holds: Holds, cold: Duration) -> Duration:
         """The work of an order that may find unheralded halves, and needs `cold` without them."""
-        source, pairs = self.source, entry.job.remaining
-        qubits = source.qubits - sum(count for _, count in holds)
-        if qubits < 1 or not _may_exceed(
-            cold, entry.job.deadline - self.view.now - self._finale_ns
-        ):
+        source, (together, pairs, qubits, time_ns, _) = self.source, shape
+        qubits -= sum(count for _, count in holds)
+        due_ns = entry.job.deadline - self.view.now - self._finale_ns
+        if qubits < 1 or not _may_exceed(cold, due_ns):
             return cold
         if not (start_ns := head_start_ns(source, entry, self.view)):
             return cold
         warm = cold
         if pairs <= qubits:
             chance, late = source.fill(pairs, qubits).past(start_ns)
-            if chance < 0.9:
+            if chance < _SELDOM_WARM:
                 late = cold if entry.is_set else late.plus(-start_ns)  # a set's halves may expire
                 warm = uneven_mixture(((1 - chance, INSTANT), (chance, late)))
-        if not shape[0] and (pairs > qubits or shape[3] < warm.usual_limit):
+        if not together and (pairs > qubits or time_ns < warm.usual_limit):
             # It will use some qubits twice. The halves are taken to be either few or many.
             share = -math.expm1(-source.rate(qubits) * start_ns / qubits)
             spread = math.sqrt(qubits * share * (1 - share))
