@@ -123,3 +123,66 @@ Prompt heralds cured it, so I suspected the batching, and then the early drop. A
 timer was set for the oldest half, because the test for a crowded memory left out the halves that the
 set still lacked. Dead halves kept their qubits until the next report. That flow went from 76 failures
 in 536 orders, with 18 expected, to 16 in 596.
+
+## Orders that reuse their qubits
+
+24 pairs on 20 qubits, each held for half the deadline, were quoted 0.69 and had 0.996. The duration
+was the better of two bounds. A sweep of the empty link (`benchmarks/planner/empty_link.py`) showed that
+this was no corner: 272 of 600 one-by-one orders were refused with a true chance of 0.97, and some were
+asked for 45% more time.
+
+| Option | How it went |
+|---|---|
+| Simulate each new shape | Estimated only: 400 runs of 24 pairs take 5 ms, and the noise overstates some. |
+| A Gaussian recursion over the pairs | Estimated only: pairs × qubits steps, and simple only for one emitter. |
+| Renewal theory's asymptotes | About 20 µs, and good once the rounds have blurred. Where they have not, up to 42% too long. |
+| **Those, and counting by a saddle point while rounds are distinct** | 0.3 to 0.7 ms for each new shape. 40 of 600 refused, by 7% at most. |
+
+With an emitter for each qubit this needs no fitted constant. Shared emitters are treated as a stagger
+and a common delay, with nine constants fitted on 1,400 other simulated orders. The 96% point is then good
+to about 0.2 standard deviations where rounds are distinct, which is as wide as the gap between 0.95 and
+0.97. So I moved it to the safe side, and all 40 refusals are there. The worst on the other side has a risk of 0.074.
+
+Only the first three entries of a queue are counted so. With 128 such orders, all different, and changing
+delays, the slowest answer took 36 ms against 25 before.
+
+The old slack had hidden an error: a qubit that joins late was charged by its share of the rate, but the
+last round waits for all of its lateness. One flow failed 9 of 26 orders with none expected.
+
+On real processes, on a loaded machine, an order of ten rounds failed 4 times in 119 where 0.5 were
+expected; two of 2 and 3 rounds failed none in 267. The doubt about a hold now follows the spread of the
+link's delays. I did not repeat the run.
+
+## What else the empty link showed
+
+| Symptom | Cause |
+|---|---|
+| A set of 55 on 55 qubits quoted 0.98 with 0.78 true; others 0 with 0.5 true | One gamma cannot hold a quick first try and a rare, very long second. The two are now kept apart while they are the widest term of a sum. |
+| 2 of 2 qubits with 4 ms of life quoted 0.91, with 0.99 true | Expired halves were counted in proportion to live ones. Their number hardly depends on that. |
+| 3 of 3 qubits with 4.5 ms of life quoted 0.95, with 0.85 true | The early drop threw away halves of a set that lacked one pair. It now has 0.97. |
+| 24 one by one quoted 0.24 with about 0.67 true | Only sets were credited with halves under a cut-off timer. Now 0.55. |
+
+## A better shape for the tail (rejected)
+
+Risk computed for the third sensing order of a queue, in 451 states, where 40,000 simulated runs give
+0.05 or 0.01. The last columns are `overload` in the link model with 2 ms hand-overs, over 16,000 s.
+
+| Shape | At 0.05 | At 0.01 | Goodput | Kept |
+|---|---|---|---|---|
+| **Three cumulants** | 0.055 ± 0.005 | 0.0098 | 0.9276 | 98.74% |
+| A fourth, by Laguerre's series (9d66403) | 0.052 ± 0.004 | 0.0083 | 0.9285 | 98.69% |
+| Every set's two cases kept apart, to first order | 0.038 ± 0.009 | 0.012 | not run | |
+
+The fourth gains 0.001, but orders told 0.0068 then failed at 0.0075. That is a lower threshold and not a
+truer chance. The threshold is worth little anyway: a confidence of 0.94 gives 0.003 more, and keeps 98.5%.
+
+I expected slack in the fixed margins. Near the threshold, a stated risk of 0.0425 came true as 0.031 on the
+virtual clock and 0.036 in the link model. But on real processes with hand-overs of 1.7 to 2 ms it was 0.041
+(1,700 orders, so ± 0.005), and I left the margins. With hand-overs over 3 ms it is about 0.025.
+
+Large risks of queued orders were raised by 0.3 of their excess over 0.05. By kind of order and place in the
+queue, 0.1 is enough. What caution is left there is mostly reserves that nobody used, and margins.
+
+`patchwork` did not move: 0.800, 0.734 and 0.845 on three seeds, from 0.799, 0.740 and 0.840, against 0.842,
+0.839 and 0.910 with no delay. Pairs that live under 5 ms are 76 to 87% of that gap. On one seed I checked those orders: their quotes on an
+idle link are within 0.05 of what they achieve, or both are far below their confidence.

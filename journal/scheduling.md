@@ -114,7 +114,8 @@ So 0.95 is out of any policy's reach at these delays, and there is no clever war
 - **The chance** is 0.004 to 0.008 too low at the threshold. I expected the fixed margins to be the
   cause, but they are 0.001 of it. The three cumulants are within a few percent of simulation. The gamma
   shape is the error: at a true risk of 0.040 it gives 0.029 to 0.058, by the state of the memory. A
-  constant correction would overstate some chances, for 0.001 of capacity, so I left it.
+  constant correction would overstate some chances, for 0.001 of capacity, so I left it. So would
+  [a fourth cumulant](chances.md#a-better-shape-for-the-tail-rejected).
 - **Prompt heralds and exact drops** together gave 0.001, for 60% more reports. Left.
 
 ## Fewer messages
