@@ -36,6 +36,7 @@ repeated for days could hit a later order with the same ID.
 | A holder that had taken the order over was told `unconfirmed`, and the order stood still | seeds 260, 13005818 | The record lists earlier holders, so a holder that it never knew shows that the disks are old. |
 | An unanswered order was repeated after two wipes, and refused or fulfilled. Its receiver had pairs, or a failure, of its first life. | seed 13000564 | Such a repeat fails. |
 | The disks had lost an order's acceptance, and it was refused although its receiver had pairs | seed 13059403 | A doubted order fails, and is never refused. |
+| A receiver's new client got a second set of stored pairs, in place of one that the disks had lost | seed 13124704 | A doubted stored order goes on only with a client that resumes it. |
 | A verdict in an archive from before the loss never reached the other end | seed 13013254 | An end that has filed an order always says so to one that has it open. |
 | A new holder failed an order that its predecessor had fulfilled | reading | With every pair saved, it cannot take a doubted order over. |
 | A refusal after admission was `failed` in look-ups, though its client might miss it and try again | reading | It is `unknown`, like other refusals. |

@@ -80,9 +80,11 @@ def test_nobody_hears_of_a_failure_before_its_holder(cluster, requester, receive
     order, disks = cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s=2)
     cluster.run(1)
     look_up(cluster, order.name)
+    told = recorded(cluster, records.Outcome | records.LookedUp, order=order)
+    assert [each.state for each in told] == ["running", "running"]
     restart(cluster, disks)
     cluster.inject("kill_app", receiver, for_s=0.1)
-    assert reports(cluster, order) == {"fulfilled"}
+    assert reports(cluster, order) == {"failed" if stage == "stored" else "fulfilled"}
 
 
 @ENDS
@@ -304,3 +306,22 @@ def test_a_failed_order_frees_its_receivers_seat_before_the_verdict(cluster):
     cluster.app("b").ask(wire.Cancel, order=order.name)
     cluster.run(0.5)
     assert run_to_end(cluster, cluster.app("a").order("b", STORED)) == ["fulfilled"]
+
+
+@ENDS
+@pytest.mark.parametrize("receiver_restarts", [False, True])
+def test_a_stored_order_goes_on_only_with_the_client_that_knows_its_past(
+    cluster, requester, receiver, receiver_restarts
+):
+    order = acknowledged(cluster, requester, receiver, Terms("keep", 4, 0.9, 60_000, together=True))
+    cluster.run_until(lambda: recorded(cluster, records.Incoming))
+    disks = copy_disks(cluster)
+    cluster.inject("pause_app", requester, for_s=0.5)
+    cluster.inject("disconnect", requester, for_s=0.5)
+    if receiver_restarts:
+        cluster.run_until(lambda: delivered(cluster, receiver))
+        cluster.inject("kill_app", receiver, for_s=0.1)
+    restart(cluster, disks)
+    outcome = "failed: handover_missed" if receiver_restarts else "fulfilled"
+    assert run_to_end(cluster, order) == [outcome]
+    assert len(delivered(cluster, receiver)) == 4

@@ -39,6 +39,8 @@ class Receiving:
         if isinstance(receiver, Reason):
             if is_new:
                 end.cancel(order, receiver)
+        elif _may_have_been_handed_over(order):
+            end.cancel(order, Reason.HANDOVER_MISSED)
         elif is_new and not end.leads and not self._has_turn(order, now):
             return
         elif receiver.acceptance:
@@ -95,4 +97,12 @@ class Receiving:
                 self._end.replica.publish(Acked(order.name, RECEIVER, Cursor(record.committed)))
                 return
         if accepting := self._clients.accepting(order.app, order.flow):
-            self._readers.attach(order, accepting[-1])
+            if _may_have_been_handed_over(order):
+                self._end.cancel(order, Reason.HANDOVER_MISSED)
+            else:
+                self._readers.attach(order, accepting[-1])
+
+
+def _may_have_been_handed_over(order: Order) -> bool:
+    """Old disks may have lost its stored pairs, and only a client that resumes it could tell."""
+    return order.stored and order.record.doubted and not (order.vouched or order.record.ended)
