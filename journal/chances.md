@@ -151,7 +151,11 @@ last round waits for all of its lateness. One flow failed 9 of 26 orders with no
 
 On real processes, on a loaded machine, an order of ten rounds failed 4 times in 119 where 0.5 were
 expected; two of 2 and 3 rounds failed none in 267. The doubt about a hold now follows the spread of the
-link's delays. I did not repeat the run.
+link's delays, and a second run failed none of 405, with 2.4 expected.
+
+The seed search then found the same in a queue (seed 12103233): 21 single pairs on 2 qubits, each qubit away
+for 20 ms where 14 were forecast, and 6 failures with 0.1 expected. An error in a hold repeats in every round,
+so a queue's spread now grows with the number of holds that it waits for, and not with its root.
 
 ## What else the empty link showed
 

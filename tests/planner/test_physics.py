@@ -79,6 +79,14 @@ def test_a_single_pair_has_every_attempt_that_returning_qubits_make():
     assert quote.chance == pytest.approx(1 - math.exp(-attempts_ms / 100), abs=0.05)
 
 
+def test_a_queue_that_waits_for_its_qubits_allows_for_holds_that_all_run_late():
+    policy, at = planner(hardware(2, 2, 300, 500)), view(handover_ms=4.4, slow_ms=7)
+    terms = Terms("keep", 1, 0.9, 165, hold_ms=5)
+    admitted = sum(policy.admit(job(terms), at).reason is None for _ in range(30))
+    # Each qubit comes round in 14 ms as forecast, or in 17 ms if the delays are a third longer.
+    assert 14 <= admitted <= 2 * 160 // 17
+
+
 def on_an_idle_link(link, terms, *, cutoffs):
     """The mean quote, and the share fulfilled."""
     requests = [Request(i * SECOND, "a/app", terms) for i in range(500)]

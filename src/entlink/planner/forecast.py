@@ -86,6 +86,8 @@ class _Step(NamedTuple):
     latest_due: float
     may_fail: bool
     depth: int
+    waits: float
+    """How many holds, end to end, the link has waited for."""
     next: dict[Entry, "_Step"]
 
 
@@ -117,7 +119,9 @@ class Forecast:
         self._spread = spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
         holds = grouped([(max(at - view.now, self._hop), count) for at, count in view.held])
-        self._origin = _Step(None, Outlook(start, 0), start, holds, view.halves, 0.0, False, 0, {})
+        self._origin = _Step(
+            None, Outlook(start, 0), start, holds, view.halves, 0.0, False, 0, 0.0, {}
+        )
         self._works: dict[tuple[Shape, Holds], Duration] = {}
 
     def walk(self, queue: Sequence[Entry]) -> list[Outlook]:
@@ -155,13 +159,17 @@ class Forecast:
         if last.entry and last.may_fail:
             finish = self._relieved(finish, work, entry, last.entry, clock)
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
+        waits = last.waits
+        if last.holds and last.entry and last.entry.stored:
+            lost_ns = work.mean - self._cold(shape, 0).mean
+            waits += min(max(lost_ns, 0) / (self.occupied_ns(last.entry) + 1), 1)
+        if doubt_ns := waits * self._spread:  # if one hold is longer than expected, so are they all
+            committed = committed.then(Duration(0, doubt_ns**2, 2 * doubt_ns**3))
         outlook = Outlook(committed, due, last.entry is not None)
         may_fail = due >= last.latest_due and _may_exceed(finish, due)
         holds = self._holds_after(entry, work.mean, last.holds)
-        latest_due = max(last.latest_due, due)
-        return _Step(
-            entry, outlook, finish, holds, halves, latest_due, may_fail, last.depth + 1, {}
-        )
+        latest_due, depth = max(last.latest_due, due), last.depth + 1
+        return _Step(entry, outlook, finish, holds, halves, latest_due, may_fail, depth, waits, {})
 
     def work(self, entry: Entry) -> Duration:
         """The link time that it needs, starting from an empty memory."""
