@@ -20,8 +20,8 @@ from functools import partial
 import uvloop
 
 from entlink.model.time import MS, SECOND, US
+from entlink.runtime.io.loop import Loop
 from entlink.runtime.linux import now_ns
-from entlink.runtime.loop import Loop
 
 PROCESSES = 16
 ECHOES_PER_S = 200

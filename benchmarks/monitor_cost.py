@@ -15,7 +15,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from urllib.request import urlopen
 
-from entlink.runtime.layout import Layout
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import cpu_s, pss_bytes
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor

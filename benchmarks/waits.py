@@ -26,8 +26,8 @@ from entlink import AsyncClient, Client, Refused, Terms
 from entlink.client.errors import EntlinkError
 from entlink.node.history.book import Book
 from entlink.node.history.log import Log
-from entlink.runtime.layout import Layout
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network
 from entlink.storage.ledger import open_ledger
 from entlink.wire import records

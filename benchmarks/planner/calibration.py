@@ -14,7 +14,7 @@ from benchmarks.planner.replay import Trial, play_all
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
-from entlink.planner.physics import Source
+from entlink.planner.chances.physics import Source
 
 BANDS = (0.0, 0.7, 0.9, 0.95, 0.97, 0.99, 0.997)
 

@@ -20,8 +20,8 @@ from benchmarks.planner.replay import WORKERS
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
+from entlink.planner.chances.physics import Source
 from entlink.planner.interface import Job, View
-from entlink.planner.physics import Source
 from entlink.planner.planner import Planner
 
 KINDS = ("one by one", "together")

@@ -15,7 +15,7 @@ from random import Random
 
 from benchmarks.planner.calibration import hardware
 from benchmarks.planner.replay import WORKERS
-from entlink.planner.physics import Source
+from entlink.planner.chances.physics import Source
 
 EVENTS = 1_000_000
 MIN_LATE_SETS = 1500

@@ -22,7 +22,7 @@ from entlink.bench.report.summary import summary
 from entlink.bench.settings import Settings
 from entlink.bench.usage import Usage
 from entlink.cli import main
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config.network_file import load_network
 from entlink.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario
 from entlink.scenario.actions import ACTIONS
 

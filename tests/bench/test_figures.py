@@ -1,7 +1,7 @@
 import pytest
 
 from entlink.bench.footprint import Footprint
-from entlink.bench.pool import deal
+from entlink.bench.load.pool import deal
 from entlink.bench.report.recovery import recoveries
 from entlink.bench.report.results import Result
 from entlink.bench.report.shares import capacity, count_shares

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from types import SimpleNamespace
 
-from entlink.bench import generator
+from entlink.bench.load import generator
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
 

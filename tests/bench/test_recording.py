@@ -3,8 +3,8 @@ import pytest
 from entlink.audit import records
 from entlink.audit.records import VERSION, Asked, Header
 from entlink.bench.errors import BenchError
+from entlink.bench.load.succession import read_legacy
 from entlink.bench.recording import Recorder, join, next_part, pack, parts_in, read_part
-from entlink.bench.succession import read_legacy
 from entlink.client.stream import Cursor
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost

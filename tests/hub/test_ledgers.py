@@ -12,7 +12,7 @@ from entlink.hub import ledgers
 from entlink.hub.shares import worker_of
 from entlink.model.time import SECOND
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.hub.disk import ledger_folders
+from entlink.runtime.parts.hub.disk import ledger_folders
 from entlink.storage import directory
 from entlink.storage.disk import NewerFormat
 from entlink.storage.interface import Filed

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS
 from entlink.planner import policies
-from entlink.planner.admission import MAX_QUEUE
+from entlink.planner.admitting.admission import MAX_QUEUE
 from tests.support.planning import (
     GOOD,
     KEY,

@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from entlink.planner.duration import FOREVER, Duration, mixture, stages
+from entlink.planner.chances.duration import FOREVER, Duration, mixture, stages
 
 
 def poisson_below(count, mean):

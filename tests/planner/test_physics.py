@@ -9,7 +9,7 @@ from benchmarks.planner.empty_link import KINDS, compare, simulate
 from benchmarks.planner.link_model import Delays, LinkModel, Request
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
-from entlink.planner.physics import Source
+from entlink.planner.chances.physics import Source
 from tests.support.planning import hardware, job, kept, planner, view
 
 RUNS = 4000

@@ -9,7 +9,7 @@ from benchmarks.planner.fairness import motley
 from benchmarks.planner.link_model import Request
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, SECOND
-from entlink.planner.trickle import MAX_SILENCE_NS
+from entlink.planner.scheduling.trickle import MAX_SILENCE_NS
 from tests.support.planning import (
     KEY,
     NOW,

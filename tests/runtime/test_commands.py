@@ -11,10 +11,10 @@ from pathlib import Path
 import pytest
 
 from entlink.cli import COMMANDS, main
-from entlink.runtime import locks
-from entlink.runtime.layout import Layout
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.linux import pidfd_open
-from entlink.runtime.network import UNREADY_STATES
+from entlink.runtime.parts import locks
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.traffic import assert_serves, link_state
 

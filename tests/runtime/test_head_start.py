@@ -7,12 +7,12 @@ from statistics import mean
 import pytest
 
 from entlink.model.time import MS, US
-from entlink.runtime import station_host
-from entlink.runtime.control import PartOptions
-from entlink.runtime.head_start import MAX_NS, HeadStart
-from entlink.runtime.loop import Loop
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.parts import station_host
+from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.head_start import MAX_NS, HeadStart
+from entlink.runtime.parts.station_host import StationHost
 from entlink.runtime.setup import create_network
-from entlink.runtime.station_host import StationHost
 from entlink.simulator.midpoint import Midpoint
 from tests.support.cluster import CHAIN
 

@@ -7,8 +7,9 @@ import pytest
 
 from entlink import Client, Refused
 from entlink.cli import main
-from entlink.runtime import changes, linux
-from entlink.runtime.network_file import save_network
+from entlink.runtime import linux
+from entlink.runtime.config import changes
+from entlink.runtime.config.network_file import save_network
 from tests.support.cluster import FAST, eventually
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
 

@@ -3,9 +3,9 @@ import random
 import pytest
 
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.runtime import impairment as module
 from entlink.runtime.faults import Fault, Timeline
-from entlink.runtime.impairment import Impairment
+from entlink.runtime.io import impairment as module
+from entlink.runtime.io.impairment import Impairment
 from entlink.wire.datagram import Route
 
 START = 50 * SECOND

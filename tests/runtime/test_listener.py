@@ -8,14 +8,14 @@ from collections import defaultdict
 import pytest
 
 from entlink.model.time import MS, SECOND
-from entlink.runtime import listener as limits
-from entlink.runtime.addresses import LOOPBACK, free_ports
-from entlink.runtime.certificates import self_signed
-from entlink.runtime.keyring import Identity
+from entlink.runtime.config.addresses import LOOPBACK, free_ports
+from entlink.runtime.config.certificates import self_signed
+from entlink.runtime.config.keyring import Identity
+from entlink.runtime.io import listener as limits
+from entlink.runtime.io.listener import Listener
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.tls import server_context
 from entlink.runtime.linux import now_ns
-from entlink.runtime.listener import Listener
-from entlink.runtime.loop import Loop
-from entlink.runtime.tls import server_context
 
 pytestmark = pytest.mark.usefixtures("closed_sockets")
 

@@ -4,8 +4,8 @@ import pytest
 
 from entlink import Client, Credential, Denied, Reason, Refused
 from entlink.cli import main
-from entlink.runtime.network import UNREADY_STATES
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config.network import UNREADY_STATES
+from entlink.runtime.config.network_file import load_network
 from tests.support.cluster import eventually
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
 

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from entlink.runtime import linux
-from entlink.runtime.seating import REVIEW_EVERY_NS, Seating
+from entlink.runtime.supervision.seating import REVIEW_EVERY_NS, Seating
 
 CPUS = [2, 0, 3, 1]
 

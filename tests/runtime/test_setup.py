@@ -7,12 +7,12 @@ import stat
 import pytest
 
 from entlink.client.credential import Credential
-from entlink.runtime import addresses, changes
+from entlink.runtime.config import addresses, changes
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.keyring import load_keyring, node_config, station_configs
+from entlink.runtime.config.network_file import load_neighbourhood, load_network
+from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.export import export_host
-from entlink.runtime.keyring import load_keyring, node_config, station_configs
-from entlink.runtime.network_file import load_neighbourhood, load_network
-from entlink.runtime.rotation import Phase, rotate
 from entlink.runtime.setup import create_network, plan_network
 from tests.support.cluster import CHAIN, FAST
 

@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 
 from entlink import Client, Refused, Terms
+from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import NetworkError, NotReady
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
-from entlink.runtime.network_file import load_network, save_network
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import CHAIN, eventually
@@ -189,7 +189,7 @@ def test_a_node_does_not_listen_beyond_loopback_without_tls(tmp_path):
 
 
 def test_a_node_loads_neither_the_simulator_nor_numpy():
-    code = "import sys, entlink.cli.node, entlink.runtime.node_host; print(*sys.modules)"
+    code = "import sys, entlink.cli.node, entlink.runtime.parts.node_host; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "entlink.node.node" in modules
     assert not {"numpy", "asyncio", "entlink.simulator"} & set(modules)

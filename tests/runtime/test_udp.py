@@ -7,11 +7,11 @@ import time
 import pytest
 
 from entlink.model.time import MS, SECOND, US
-from entlink.runtime import udp
-from entlink.runtime.addresses import LOOPBACK, free_ports
+from entlink.runtime.config.addresses import LOOPBACK, free_ports
+from entlink.runtime.io import udp
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
-from entlink.runtime.loop import Loop
-from entlink.runtime.udp import StampedUdpPort, UdpPort
 
 pytestmark = pytest.mark.usefixtures("closed_sockets")
 

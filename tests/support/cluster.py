@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from entlink.model.physics import Calibration
-from entlink.runtime.layout import Layout
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.supervisor import Supervisor
 
 FAST = Calibration(

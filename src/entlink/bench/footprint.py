@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from entlink.runtime import linux
-from entlink.runtime.network import is_station
+from entlink.runtime.config.network import is_station
 from entlink.runtime.supervisor import Supervisor
 
 SAMPLE_EVERY_S = 60

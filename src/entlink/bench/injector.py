@@ -6,9 +6,9 @@ from collections.abc import Callable, Iterable
 from entlink.audit import records
 from entlink.bench.outages import Step
 from entlink.model.time import SECOND
-from entlink.runtime.disks import Snapshot
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
+from entlink.runtime.supervision.disks import Snapshot
 from entlink.runtime.supervisor import Supervisor
 
 

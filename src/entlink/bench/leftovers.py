@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct
 
 from entlink.monitor.probe import Probe, ask_each
-from entlink.runtime.layout import Layout
+from entlink.runtime.config.layout import Layout
 from entlink.wire.client_messages import LinkReport, Report
 
 TIMEOUT_S = 10

@@ -11,7 +11,7 @@ import msgspec
 
 from entlink.audit.records import VERSION, Header, HistoryRecord, TruthRecord
 from entlink.bench.errors import BenchError
-from entlink.runtime.files import PRIVATE
+from entlink.runtime.config.files import PRIVATE
 
 CHUNK_BYTES = 1 << 22
 HEADER_START = b'{"type":"header"'

@@ -6,8 +6,8 @@ from pathlib import Path
 from msgspec import Struct
 
 from entlink.bench.outages import STATION_OUTAGES
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.faults import EVERYTHING
-from entlink.runtime.layout import Layout
 from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
 from entlink.scenario import Scenario
 

@@ -13,18 +13,18 @@ from entlink.bench.errors import BenchError
 from entlink.bench.footprint import SAMPLE_EVERY_S, measure_footprint
 from entlink.bench.injector import Injector
 from entlink.bench.leftovers import inspect_nodes
+from entlink.bench.load.pool import Pool, deal
 from entlink.bench.outages import process_steps
-from entlink.bench.pool import Pool, deal
 from entlink.bench.recording import Recorder, next_part
 from entlink.bench.settings import Settings
 from entlink.bench.usage import SHORTEST_WINDOW_S, Sample, Usage
 from entlink.model.time import SECOND
 from entlink.runtime import linux
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
 from entlink.runtime.linux import now_ns
-from entlink.runtime.network import is_station
-from entlink.runtime.network_file import load_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.scenario import Scenario
 

@@ -3,8 +3,8 @@
 from msgspec import Struct
 
 from entlink.bench.footprint import Footprint
-from entlink.bench.generator import Progress
 from entlink.bench.leftovers import Leftovers
+from entlink.bench.load.generator import Progress
 
 SHORTEST_WINDOW_S = 1.0
 """CPU is measured up to the last order, but for no less than this."""

@@ -11,7 +11,7 @@ from entlink import Client, EntlinkError
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, credential_of
-from entlink.runtime.network import OPERATOR
+from entlink.runtime.config.network import OPERATOR
 
 POLL_S = 0.05
 

@@ -7,8 +7,8 @@ import argparse
 from pathlib import Path
 
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.export import export_host
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.network_file import load_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -14,10 +14,11 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.model.physics import Calibration
 from entlink.planner import policies
-from entlink.runtime import addresses, files, setup
-from entlink.runtime.layout import Layout
-from entlink.runtime.network import Network
-from entlink.runtime.network_file import load_network
+from entlink.runtime import setup
+from entlink.runtime.config import addresses, files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import load_network
 from entlink.scenario import ScenarioError, read_links
 
 DEFAULT_APP = "app"

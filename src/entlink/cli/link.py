@@ -10,7 +10,7 @@ from pathlib import Path
 from entlink.cli.init import read_calibrations
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
-from entlink.runtime import changes
+from entlink.runtime.config import changes
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

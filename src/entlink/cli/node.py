@@ -6,9 +6,9 @@ It logs to standard error. SIGTERM stops it, and SIGHUP reloads those files.
 import argparse
 
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.control import PartOptions
-from entlink.runtime.network import check_name
-from entlink.runtime.part import run_part
+from entlink.runtime.config.network import check_name
+from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.part import run_part
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from entlink.cli.errors import CommandError
-from entlink.runtime.layout import Layout
+from entlink.runtime.config.layout import Layout
 
 
 def add_directory(parser: argparse.ArgumentParser) -> None:
@@ -33,7 +33,7 @@ def credential_of(args: argparse.Namespace, node: str, app: str) -> Path:
     path = Layout(args.dir).credential(node, app)
     if not path.exists():
         # Imported here, as it would slow every `entlink order`.
-        from entlink.runtime.network_file import load_network
+        from entlink.runtime.config.network_file import load_network
 
         if app not in load_network(layout_of(args)).node(node).applications:
             raise CommandError(f"{node} has no application {app!r}: see `entlink app add --help`")

@@ -9,9 +9,9 @@ import os
 
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime import control, locks
-from entlink.runtime.keyring import load_keyring, node_config, station_configs
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config.keyring import load_keyring, node_config, station_configs
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts import control, locks
 
 MAX_NAMED = 8
 

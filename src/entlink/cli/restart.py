@@ -12,8 +12,8 @@ from entlink import Client, EntlinkError
 from entlink.cli.drain import add_node_options, drain, operator, wait_for
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.runtime import locks
-from entlink.runtime.network import UNREADY_STATES, check_name
+from entlink.runtime.config.network import UNREADY_STATES, check_name
+from entlink.runtime.parts import locks
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

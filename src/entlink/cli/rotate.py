@@ -12,7 +12,7 @@ import argparse
 
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
-from entlink.runtime.rotation import Phase, rotate
+from entlink.runtime.config.rotation import Phase, rotate
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -8,10 +8,10 @@ import argparse
 
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
-from entlink.runtime.control import PartOptions
-from entlink.runtime.network import is_station
-from entlink.runtime.network_file import load_network
-from entlink.runtime.part import run_part
+from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.part import run_part
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -17,10 +17,10 @@ from entlink.cli import init
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.model.names import link_name
-from entlink.runtime import locks
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NotReady
-from entlink.runtime.layout import Layout
-from entlink.runtime.network_file import load_network
+from entlink.runtime.parts import locks
 from entlink.runtime.supervisor import Supervisor
 
 PATIENCE_S = 15

@@ -9,7 +9,7 @@ from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS
 from entlink.monitor.overview import VERSION, LinkView, assess
 from entlink.monitor.probe import Reading
-from entlink.runtime.network import Network
+from entlink.runtime.config.network import Network
 from entlink.wire.client_messages import LinkReport, Report, Status
 
 

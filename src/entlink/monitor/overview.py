@@ -8,10 +8,10 @@ from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
 from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
-from entlink.runtime.network import OPERATOR, Network
-from entlink.runtime.network_file import load_network
 from entlink.wire.client_messages import LinkReport, LinkState, Report
 
 VERSION = 1

@@ -9,9 +9,9 @@ from msgspec import Struct
 
 from entlink.client.aio import AsyncClient
 from entlink.client.errors import EntlinkError
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
-from entlink.runtime.network import OPERATOR, Network
 from entlink.wire.client_messages import Report, Status
 
 DEFAULT_TIMEOUT_S = 2.0

@@ -14,7 +14,7 @@ from urllib.parse import unquote, urlsplit
 from entlink.monitor.detail import LinkDetail
 from entlink.monitor.routes import Response, Routes, error
 from entlink.monitor.watch import Watcher
-from entlink.runtime.addresses import family_of, is_loopback
+from entlink.runtime.config.addresses import family_of, is_loopback
 from entlink.runtime.errors import NetworkError
 
 MAX_CONNECTIONS = 64

@@ -10,9 +10,9 @@ from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_a
 from entlink.model.orders import Reason
 from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask_each
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
-from entlink.runtime.network_file import load_network
 from entlink.wire.client_messages import Status
 
 Outcome = Literal["fulfilled", "failed", "refused", "unconfirmed", "running", "unknown"]

@@ -14,9 +14,9 @@ from entlink.monitor.activity import Activity, Rates, Sample
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import Probe, Reading, watched_nodes
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
-from entlink.runtime.network_file import load_network
 from entlink.wire.client_messages import Report
 
 POLLS_PER_S = 100

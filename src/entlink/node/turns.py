@@ -11,7 +11,7 @@ from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.samples import Samples
 from entlink.node.strain import CpuUse
-from entlink.planner.physics import Source
+from entlink.planner.chances.physics import Source
 
 _PATIENCE = 0.4
 _HANDOVER_NS = 5 * MS

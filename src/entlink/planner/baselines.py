@@ -11,10 +11,10 @@ from collections.abc import Iterator
 from entlink.model.orders import Quote, Reason
 from entlink.model.physics import Calibration
 from entlink.planner.backlog import Entry
-from entlink.planner.dispatch import Dispatcher
+from entlink.planner.chances.physics import Source
 from entlink.planner.interface import Decision, Job, Share, View
-from entlink.planner.pacing import batch_ns
-from entlink.planner.physics import Source
+from entlink.planner.scheduling.dispatch import Dispatcher
+from entlink.planner.scheduling.pacing import batch_ns
 
 MAX_QUEUE = 1024
 

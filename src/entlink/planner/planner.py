@@ -7,17 +7,22 @@ from msgspec.structs import replace
 from entlink.model.orders import Quote, Reason
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER
-from entlink.planner.admission import MAX_ALLOWANCE, TOLERABLE_SURPRISE, Admission, Verdict
+from entlink.planner.admitting.admission import (
+    MAX_ALLOWANCE,
+    TOLERABLE_SURPRISE,
+    Admission,
+    Verdict,
+)
+from entlink.planner.admitting.offers import Refusals
+from entlink.planner.admitting.placement import Placer, charge
 from entlink.planner.backlog import Entry
-from entlink.planner.dispatch import Dispatcher, earliest_completion
-from entlink.planner.duration import stages
-from entlink.planner.forecast import Forecast, Outlook, Storing
+from entlink.planner.chances.duration import stages
+from entlink.planner.chances.forecast import Forecast, Outlook, Storing
 from entlink.planner.interface import Decision, Job, View
-from entlink.planner.offers import Refusals
-from entlink.planner.pacing import batch_ns
-from entlink.planner.placement import Placer, charge
+from entlink.planner.scheduling.dispatch import Dispatcher, earliest_completion
+from entlink.planner.scheduling.pacing import batch_ns
+from entlink.planner.scheduling.trickle import mark_starved
 from entlink.planner.state import SHAPES_KEPT_NS, LinkState
-from entlink.planner.trickle import mark_starved
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which an order may be failed early."""

@@ -2,15 +2,15 @@
 
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
+from entlink.planner.admitting.fairness import Flows
 from entlink.planner.backlog import Entry
-from entlink.planner.duration import Duration
+from entlink.planner.chances.duration import Duration
+from entlink.planner.chances.forecast import Shape
+from entlink.planner.chances.handovers import Handovers
+from entlink.planner.chances.physics import Source
 from entlink.planner.fading import Fading
-from entlink.planner.fairness import Flows
-from entlink.planner.forecast import Shape
-from entlink.planner.handovers import Handovers
-from entlink.planner.pacing import Pacer
-from entlink.planner.physics import Source
-from entlink.planner.warmth import Warmth
+from entlink.planner.scheduling.pacing import Pacer
+from entlink.planner.scheduling.warmth import Warmth
 
 SHAPES_KEPT_NS = 30 * SECOND
 

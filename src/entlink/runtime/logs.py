@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from entlink.model.time import SECOND
-from entlink.runtime.files import make_private_directory
+from entlink.runtime.config.files import make_private_directory
 
 MAX_FILE_BYTES = 1 << 20
 """One older file is kept beside the current one."""

@@ -9,11 +9,10 @@ from types import MappingProxyType
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
-from entlink.runtime import addresses
-from entlink.runtime.addresses import Endpoint
-from entlink.runtime.errors import NetworkError
-from entlink.runtime.layout import Layout
-from entlink.runtime.network import (
+from entlink.runtime.config import addresses
+from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import (
     OPERATOR,
     STATION_PREFIX,
     ApplicationEntry,
@@ -22,8 +21,9 @@ from entlink.runtime.network import (
     NodeEntry,
     check_network,
 )
-from entlink.runtime.network_file import save_network
-from entlink.runtime.vault import issue_secrets, save_credentials, save_keyrings
+from entlink.runtime.config.network_file import save_network
+from entlink.runtime.config.vault import issue_secrets, save_credentials, save_keyrings
+from entlink.runtime.errors import NetworkError
 
 DEFAULT_POLICY = "entlink"
 DEFAULT_RETENTION_S = 3600

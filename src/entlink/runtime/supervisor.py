@@ -12,14 +12,17 @@ from typing import Concatenate, ParamSpec, Self, TypeVar, cast
 
 import msgspec
 
-from entlink.runtime import control, disks, files, linux, locks
-from entlink.runtime.control import PartOptions, Schedule, Status
-from entlink.runtime.disks import Snapshot
+from entlink.runtime import linux
+from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import is_station
 from entlink.runtime.errors import NetworkError, NotReady
 from entlink.runtime.faults import Fault
-from entlink.runtime.fleet import STOP_GRACE_S, Death, Fleet
-from entlink.runtime.layout import Layout
-from entlink.runtime.network import is_station
+from entlink.runtime.parts import control, locks
+from entlink.runtime.parts.control import PartOptions, Schedule, Status
+from entlink.runtime.supervision import disks
+from entlink.runtime.supervision.disks import Snapshot
+from entlink.runtime.supervision.fleet import STOP_GRACE_S, Death, Fleet
 
 POLL_S = 0.01
 CONFIRM_TIMEOUT_S = 30
@@ -58,7 +61,13 @@ class Supervisor:
         with theirs:
             fd = theirs.fileno()
             self._launcher = subprocess.Popen(
-                [sys.executable, "-Pm", "entlink.runtime.launcher", str(fd), str(os.getpid())],
+                [
+                    sys.executable,
+                    "-Pm",
+                    "entlink.runtime.supervision.launcher",
+                    str(fd),
+                    str(os.getpid()),
+                ],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 pass_fds=[fd],

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from entlink.model.names import link_name
 from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Mode
+from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.faults import EVERYTHING, Fault
-from entlink.runtime.network import OPERATOR
 from entlink.scenario import cells
 from entlink.scenario.actions import ACTIONS
 from entlink.scenario.rows import Link, Order, Scenario

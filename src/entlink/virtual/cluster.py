@@ -14,11 +14,11 @@ from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
 from entlink.hub.shares import MAX_WORKERS, workers_for
 from entlink.model.time import MS, SECOND
+from entlink.runtime.config.keyring import as_written, node_config, station_configs
+from entlink.runtime.config.network import OPERATOR, UNREADY_STATES
+from entlink.runtime.config.vault import issue_secrets
 from entlink.runtime.faults import Fault
-from entlink.runtime.keyring import as_written, node_config, station_configs
-from entlink.runtime.network import OPERATOR, UNREADY_STATES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S, plan_network
-from entlink.runtime.vault import issue_secrets
 from entlink.scenario import Link, Scenario
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.application import ApplicationProcess

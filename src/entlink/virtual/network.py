@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from entlink.model.config import Address
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime.faults import Fault, Timeline
-from entlink.runtime.impairment import Impairment
+from entlink.runtime.io.impairment import Impairment
 from entlink.virtual.loop import Loop
 from entlink.virtual.timing import Timing
 from entlink.wire.datagram import Datagram, Route

@@ -12,7 +12,7 @@ from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER
 from entlink.node.express import Express
 from entlink.node.node import Node, Output
-from entlink.runtime.vault import SECRET_BYTES
+from entlink.runtime.config.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError, Ledger
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut

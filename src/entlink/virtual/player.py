@@ -12,7 +12,7 @@ from msgspec import Struct, structs
 
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
-from entlink.bench.player import Player
+from entlink.bench.load.player import Player
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock
 from entlink.client.order import Order

@@ -9,7 +9,7 @@ import msgspec
 
 from entlink.audit.records import HISTORY, TRUTH
 from entlink.model.time import SECOND
-from entlink.runtime import files
+from entlink.runtime.config import files
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS
 from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario import Fault, Link, Order, Scenario

@@ -8,10 +8,10 @@ from tempfile import TemporaryDirectory
 
 from entlink.bench.errors import BenchError
 from entlink.bench.settings import Settings, create_network_for
-from entlink.runtime import addresses, files
-from entlink.runtime.export import export_host
-from entlink.runtime.layout import Layout
-from entlink.runtime.network_file import load_network
+from entlink.runtime.config import addresses, files
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.scenario import Scenario, write_scenario
 
 

@@ -16,7 +16,7 @@ from entlink.bench.recording import join, parts_in, read_part
 from entlink.bench.stage import Say
 from entlink.bench.usage import Usage
 from entlink.model.time import SECOND
-from entlink.runtime import files
+from entlink.runtime.config import files
 from entlink.scenario import Scenario
 
 

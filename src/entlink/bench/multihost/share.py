@@ -18,11 +18,11 @@ from entlink.bench.recording import Recorder, next_part, pack
 from entlink.bench.stage import POLL_S, Say, Stage, open_stage
 from entlink.bench.usage import Usage
 from entlink.model.time import SECOND
-from entlink.runtime import addresses, files
-from entlink.runtime.addresses import Endpoint
+from entlink.runtime.config import addresses, files
+from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.errors import NotReady
+from entlink.runtime.io.udp import bind
 from entlink.runtime.linux import now_ns
-from entlink.runtime.udp import bind
 from entlink.scenario import read_scenario
 from entlink.simulator.clock import Host
 

@@ -7,8 +7,8 @@ import numpy as np
 from msgspec import Struct
 
 from entlink.audit.report import Report
-from entlink.bench.generator import LATENESS_STEP_NS
 from entlink.bench.leftovers import Leftovers, add_leftovers
+from entlink.bench.load.generator import LATENESS_STEP_NS
 from entlink.bench.report.recovery import Recovery, recoveries
 from entlink.bench.report.results import Result
 from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares

@@ -1,0 +1,1 @@
+"""The scenario's applications, and the processes that run them."""

@@ -1,0 +1,1 @@
+"""How likely an order is to finish in time."""

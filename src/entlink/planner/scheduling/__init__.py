@@ -1,0 +1,1 @@
+"""What the link does next for the orders that it has admitted."""

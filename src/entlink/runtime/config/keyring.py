@@ -1,0 +1,95 @@
+"""One part's secrets, and the configuration that they make together with the network file."""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from entlink.model.config import Address, Application, LinkEnd, NodeConfig, StationConfig
+from entlink.model.names import ends_of, links_at
+from entlink.runtime.config import files
+from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.errors import NetworkError
+
+Locate = Callable[[Endpoint], Address]
+
+
+class Identity(Struct, frozen=True, forbid_unknown_fields=True):
+    """A TLS certificate and its key, as PEM."""
+
+    certificate: str
+    key: str
+
+
+class Keyring(files.Versioned):
+    """Each tuple has one value, or two during a rotation: the first is used, both are accepted."""
+
+    shared: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012 (msgspec copies defaults)
+    """By `peer_key` or `station_key`."""
+    token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
+    """By application."""
+    identities: tuple[Identity, ...] = ()
+
+
+def peer_key(link: str) -> str:
+    """Names the secret that a link's two nodes share."""
+    return link
+
+
+def station_key(link: str, node: str) -> str:
+    """Names the secret that one end shares with the link's station."""
+    return f"{link}/{node}"
+
+
+def load_keyring(layout: Layout, part: str) -> Keyring:
+    return files.read(layout.secrets(part), Keyring, private=True)
+
+
+def as_written(endpoint: Endpoint) -> Address:
+    return endpoint.host, endpoint.port
+
+
+def node_config(
+    network: Network, name: str, keyring: Keyring, locate: Locate = as_written
+) -> NodeConfig:
+    links = []
+    for link in links_at(name, network.links):
+        lead, follower = ends_of(link)
+        peer, entry = follower if name == lead else lead, network.links[link]
+        end = LinkEnd(
+            peer,
+            entry.calibration,
+            locate(network.nodes[peer]),
+            locate(network.stations[entry.station]),
+            _required(name, keyring.shared, peer_key(link)),
+            _required(name, keyring.shared, station_key(link, name)),
+        )
+        links.append(end)
+    applications = {
+        app: Application(_required(name, keyring.token_digests, app), entry.weight, entry.operator)
+        for app, entry in network.node(name).applications.items()
+    }
+    return NodeConfig(name, tuple(links), applications, network.policy, network.retention_s)
+
+
+def station_configs(
+    network: Network, name: str, keyring: Keyring, locate: Locate = as_written
+) -> list[StationConfig]:
+    configs = []
+    for link, entry in network.links.items():
+        if entry.station == name:
+            lead, follower = ends_of(link)
+            addresses = locate(network.nodes[lead]), locate(network.nodes[follower])
+            secrets = (
+                _required(name, keyring.shared, station_key(link, lead)),
+                _required(name, keyring.shared, station_key(link, follower)),
+            )
+            configs.append(StationConfig((lead, follower), entry.calibration, addresses, secrets))
+    return configs
+
+
+def _required(part: str, secrets: dict[str, tuple[bytes, ...]], key: str) -> tuple[bytes, ...]:
+    if not secrets.get(key):
+        raise NetworkError(f"the secrets of {part} have none for {key!r}: are they out of date?")
+    return secrets[key]

@@ -1,0 +1,135 @@
+"""A network: what runs where. It holds no secrets, and every machine has a copy."""
+
+import re
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from entlink.hub.shares import MAX_WORKERS
+from entlink.model.names import NAME_PATTERN, ends_of, link_name
+from entlink.model.physics import Calibration
+from entlink.planner import policies
+from entlink.runtime.config import files
+from entlink.runtime.config.addresses import Endpoint, family_of, is_host, is_loopback
+from entlink.runtime.errors import NetworkError
+
+OPERATOR = "operator"
+"""The application that every node has for its operator."""
+STATION_PREFIX = "station."
+"""No node's name has a dot."""
+UNREADY_STATES = ("down", "catching_up")
+"""A link in any other state considers orders."""
+
+
+class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    weight: Annotated[float, Meta(gt=0)] = 1.0
+    operator: bool = False
+
+
+class NodeEntry(Endpoint, omit_defaults=True):
+    tls: bool
+    applications: dict[str, ApplicationEntry]
+    workers: Annotated[int, Meta(ge=1, le=MAX_WORKERS)] | None = None
+    """Processes to share its links out to. By default, as its links and its machine call for."""
+
+
+class LinkEntry(Struct, forbid_unknown_fields=True):
+    station: str
+    calibration: Calibration
+
+
+class NetworkSettings(files.Versioned, kw_only=True):
+    """The small part, which every process reads whole."""
+
+    policy: str
+    retention_s: Annotated[float, Meta(gt=0)]
+    stations: dict[str, Endpoint]
+
+
+class Network(NetworkSettings, kw_only=True):
+    nodes: dict[str, NodeEntry]
+    links: dict[str, LinkEntry]
+
+    @property
+    def parts(self) -> dict[str, Endpoint]:
+        return {**self.stations, **self.nodes}
+
+    def placed_on(self, host: str | None) -> list[str]:
+        """The parts on one host, or with None all of them. Stations come first."""
+        parts = [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]
+        if not parts:
+            hosts = ", ".join(sorted({endpoint.host for endpoint in self.parts.values()}))
+            raise NetworkError(f"nothing is placed on {host!r}; the network's hosts are {hosts}")
+        return parts
+
+    def node(self, name: str) -> NodeEntry:
+        if name not in self.nodes:
+            raise NetworkError(f"the network has no node {name!r}")
+        return self.nodes[name]
+
+    def part_for(self, target: str) -> str:
+        """The process that runs a node, a station, or a link written `a:b` in either order."""
+        if target in self.nodes or target in self.stations:
+            return target
+        a, _, b = target.partition(":")
+        if link := self.links.get(link_name(a, b)):
+            return link.station
+        raise NetworkError(f"the network has no node, link or station {target!r}")
+
+
+def is_station(part: str) -> bool:
+    return part.startswith(STATION_PREFIX)
+
+
+def check_name(kind: str, name: str) -> None:
+    if not re.match(NAME_PATTERN, name):
+        raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")
+
+
+def check_network(network: Network) -> None:
+    if network.policy not in policies.NAMES:
+        choices = ", ".join(policies.NAMES)
+        raise NetworkError(f"the policy {network.policy!r} is not one of {choices}")
+    _check_hosts({endpoint.host for endpoint in network.parts.values()})
+    for name, node in network.nodes.items():
+        check_name("node", name)
+        for app in node.applications:
+            check_name("application", app)
+    for name in network.stations:
+        if not is_station(name):
+            raise NetworkError(f"station name {name!r} does not start with {STATION_PREFIX!r}")
+        check_name("station", name.removeprefix(STATION_PREFIX))
+    for name, link in network.links.items():
+        lead, follower = ends_of(name)
+        if lead >= follower:
+            raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
+        if lead not in network.nodes or follower not in network.nodes:
+            raise NetworkError(f"link {name!r} ends at an unknown node")
+        _check_calibration(name, link.calibration)
+        if link.station not in network.stations:
+            raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
+
+
+def _check_hosts(hosts: set[str]) -> None:
+    for host in hosts:
+        if not is_host(host):
+            raise NetworkError(f"{host!r} is not a host's name or address")
+    if len(set(map(is_loopback, hosts))) > 1:
+        raise NetworkError("other machines cannot reach parts that are placed on loopback")
+    if len(set(map(family_of, hosts))) > 1:
+        raise NetworkError("either every host is an IPv6 address, or none is")
+
+
+def _check_calibration(link: str, c: Calibration) -> None:
+    in_range = {
+        "qubits": c.qubits >= 1,
+        "emitters": 1 <= c.emitters <= c.qubits,
+        "km": c.km >= 0,
+        "attempt_hz": c.attempt_hz > 0,
+        "success_prob": 0 < c.success_prob <= 1,
+        "fidelity": 0.25 <= c.fidelity <= 1,
+        "decay_ms": c.decay_ms > 0,
+    }
+    for field, fine in in_range.items():
+        if not fine:
+            raise NetworkError(f"link {link!r} cannot have {field} {getattr(c, field)}")

@@ -1,0 +1,102 @@
+"""Reads and writes network.json."""
+
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
+
+import msgspec
+from msgspec import Raw, Struct
+
+from entlink.model.names import ends_of, links_at
+from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import (
+    LinkEntry,
+    Network,
+    NetworkSettings,
+    NodeEntry,
+    check_network,
+    is_station,
+)
+from entlink.runtime.errors import NetworkError
+
+T = TypeVar("T")
+N = TypeVar("N", bound=Network)
+
+
+class Neighbourhood(Network, kw_only=True):
+    """Only one part's links and their ends."""
+
+    nodes_on_host: int
+    """All those that share the part's machine, whether neighbours or not."""
+
+
+class _Unparsed(NetworkSettings, kw_only=True):
+    nodes: dict[str, Raw]
+    links: dict[str, Raw]
+
+
+class _Located(Struct):
+    host: str
+
+
+def load_network(layout: Layout) -> Network:
+    return _checked(layout, files.read(layout.network_file, Network))
+
+
+def load_neighbourhood(layout: Layout, part: str) -> Neighbourhood:
+    """The other links are skipped, not parsed, and so is all but the host of the other nodes."""
+    whole = files.read(layout.network_file, _Unparsed)
+    if part not in whole.nodes and part not in whole.stations:
+        raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
+    if is_station(part):
+        links = _parse(layout, whole.links, whole.links, LinkEntry)
+        links = {name: link for name, link in links.items() if link.station == part}
+    else:
+        links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
+    near = [part, *(end for name in links for end in ends_of(name))]
+    hosts = {
+        name: at.host for name, at in _parse(layout, whole.nodes, whole.nodes, _Located).items()
+    }
+    own_host = hosts.get(part) or whole.stations[part].host
+    network = Neighbourhood(
+        policy=whole.policy,
+        retention_s=whole.retention_s,
+        stations=whole.stations,
+        nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
+        links=links,
+        nodes_on_host=sum(host == own_host for host in hosts.values()),
+    )
+    return _checked(layout, network)
+
+
+def _parse(
+    layout: Layout, entries: Mapping[str, Raw], names: Iterable[str], kind: type[T]
+) -> dict[str, T]:
+    parsed = {}
+    for name in names:
+        try:
+            parsed[name] = msgspec.json.decode(entries[name], type=kind)
+        except msgspec.DecodeError as error:
+            raise NetworkError(f"{layout.network_file}: entry {name!r}: {error}") from error
+    return parsed
+
+
+def _checked(layout: Layout, network: N) -> N:
+    try:
+        check_network(network)
+    except NetworkError as error:
+        raise NetworkError(f"{layout.network_file}: {error}") from None
+    return network
+
+
+def save_network(layout: Layout, network: Network) -> None:
+    """One entry a line, so that the file is easy to search, edit and compare."""
+    encode = msgspec.json.encode
+    fields = []
+    for field, value in msgspec.structs.asdict(network).items():
+        if isinstance(value, dict):
+            entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
+            fields.append(b" %s: {%s\n }" % (encode(field), entries))
+        else:
+            fields.append(b" %s: %s" % (encode(field), encode(value)))
+    files.write(layout.network_file, b"{\n%s\n}\n" % b",\n".join(fields), files.PUBLIC)

@@ -1,0 +1,118 @@
+"""Replaces every secret of a running network, in three phases.
+
+Two parts must be able to talk when only one has reloaded, so each phase is compatible with the one
+before it:
+
+    phase    links use  nodes accept   credentials hold  nodes show
+    prepare  old        old and new    old token         old certificate
+    switch   new        new and old    new token         new certificate
+    retire   new        new            new token         new certificate
+
+A phase is a pure function of the secrets that `prepare` stored, so it is safe to run again.
+"""
+
+import os
+from enum import StrEnum
+from typing import TypeVar
+
+from entlink.client.credential import Credential
+from entlink.client.errors import CredentialError
+from entlink.runtime.config import files
+from entlink.runtime.config.changes import editing
+from entlink.runtime.config.keyring import Keyring
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.vault import (
+    Vault,
+    issue_secrets,
+    load_keyrings,
+    save_credentials,
+    save_keyrings,
+)
+from entlink.runtime.errors import NetworkError
+
+T = TypeVar("T")
+
+
+class Phase(StrEnum):
+    PREPARE = "prepare"
+    SWITCH = "switch"
+    RETIRE = "retire"
+
+
+class Rotation(files.Versioned):
+    fresh: Vault
+    phase: Phase
+    """The last that was begun."""
+
+
+def rotate(layout: Layout, phase: Phase) -> list[str]:
+    """Returns the parts whose secrets changed."""
+    with editing(layout) as network:
+        old = load_keyrings(layout, network)
+        fresh = _begin(layout, network, phase)
+        keyrings = {
+            part: _merged(keyring, fresh.keyrings.get(part, Keyring()), phase)
+            for part, keyring in old.items()
+        }
+        tokens = _current_tokens(layout, network)
+        if phase != Phase.PREPARE:
+            for node, issued in fresh.tokens.items():
+                remaining = issued.keys() & network.node(node).applications.keys()
+                tokens[node] |= {app: issued[app] for app in remaining}
+        changed = save_keyrings(layout, keyrings, old)
+        save_credentials(layout, network, Vault(keyrings, tokens))
+        if phase == Phase.RETIRE:
+            layout.rotation_file.unlink()
+        return changed
+
+
+def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
+    if layout.rotation_file.exists():
+        rotation = files.read(layout.rotation_file, Rotation, private=True)
+    elif phase == Phase.PREPARE:
+        rotation = Rotation(issue_secrets(network, os.urandom), phase)
+    else:
+        raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
+    phases = list(Phase)
+    if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
+        raise NetworkError(
+            f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
+        )
+    files.write_private(layout.rotation_file, Rotation(rotation.fresh, phase))
+    files.flush([layout.rotation_file, layout.directory])
+    return rotation.fresh
+
+
+def _merged(keyring: Keyring, fresh: Keyring, phase: Phase) -> Keyring:
+    def merge(current: tuple[T, ...], new: tuple[T, ...]) -> tuple[T, ...]:
+        if not new:
+            return current  # Added since the rotation began.
+        old = tuple(value for value in current if value not in new)
+        return {Phase.PREPARE: old + new, Phase.SWITCH: new + old, Phase.RETIRE: new}[phase]
+
+    def merge_all(
+        current: dict[str, tuple[T, ...]], new: dict[str, tuple[T, ...]]
+    ) -> dict[str, tuple[T, ...]]:
+        return {key: merge(values, new.get(key, ())) for key, values in current.items()}
+
+    return Keyring(
+        merge_all(keyring.shared, fresh.shared),
+        merge_all(keyring.token_digests, fresh.token_digests),
+        merge(keyring.identities, fresh.identities),
+    )
+
+
+def _current_tokens(layout: Layout, network: Network) -> dict[str, dict[str, str]]:
+    """Of the credential files that are still in the network's folder."""
+    try:
+        return {
+            name: {
+                app: Credential.load(path).token
+                for app in node.applications
+                if (path := layout.credential(name, app)).exists()
+            }
+            for name, node in network.nodes.items()
+        }
+    except CredentialError as error:
+        raise NetworkError(str(error)) from error

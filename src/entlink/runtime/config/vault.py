@@ -1,0 +1,81 @@
+"""All the secrets of a network, as the machine that sets it up sees them."""
+
+import base64
+import hashlib
+from collections import defaultdict
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from entlink.client.credential import Credential
+from entlink.model.names import ends_of
+from entlink.runtime.config import files
+from entlink.runtime.config.certificates import self_signed
+from entlink.runtime.config.keyring import Identity, Keyring, load_keyring, peer_key, station_key
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+
+SECRET_BYTES = 32
+
+
+class Vault(Struct):
+    keyrings: dict[str, Keyring]
+    """By part."""
+    tokens: dict[str, dict[str, str]]
+    """Newly issued tokens, by node and application. Only credential files keep them."""
+
+
+def issue_secrets(
+    network: Network, random_bytes: Callable[[int], bytes], old: dict[str, Keyring] | None = None
+) -> Vault:
+    """Exactly the secrets that `network` needs: those of `old`, and new ones for the rest.
+
+    This does no I/O, and without TLS it draws only on `random_bytes`.
+    """
+    had = defaultdict(Keyring, old or {})
+    vault = Vault({part: Keyring() for part in network.parts}, {node: {} for node in network.nodes})
+
+    def share(key: str, node: str, other: str) -> None:
+        secrets = had[node].shared.get(key) or (random_bytes(SECRET_BYTES),)
+        vault.keyrings[node].shared[key] = vault.keyrings[other].shared[key] = secrets
+
+    for link, entry in network.links.items():
+        share(peer_key(link), *ends_of(link))
+        for end in ends_of(link):
+            share(station_key(link, end), end, entry.station)
+
+    for name, node in network.nodes.items():
+        keyring = vault.keyrings[name]
+        for app in node.applications:
+            digests = had[name].token_digests.get(app)
+            if not digests:
+                token = base64.urlsafe_b64encode(random_bytes(SECRET_BYTES)).rstrip(b"=")
+                vault.tokens[name][app] = token.decode()
+                digests = (hashlib.sha256(token).digest(),)
+            keyring.token_digests[app] = digests
+        if node.tls:
+            keyring.identities = had[name].identities or (Identity(*self_signed(name, node.host)),)
+    return vault
+
+
+def load_keyrings(layout: Layout, network: Network) -> dict[str, Keyring]:
+    return {part: load_keyring(layout, part) for part in network.parts}
+
+
+def save_keyrings(
+    layout: Layout, keyrings: dict[str, Keyring], old: dict[str, Keyring]
+) -> list[str]:
+    """Write those that differ from `old`, and name them."""
+    changed = [part for part, keyring in keyrings.items() if keyring != old.get(part)]
+    for part in changed:
+        files.write_private(layout.secrets(part), keyrings[part])
+    return changed
+
+
+def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
+    for node, tokens in vault.tokens.items():
+        entry = network.nodes[node]
+        trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
+        for app, token in tokens.items():
+            credential = Credential(app, node, entry.host, entry.port, token, trusted or None)
+            files.write_private(layout.credential(node, app), credential)

@@ -1,0 +1,1 @@
+"""One process's event loop and sockets."""

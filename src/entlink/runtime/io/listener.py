@@ -1,0 +1,219 @@
+"""A node's client connections. Each gets a bounded share of a turn, and a bounded buffer."""
+
+import contextlib
+import itertools
+import logging
+import resource
+import socket
+import ssl
+from collections import deque
+from dataclasses import dataclass, field
+from functools import partial
+from select import EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT
+from typing import Protocol
+
+from entlink.model.config import Address
+from entlink.model.time import NEVER, SECOND
+from entlink.runtime.config.addresses import family_of
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.tls import TlsFilter
+from entlink.runtime.io.udp import bind
+from entlink.runtime.linux import now_ns
+
+MAX_CONNECTIONS = 4096
+RESERVED_FILES = 128
+"""Descriptors that clients must leave for the ledger, the log and reloads."""
+ACCEPTS_PER_TURN = 8
+READ_BYTES_PER_TURN = 8 * 1024
+MAX_UNSENT_BYTES = 16 << 20
+MAX_UNSENT_BYTES_IN_ALL = 128 << 20
+LINGER_NS = SECOND
+"""Closing at once would reset the connection, and the client might never read why."""
+
+log = logging.getLogger(__name__)
+
+
+class Service(Protocol):
+    def client_connected(self, connection: int, now: int) -> None: ...
+    def client_data(self, connection: int, data: bytes, now: int) -> None: ...
+    def client_closed(self, connection: int, now: int) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class _Connection:
+    number: int
+    stream: socket.socket
+    tls: TlsFilter | None
+    unsent: bytearray = field(default_factory=bytearray)
+    wanted: bool = True
+    """The service is ready for more of its input."""
+    closing: bool = False
+    """The service is done with it: nothing more is read."""
+
+
+class Listener:
+    def __init__(
+        self, loop: Loop, address: Address, service: Service, tls: ssl.SSLContext | None
+    ) -> None:
+        self._loop = loop
+        self._service = service
+        self.tls = tls
+        self._socket = socket.socket(family_of(address[0]), socket.SOCK_STREAM)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        _probe_silent_clients(self._socket)
+        bind(self._socket, address)
+        self._socket.listen(MAX_CONNECTIONS)
+        loop.watch(self._socket.fileno(), self._accept)
+
+        open_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._capacity = min(MAX_CONNECTIONS, open_files - RESERVED_FILES)
+        self._numbers = itertools.count(1)
+        self._connections: dict[int, _Connection] = {}
+        self._unsent_bytes = 0
+        self._lingering: deque[tuple[int, _Connection]] = deque()
+        self._gone: list[int] = []
+        self.wake_at = NEVER
+        """When to call `tidy`."""
+
+    def write(self, number: int, data: bytes) -> None:
+        connection = self._connections.get(number)
+        if connection and not connection.closing:
+            try:
+                self._send(connection, connection.tls.encrypt(data) if connection.tls else data)
+            except ssl.SSLError:
+                self._drop(connection)
+
+    def close(self, number: int) -> None:
+        """Close once the client has had a moment to read what was written."""
+        connection = self._connections.get(number)
+        if connection and not connection.closing:
+            connection.closing = True
+            self._lingering.append((now_ns() + LINGER_NS, connection))
+            self.wake_at = min(self.wake_at, self._lingering[0][0])
+            self._rewatch(connection)
+
+    def read(self, number: int, wanted: bool) -> None:
+        """Leave the client's input with the kernel for now, or take it again."""
+        if connection := self._connections.get(number):
+            connection.wanted = wanted
+            self._rewatch(connection)
+
+    def tidy(self, now: int) -> None:
+        """Tell the service of lost connections, which it may not hear of while it writes."""
+        while self._lingering and self._lingering[0][0] <= now:
+            self._drop(self._lingering.popleft()[1])
+        for number in self._gone:
+            self._service.client_closed(number, now)
+        self._gone.clear()
+        self.wake_at = self._lingering[0][0] if self._lingering else NEVER
+
+    def _accept(self, _events: int) -> None:
+        for _ in range(ACCEPTS_PER_TURN):
+            try:
+                stream, _ = self._socket.accept()
+            except OSError:
+                return
+            if len(self._connections) >= self._capacity:
+                log.warning("refused a connection: all %d are in use", self._capacity)
+                stream.close()
+                continue
+            stream.setblocking(False)
+            connection = _Connection(
+                next(self._numbers), stream, TlsFilter(self.tls) if self.tls else None
+            )
+            self._connections[connection.number] = connection
+            self._loop.watch(stream.fileno(), partial(self._serve, connection))
+            self._service.client_connected(connection.number, now_ns())
+
+    def _serve(self, connection: _Connection, events: int) -> None:
+        if events & EPOLLOUT:
+            self._flush(connection)
+        if connection.closing:
+            if events & (EPOLLHUP | EPOLLERR):
+                self._drop(connection)
+        elif events != EPOLLOUT:
+            self._read(connection)
+
+    def _read(self, connection: _Connection) -> None:
+        try:
+            data = connection.stream.recv(READ_BYTES_PER_TURN)
+            if not data:
+                self._drop(connection)
+            elif connection.tls:
+                data, answer = connection.tls.decrypt(data)
+                ended = connection.tls.ended
+                self._send(connection, answer)
+                if ended:
+                    self._drop(connection)
+        except BlockingIOError:
+            return
+        except OSError as error:
+            if isinstance(error, ssl.SSLError):
+                log.info("dropped a client whose TLS failed: %s", error)
+            self._drop(connection)
+            return
+        if data:
+            self._service.client_data(connection.number, data, now_ns())
+
+    def _send(self, connection: _Connection, data: bytes) -> None:
+        waiting = bool(connection.unsent)
+        sent = 0 if waiting or not data else self._try_send(connection, data)
+        if sent == len(data):
+            return
+        connection.unsent += memoryview(data)[sent:]
+        self._unsent_bytes += len(data) - sent
+        if not waiting:
+            self._rewatch(connection)
+        if (
+            len(connection.unsent) > MAX_UNSENT_BYTES
+            or self._unsent_bytes > MAX_UNSENT_BYTES_IN_ALL
+        ):
+            slowest = max(self._connections.values(), key=lambda c: len(c.unsent))
+            log.warning("dropped a client that left %d bytes unread", len(slowest.unsent))
+            self._drop(slowest)
+
+    def _flush(self, connection: _Connection) -> None:
+        sent = self._try_send(connection, connection.unsent)
+        del connection.unsent[:sent]
+        self._unsent_bytes -= sent
+        if not connection.unsent:
+            self._rewatch(connection)
+
+    def _try_send(self, connection: _Connection, data: bytes | bytearray) -> int:
+        try:
+            return connection.stream.send(data)
+        except BlockingIOError:
+            return 0
+        except OSError:
+            # The client is gone. Reading finds that out, after anything that it said last.
+            return len(data)
+
+    def _rewatch(self, connection: _Connection) -> None:
+        reading = EPOLLIN if connection.wanted and not connection.closing else 0
+        writing = EPOLLOUT if connection.unsent else 0
+        self._loop.change(connection.stream.fileno(), reading | writing)
+        if connection.closing and not writing:
+            with contextlib.suppress(OSError):
+                connection.stream.shutdown(socket.SHUT_WR)
+
+    def _drop(self, connection: _Connection) -> None:
+        if self._connections.pop(connection.number, None) is None:
+            return
+        self._loop.forget(connection.stream.fileno())
+        connection.stream.close()
+        self._unsent_bytes -= len(connection.unsent)
+        connection.unsent.clear()
+        connection.tls = None
+        if not connection.closing:
+            self._gone.append(connection.number)
+            self.wake_at = 0
+
+
+def _probe_silent_clients(listener: socket.socket) -> None:
+    """Notice within about 20 s that a client's machine is gone. Accepted sockets inherit this."""
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 5)

@@ -1,0 +1,44 @@
+"""How a part is started and steered.
+
+Requests are signals, which never block the sender, even when the part is paused. A supervised part
+answers on a socket.
+"""
+
+import signal
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec import Struct
+
+from entlink.runtime.config import files
+from entlink.runtime.faults import Fault
+
+STOP = frozenset({signal.SIGTERM, signal.SIGINT})
+RELOAD = signal.SIGHUP
+READ_SCHEDULE = signal.SIGUSR1
+REPORT = signal.SIGUSR2
+SIGNALS = STOP | {RELOAD, READ_SCHEDULE, REPORT}
+
+MAX_STATUS_BYTES = 128 * 1024
+
+
+@dataclass(frozen=True)
+class PartOptions:
+    seed: int | None = None
+    """For the simulator and for injected faults. Nothing in the protocol is seeded."""
+    record_truth: bool = False
+    log_to_file: bool = False
+    schedule_file: Path | None = None
+
+
+class Schedule(files.Versioned):
+    faults: list[Fault]
+    start_ns: int
+
+
+class Status(Struct):
+    """The answer to `REPORT`, and the last word of a part that cannot go on."""
+
+    unready_links: list[str]
+    error: str | None = None
+    """Why it stops, or why its last reload changed nothing."""

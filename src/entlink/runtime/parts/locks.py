@@ -1,0 +1,49 @@
+"""Which processes of a network are running on this machine.
+
+Each holds a lock on a file. The kernel says who holds it, so no stale process ID is ever signalled.
+"""
+
+import fcntl
+import os
+import struct
+
+from entlink.runtime.config.files import PRIVATE, make_private_directory
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.errors import NetworkError
+
+_FLOCK = struct.Struct("hhqqi4x")
+
+
+def supervisor_name(host: str | None) -> str:
+    return f"supervisor.{host or 'all'}"
+
+
+def claim(layout: Layout, name: str) -> None:
+    """Be the only process of this name, for as long as it lives."""
+    make_private_directory(layout.run)
+    fd = os.open(layout.run / f"{name}.lock", os.O_RDWR | os.O_CREAT, PRIVATE)
+    try:
+        fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (BlockingIOError, PermissionError):
+        os.close(fd)
+        raise NetworkError(
+            f"{name} is already running, as process {holder(layout, name)}"
+        ) from None
+
+
+def holder(layout: Layout, name: str) -> int | None:
+    """The process ID. The holder itself must not ask: closing the file would end its claim."""
+    try:
+        with open(layout.run / f"{name}.lock", "rb") as file:
+            asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            kind, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, asked))
+    except FileNotFoundError:
+        return None
+    # The kernel gives 0 for a holder in another PID namespace.
+    return int(pid) if kind != fcntl.F_UNLCK and pid > 0 else None
+
+
+def running(layout: Layout) -> dict[str, int]:
+    """Process IDs by name, supervisors included."""
+    holders = {path.stem: holder(layout, path.stem) for path in sorted(layout.run.glob("*.lock"))}
+    return {name: pid for name, pid in holders.items() if pid}

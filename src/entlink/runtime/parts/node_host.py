@@ -1,0 +1,76 @@
+"""A node process: the protocol core with real sockets, a real disk and a real clock."""
+
+import os
+from pathlib import Path
+
+from entlink.model.names import link_name
+from entlink.node.express import Express
+from entlink.node.node import Node
+from entlink.runtime.config.network import UNREADY_STATES
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.faults import Timeline
+from entlink.runtime.io.listener import Listener
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.udp import UdpPort
+from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.cpu_meter import CpuMeter
+from entlink.runtime.parts.node_settings import NodeSettings
+from entlink.storage.interface import DiskError
+from entlink.storage.ledger import open_ledger
+from entlink.wire.datagram import Datagram
+
+
+class NodeHost:
+    def __init__(self, loop: Loop, settings: NodeSettings, folder: Path) -> None:
+        self._settings = settings
+        config, express = settings.config, Express(self._send, self._write)
+        try:
+            self._ledger = open_ledger(folder, config.retention_s)
+            self._node = Node(
+                config, self._ledger, os.urandom, now_ns(), CpuMeter(settings.cpus).read, express
+            )
+        except DiskError as error:
+            raise NetworkError(str(error)) from error
+        self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
+        self._listener = Listener(loop, settings.address, self._node, settings.tls)
+
+    def turn(self) -> int:
+        node, udp, listener = self._node, self.udp, self._listener
+        while True:
+            now = now_ns()
+            if listener.wake_at <= now:
+                listener.tidy(now)
+            out = node.advance(now)
+            if out.datagrams or udp.wake_at <= now:
+                udp.send(out.datagrams, now)
+            for connection, data in out.writes:
+                listener.write(connection, data)
+            for connection in out.closes:
+                listener.close(connection)
+            if not out.sync:
+                return min(out.wake_at, udp.wake_at, listener.wake_at)
+            node.sync()
+
+    def reload(self) -> None:
+        settings = self._settings.read_again()
+        self._node.reconfigure(settings.config, now_ns())
+        self._listener.tls = settings.tls
+
+    def follow(self, timeline: Timeline) -> None:
+        """Darkness is the station's to apply."""
+
+    def unready_links(self) -> list[str]:
+        self.turn()  # States are as of the last one.
+        name, states = self._settings.config.name, self._node.link_states().items()
+        return [link_name(name, peer) for peer, state in states if state in UNREADY_STATES]
+
+    def stop(self) -> None:
+        self._node.stop(now_ns())
+        self.turn()
+        self._ledger.close()
+
+    def _send(self, datagrams: list[Datagram], now: int) -> None:
+        self.udp.send(datagrams, now)
+
+    def _write(self, connection: int, data: bytes) -> None:
+        self._listener.write(connection, data)

@@ -1,0 +1,173 @@
+"""The life of a node's or a station's process: start, signals, main loop, stop."""
+
+import contextlib
+import gc
+import logging
+import os
+import random
+import socket
+from collections.abc import Callable
+from typing import Protocol
+
+import msgspec
+
+from entlink.model.time import NEVER, SECOND
+from entlink.runtime import linux
+from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import is_station
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.faults import Timeline
+from entlink.runtime.io.impairment import Impairment
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.udp import UdpPort
+from entlink.runtime.logs import start_logging
+from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.parts.control import PartOptions, Schedule, Status
+
+GC_THRESHOLD = 5_000
+"""Net allocations between young collections: rare, yet each far below a millisecond."""
+GC_EVERY_NS = 60 * SECOND
+MAX_REPORTED_LINKS = 100
+
+log = logging.getLogger(__name__)
+
+
+class Host(Protocol):
+    """Connects a protocol core to a `Loop`."""
+
+    udp: UdpPort
+
+    def turn(self) -> int:
+        """Act on the inputs so far, and say when to be called again at the latest."""
+
+    def reload(self) -> None:
+        """Read the files again. On `NetworkError` the old configuration stays."""
+
+    def follow(self, timeline: Timeline) -> None:
+        """Take on the injected faults that are the host's own to apply."""
+
+    def unready_links(self) -> list[str]: ...
+
+    def stop(self) -> None: ...
+
+
+def run_part(
+    layout: Layout, name: str, options: PartOptions, supervisor: socket.socket | None = None
+) -> None:
+    """Serve until told to stop. This takes over the process: its signals, log and limits."""
+    os.umask(0o077)
+    linux.raise_open_file_limit()
+    part = _Part(layout, name, options, supervisor)
+    part.run(name, part.make_host)
+
+
+class _Part:
+    def __init__(
+        self, layout: Layout, name: str, options: PartOptions, supervisor: socket.socket | None
+    ) -> None:
+        self._layout = layout
+        self._name = name
+        self._options = options
+        self._supervisor = supervisor
+        self._signals: set[int] = set()
+        self._reload_error: str | None = None
+        self._timeline = Timeline((), 0)
+
+    def run(self, process: str, make_host: Callable[[Loop], Host]) -> None:
+        try:
+            self._serve(process, make_host)
+        except Exception as error:
+            expected = isinstance(error, NetworkError | OSError)
+            log.critical("cannot go on: %s", error, exc_info=not expected)
+            self._report(Status([], str(error) if expected else repr(error)))
+            raise
+
+    def make_host(self, loop: Loop) -> Host:
+        layout, name = self._layout, self._name
+        locks.claim(layout, name)
+        # Imported here, because a node must not pay for the simulator.
+        if is_station(name):
+            from entlink.runtime.parts.station_host import StationHost
+
+            return StationHost(loop, layout, name, self._options)
+        from entlink.runtime.parts.hub.disk import ledger_folders
+        from entlink.runtime.parts.hub.front_host import FrontHost
+        from entlink.runtime.parts.node_host import NodeHost
+        from entlink.runtime.parts.node_settings import read_node_settings
+
+        settings = read_node_settings(layout, name)
+        folders = ledger_folders(layout.node_disk(name), settings.config, settings.workers)
+        if settings.workers == 1:
+            return NodeHost(loop, settings, *folders)
+        return FrontHost(loop, settings, folders, _Part(layout, name, self._options, None).run)
+
+    def _serve(self, process: str, make_host: Callable[[Loop], Host]) -> None:
+        loop = Loop()
+        loop.watch_signals(control.SIGNALS, self._signals.update)
+        log_file = self._layout.log(process) if self._options.log_to_file else None
+        start_logging(process, log_file, self._skew_ns)
+        host = make_host(loop)
+        self._read_schedule(host)
+        gc.freeze()
+        gc.set_threshold(GC_THRESHOLD)
+        log.info("started", extra={"pid": os.getpid()})
+
+        phase_ns = random.Random().randrange(GC_EVERY_NS)
+        collect_at = NEVER if is_station(self._name) else linux.now_ns() + phase_ns
+        signals, wait, turn = self._signals, loop.wait, host.turn
+        while not signals & control.STOP:
+            self._obey(host)
+            while not signals:
+                wake_at = turn()
+                if linux.now_ns() >= collect_at:
+                    heap.give_back()
+                    collect_at = linux.now_ns() + GC_EVERY_NS
+                wait(wake_at)
+        host.stop()
+        log.info("stopped")
+
+    def _report(self, status: Status) -> None:
+        if self._supervisor:
+            with contextlib.suppress(OSError):
+                self._supervisor.send(msgspec.msgpack.encode(status), socket.MSG_DONTWAIT)
+
+    def _obey(self, host: Host) -> None:
+        """The report comes last, so that it confirms the requests sent before it."""
+        signals = self._signals.copy()
+        self._signals.clear()
+        if control.RELOAD in signals:
+            self._reload(host)
+        if control.READ_SCHEDULE in signals:
+            self._read_schedule(host)
+        if control.REPORT in signals:
+            self._report(Status(host.unready_links()[:MAX_REPORTED_LINKS], self._reload_error))
+            self._reload_error = None
+
+    def _reload(self, host: Host) -> None:
+        try:
+            host.reload()
+        except NetworkError as error:
+            self._reload_error = str(error)
+            log.error("kept the old configuration: %s", error)
+        else:
+            self._reload_error = None
+            log.info("reloaded")
+
+    def _read_schedule(self, host: Host) -> None:
+        path = self._options.schedule_file
+        if path is None or not path.exists():
+            return
+        schedule = files.read(path, Schedule)
+        seed = self._options.seed
+        host.udp.impairment = Impairment(
+            schedule.faults,
+            schedule.start_ns,
+            node=None if is_station(self._name) else self._name,
+            rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
+        )
+        self._timeline = Timeline(schedule.faults, schedule.start_ns)
+        host.follow(Timeline([f for f in schedule.faults if f.action == "dark"], schedule.start_ns))
+
+    def _skew_ns(self) -> int:
+        return self._timeline.skew_ns(self._name, linux.now_ns())

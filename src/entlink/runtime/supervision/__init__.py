@@ -1,0 +1,1 @@
+"""A machine's processes, behind the `Supervisor`."""

@@ -1,0 +1,275 @@
+"""The processes of one machine, forked from a parent that has already loaded all their code."""
+
+import logging
+import os
+import random
+import resource
+import select
+import signal
+import socket
+import time
+from collections import defaultdict, deque
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from entlink.model.time import MS, SECOND
+from entlink.runtime import linux
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.parts import control
+from entlink.runtime.parts.control import PartOptions, Status
+from entlink.runtime.parts.forking import fork
+from entlink.runtime.parts.part import run_part
+from entlink.runtime.supervision.seating import Seating
+
+STOP_GRACE_S = 5
+"""How long a part may take to stop before it is killed."""
+STOP_POLL_S = 0.0002
+STABLE_NS = 5 * SECOND
+"""A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
+BACKOFF_NS = (20 * MS, 5 * SECOND)
+FORKS_WORKERS_WITHIN_NS = 400 * MS
+"""A hub's workers that come later than this get no seats, and run wherever the kernel likes."""
+MAX_DEATHS = 1000
+LAUNCHER = ".launcher"
+"""Stands for the parent itself, among the names of parts."""
+
+log = logging.getLogger(__name__)
+
+
+class Death(NamedTuple):
+    """A part ended without being asked to by its supervisor."""
+
+    part: str
+    status: int
+    """Its exit code, or minus the signal that killed it."""
+    error: str | None = None
+
+    def __str__(self) -> str:
+        if self.status < 0:
+            return f"{self.part} was killed by signal {-self.status}"
+        return f"{self.part} failed: {self.error}" if self.error else f"{self.part} stopped"
+
+
+@dataclass
+class _Child:
+    pid: int
+    reports: socket.socket
+    started: int
+    paused: bool = False
+    status: Status | None = None
+    asked: bool = False
+    seated: bool = False
+
+
+class Fleet:
+    """A `target` is a node, a station, or a link, which stands for its station.
+
+    Each part leads a process group, which holds its workers if it has any.
+    """
+
+    def __init__(self, loop: Loop, layout: Layout, host: str | None, options: PartOptions) -> None:
+        self._loop = loop
+        self._layout = layout
+        self._host = host
+        self._options = options
+        self._network = load_network(layout)
+        self._parts = self._network.placed_on(host)
+        self._children: dict[str, _Child] = {}
+        self._restart_at: dict[str, int] = {}
+        self._backoff_ns: dict[str, int] = {}
+        self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
+        self._failing: dict[str, Death] = {}
+        self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
+        cpus = list(linux.allowed_cpus())
+        random.shuffle(cpus)  # so that two networks on one machine do not take the same first
+        self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
+
+    def start_all(self) -> None:
+        for part in self._parts:
+            self.start(part)
+
+    def start(self, target: str) -> None:
+        part = self.part_for(target)
+        self._restart_at.pop(part, None)
+        if part in self._children:
+            return
+        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        with theirs:
+            pid = fork(part, partial(self._become, part, theirs))
+        os.setpgid(pid, pid)  # So does the child, as either may run first.
+        ours.setblocking(False)
+        self._children[part] = _Child(pid, ours, linux.now_ns())
+        self._loop.watch(ours.fileno(), partial(self._hear, part))
+
+    def kill(self, target: str) -> None:
+        self._end([self.part_for(target)], grace_s=0)
+
+    def stop(self, target: str) -> None:
+        self._end([self.part_for(target)], STOP_GRACE_S)
+
+    def end_all(self, grace_s: float) -> None:
+        self._end(self._parts, grace_s)
+
+    def pause(self, target: str) -> bool:
+        """Returns once it stands still, and says whether it was running."""
+        child = self._children.get(self.part_for(target))
+        if child is None or child.paused:
+            return False
+        os.killpg(child.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        while not all(map(linux.stands_still, linux.children(child.pid))):
+            time.sleep(STOP_POLL_S)
+        child.paused = True
+        return True
+
+    def resume(self, target: str) -> None:
+        if child := self._children.get(self.part_for(target)):
+            os.killpg(child.pid, signal.SIGCONT)
+            child.paused = False
+
+    def reload(self) -> None:
+        """Stop the parts that left the network file, start the new ones, and reload the rest."""
+        network = load_network(self._layout)
+        before, parts = self._parts, network.placed_on(self._host)
+        self._end([part for part in before if part not in parts], STOP_GRACE_S)
+        self._network, self._parts = network, parts
+        self.signal_all(control.RELOAD)
+        for part in parts:
+            if part not in before:
+                self.start(part)
+
+    def signal_all(self, number: int) -> None:
+        for child in self._children.values():
+            os.kill(child.pid, number)
+
+    def forget_reports(self) -> list[str]:
+        """Make `reports` start afresh, and name the parts that are able to give one."""
+        for child in self._children.values():
+            child.status, child.asked = None, False
+        awake = (part for part, child in self._children.items() if not child.paused)
+        return [*awake, *self._restart_at]
+
+    def reports(self, parts: list[str]) -> dict[str, Status | None]:
+        """Each part's new report, if any, else ask it for one. Leaves out those held down."""
+        reports: dict[str, Status | None] = {}
+        for part in parts:
+            child = self._children.get(part)
+            if death := self._failing.pop(part, None):
+                reports[part] = Status([], death.error)
+            elif child and not child.paused:
+                reports[part], child.status = child.status, None
+                if not child.asked and reports[part] is None:
+                    child.asked = True
+                    os.kill(child.pid, control.REPORT)
+            elif part in self._restart_at:
+                reports[part] = None
+        return reports
+
+    def part_for(self, target: str) -> str:
+        part = self._network.part_for(target)
+        if part not in self._parts:
+            raise NetworkError(f"{target} is not placed on {self._host}")
+        return part
+
+    def pids(self) -> dict[str, int]:
+        return {part: child.pid for part, child in self._children.items()}
+
+    def processes(self) -> dict[str, list[int]]:
+        """Each part's own process ID, and those of its workers."""
+        return {part: [pid, *linux.children(pid)] for part, pid in self.pids().items()}
+
+    def cpu_by_part(self) -> dict[str, float]:
+        cpu_s = {LAUNCHER: time.process_time(), **self._reaped_cpu_s}
+        for part, pids in self.processes().items():
+            for pid in pids:
+                with suppress(OSError):  # a worker that its front has just reaped
+                    cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(pid)
+        return cpu_s
+
+    def deaths(self) -> list[Death]:
+        return list(self._deaths)
+
+    def tend(self) -> int:
+        """Restart the dead whose time has come, review the seats, and say when to call again."""
+        now = linux.now_ns()
+        for part in [part for part, at in self._restart_at.items() if at <= now]:
+            self.start(part)
+        if now >= self._seating.review_at:
+            for part, child in self._children.items():
+                if not child.seated and now - child.started > FORKS_WORKERS_WITHIN_NS:
+                    child.seated = True
+                    self._seating.seat(part, [child.pid, *linux.children(child.pid)])
+            self._seating.review(now)
+        return min([self._seating.review_at, *self._restart_at.values()])
+
+    def _become(self, part: str, reports: socket.socket) -> None:
+        os.setpgid(0, 0)
+        os.closerange(3, reports.fileno())
+        os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+        run_part(self._layout, part, self._options, reports)
+
+    def _hear(self, part: str, _events: int) -> None:
+        child = self._children[part]
+        try:
+            report = child.reports.recv(control.MAX_STATUS_BYTES)
+        except BlockingIOError:
+            return
+        if report:
+            child.status, child.asked = msgspec.msgpack.decode(report, type=Status), False
+            return
+        death = Death(part, self._reap(part), child.status.error if child.status else None)
+        self._deaths.append(death)
+        if death.status > 0 and death.error:
+            self._failing[part] = death
+        now = linux.now_ns()
+        backoff_ns = 0
+        if now - child.started < STABLE_NS:
+            backoff_ns = min(max(2 * self._backoff_ns.get(part, 0), BACKOFF_NS[0]), BACKOFF_NS[1])
+        self._backoff_ns[part], self._restart_at[part] = backoff_ns, now + backoff_ns
+        log.warning("%s; restarting it", death)
+
+    def _end(self, parts: Iterable[str], grace_s: float) -> None:
+        children = {}
+        for part in parts:
+            self._restart_at.pop(part, None)
+            self._failing.pop(part, None)
+            if part in self._children:
+                children[part] = self._children[part]
+        if grace_s:
+            for child in children.values():
+                os.kill(child.pid, signal.SIGTERM)
+                os.killpg(child.pid, signal.SIGCONT)
+            deadline_s = time.monotonic() + grace_s
+            for child in children.values():
+                _await_hang_up(child.reports, deadline_s)
+        for child in children.values():
+            os.killpg(child.pid, signal.SIGKILL)
+        for part in children:
+            self._reap(part)
+
+    def _reap(self, part: str) -> int:
+        child = self._children.pop(part)
+        self._seating.forget(part)
+        self._loop.forget(child.reports.fileno())
+        child.reports.close()
+        statuses = {}
+        with suppress(ChildProcessError):  # once the whole group is gone
+            while True:
+                pid, status, usage = os.wait4(-child.pid, 0)
+                statuses[pid] = status
+                self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
+        return os.waitstatus_to_exitcode(statuses[child.pid])
+
+
+def _await_hang_up(reports: socket.socket, deadline_s: float) -> None:
+    poller = select.poll()
+    poller.register(reports, select.POLLHUP)
+    poller.poll(max(deadline_s - time.monotonic(), 0) * 1000)

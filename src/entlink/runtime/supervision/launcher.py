@@ -1,0 +1,94 @@
+"""The process that holds a `Fleet` for a `Supervisor`.
+
+It is a fresh interpreter with one thread, which makes it safe to fork whatever its owner does. It
+ends when its owner does, and the kernel ends its children when it does.
+"""
+
+import importlib
+import logging
+import sys
+from multiprocessing.connection import Connection
+
+from entlink.runtime import linux
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.logs import start_logging
+from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.supervision.fleet import STOP_GRACE_S, Fleet
+
+PRELOADED = (
+    "entlink.runtime.parts.node_host",
+    "entlink.runtime.parts.hub.disk",
+    "entlink.runtime.parts.hub.front_host",
+    "entlink.runtime.parts.station_host",
+    "encodings.idna",
+)
+"""With what they would load on first use."""
+
+log = logging.getLogger("entlink.runtime.supervision.launcher")
+
+
+class Launcher:
+    """Runs each `(method of Fleet, arguments)` that its owner sends, and returns the result."""
+
+    def __init__(self, owner: Connection, owner_pid: int) -> None:
+        self._owner = owner
+        self._loop = Loop()
+        self._grace_s: float | None = None
+        layout, host, options = owner.recv()
+        locks.claim(layout, locks.supervisor_name(host))
+        options.schedule_file.unlink(missing_ok=True)
+        self._fleet = Fleet(self._loop, layout, host, options)
+        self._loop.watch(owner.fileno(), self._answer)
+        # The owner's own forks may keep its end of the socket open after it is gone.
+        self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)
+        self._loop.watch_signals(control.STOP | {control.RELOAD}, self._obey)
+
+    def serve(self) -> None:
+        while self._grace_s is None:
+            self._loop.wait(self._fleet.tend())
+        self._fleet.end_all(self._grace_s)
+
+    def _answer(self, events: int) -> None:
+        try:
+            method, arguments = self._owner.recv()
+            try:
+                result = method(self._fleet, *arguments)
+            except (NetworkError, OSError) as error:
+                result = error
+            self._owner.send(result)
+        except (EOFError, OSError):
+            self._abandon(events)
+
+    def _abandon(self, _events: int) -> None:
+        self._grace_s = 0
+
+    def _obey(self, signals: set[int]) -> None:
+        if signals & control.STOP:
+            self._grace_s = STOP_GRACE_S
+            return
+        try:
+            self._fleet.reload()
+        except NetworkError as error:
+            log.error("kept the old configuration: %s", error)
+
+
+def main(fd: int, owner_pid: int) -> None:
+    owner = Connection(fd)
+    linux.raise_open_file_limit()
+    linux.adopt_orphans()
+    start_logging("supervisor", None)
+    for module in PRELOADED:
+        importlib.import_module(module)
+    try:
+        launcher = Launcher(owner, owner_pid)
+    except (NetworkError, OSError) as error:
+        owner.send(error)
+        return
+    owner.send(None)
+    heap.prepare_to_share()
+    launcher.serve()
+
+
+if __name__ == "__main__":
+    main(*map(int, sys.argv[1:]))

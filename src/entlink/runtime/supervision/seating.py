@@ -1,0 +1,126 @@
+"""Keeps a machine's processes on CPUs of their own, if its kernel would crowd them.
+
+Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
+then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
+do better by themselves. journal/seating.md has the measurements.
+"""
+
+import os
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from itertools import cycle
+from statistics import fmean
+
+from entlink.model.time import MS, SECOND, US
+from entlink.runtime.config.network import is_station
+
+REVIEW_EVERY_NS = 250 * MS
+_CALM = 0.3
+_FULL_MACHINE = 0.4
+_FULL_CPU = 0.6
+"""Busy shares: seats are taken below the first, and given up above either of the others."""
+_RETRY_AFTER_NS = 5 * SECOND
+"""A CPU that was full may be calm only because its processes have left."""
+_CROWDED_WAIT_NS = 40 * US
+"""A mean wait for a CPU that a calm machine has no excuse for."""
+_RUNS_A_SAMPLE = 200
+_SAMPLES_IN_A_ROW = 3
+_WATCHED = 12
+
+Seat = tuple[str, int]
+"""A part, and which of its processes."""
+
+
+class Crowding:
+    """Finds out whether processes wait for a CPU even while the machine is calm."""
+
+    def __init__(self, waits: Callable[[int], tuple[int, int]]) -> None:
+        self._waits = waits
+        self._totals: dict[int, tuple[int, int]] = {}
+        self._waited_ns = self._runs = self._long_samples = 0
+
+    @property
+    def found(self) -> bool:
+        return self._long_samples >= _SAMPLES_IN_A_ROW
+
+    def watch(self, pids: list[int], *, calm: bool) -> None:
+        earlier, self._totals = self._totals, {pid: self._waits(pid) for pid in pids}
+        for pid in self._totals.keys() & earlier.keys() if calm else ():
+            self._waited_ns += max(self._totals[pid][0] - earlier[pid][0], 0)
+            self._runs += max(self._totals[pid][1] - earlier[pid][1], 0)
+        if self._runs >= _RUNS_A_SAMPLE:
+            long = self._waited_ns > _CROWDED_WAIT_NS * self._runs
+            self._long_samples = self._long_samples + 1 if long else 0
+            self._waited_ns = self._runs = 0
+
+
+class Seating:
+    """Seats are dealt out in the order of `cpus`.
+
+    `idle_ns` gives each CPU's idle time so far, and `waits` a process's time spent waiting for a
+    CPU and its number of runs.
+    """
+
+    def __init__(
+        self,
+        cpus: list[int],
+        idle_ns: Callable[[], Mapping[int, int]],
+        waits: Callable[[int], tuple[int, int]],
+        confine: Callable[[int, Iterable[int]], None] = os.sched_setaffinity,
+    ) -> None:
+        self.review_at = 0
+        self._cpus = cpus
+        self._idle_ns = idle_ns
+        self._crowding = Crowding(waits)
+        self._confine = confine
+        self._next_cpu = cycle(cpus)
+        self._seats: dict[Seat, int] = {}
+        self._pids: dict[str, list[int]] = {}
+        self._taken: set[int] = set()
+        self._retry_at = dict.fromkeys(cpus, 0)
+        self._last: tuple[int, Mapping[int, int]] | None = None
+
+    def seat(self, part: str, pids: list[int]) -> None:
+        """These are the part's processes now. It has the same seats after a restart."""
+        self._pids[part] = pids
+        for index in range(len(pids)):
+            if (part, index) not in self._seats:
+                self._seats[part, index] = next(self._next_cpu)
+        self._apply([part], self._taken)
+
+    def forget(self, part: str) -> None:
+        """Its processes are gone, and their IDs may pass to strangers."""
+        self._pids.pop(part, None)
+
+    def review(self, now: int) -> None:
+        self.review_at = now + REVIEW_EVERY_NS
+        last, idle_ns = self._last, self._idle_ns()
+        self._last = now, idle_ns
+        if last is None:
+            return
+        then, earlier = last
+        idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
+        busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
+        machine, before = fmean(busy.values()), self._taken.copy()
+        if not self._crowding.found:
+            # The stations, which wake most often, come first.
+            parts = sorted(self._pids, key=is_station, reverse=True)[:_WATCHED]
+            self._crowding.watch([self._pids[part][0] for part in parts], calm=machine < _CALM)
+            return
+        for cpu, share in busy.items():
+            if machine > _FULL_MACHINE:
+                self._taken.discard(cpu)
+            elif cpu in before and share > _FULL_CPU:
+                self._taken.remove(cpu)
+                self._retry_at[cpu] = now + _RETRY_AFTER_NS
+            elif max(machine, share) < _CALM and now >= self._retry_at[cpu]:
+                self._taken.add(cpu)
+        if changed := before ^ self._taken:
+            self._apply(self._pids, changed)
+
+    def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
+        for part in parts:
+            for index, pid in enumerate(self._pids[part]):
+                if (cpu := self._seats[part, index]) in cpus:
+                    with suppress(OSError):  # it has just ended, or the CPU has been taken away
+                        self._confine(pid, [cpu] if cpu in self._taken else self._cpus)
