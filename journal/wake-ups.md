@@ -64,7 +64,7 @@ fewer processes, or a protocol that trusts one disk.
 ## Polling instead of sleeping (rejected)
 
 Goodput under overload follows the hand-over time, so we tried letting each process poll its sockets for a
-while before it sleeps: four lines in `runtime/loop.py`, not committed. Two 15 s runs each of
+while before it sleeps: four lines in `runtime/io/loop.py`, not committed. Two 15 s runs each of
 `overload --scale 0.25`, on a machine at a load of 18 to 25:
 
 | Polls for | Share of capacity | Hand-over p50 | Cores |
