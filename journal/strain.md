@@ -59,7 +59,9 @@ had 64% of its orders refused, which could not shorten them. Now a node that use
 leaves it to the chances. 35% are then refused, nearly all sensing orders, and 98.8% kept; the first rule refused
 33% and kept 96.7%. With loops on half of 16 cores, `overload` is as before: 283 a second.
 
-### What it costs, and what is left
+### What it cost
+
+The next section goes on from these.
 
 - **Small machines do less.** Their waits rise early and gently, so the first rule got more from them, by
   breaking its chances. We chose true chances. A threshold that rises as CPUs get fewer is untried.
@@ -77,6 +79,90 @@ leaves it to the chances. 35% are then refused, nearly all sensing orders, and 9
   its orders below their confidence.
 - `Cluster.confine` tests the logic, but cannot set the constants. Its queue is first come, first served, so its
   waits have no long tail, and 3 ms is harmless there where 0.8 ms is ruin on Linux.
+
+## A modest application on a small machine
+
+The independent check's modest application got 29% of its orders on 3 cores, and 6 of 49 with a hub on 8. These
+runs use that check's load without its faults, for 25 to 45 s, on a few CPUs of a machine whose others were busy.
+That made the same process a third dearer at times, so variants ran side by side, and a run has only about 60
+modest orders. Differences under 15 points mean little.
+
+### It was not the flood
+
+| | Modest orders fulfilled | Hand-over p50 / p99 | Mean wait |
+|---|---|---|---|
+| 3 cores, with the flood | 38% | 3.6 / 15 ms | 0.23 ms |
+| The same without it | 27% | 4.5 / 23 ms | 0.33 ms |
+| With a hub on 8 cores, with and without the flood | 0%, 13% | 4.9 / 25, 5.0 / 22 ms | 0.24, 0.28 ms |
+| The hub, with every other application idle | 90% | 2.7 / 3.5 ms | 0.00 ms |
+
+The check's applications take half of 3 cores before they order anything, and the others' orders do the rest.
+Most refusals came on an empty link. We drew hand-overs from those runs for a plain model of the order: its
+true chance, with the best margin, was 0.97, 0.95 and 0.95, where we stated 0.95, 0.91 and 0.93. So our guess that the
+chances were far too cautious was wrong. A point or two could be won there, and the rest only by a calmer machine.
+
+### What predicts a slow hand-over
+
+We replayed 19 runs' commits against several estimates of the chance that a hand-over takes over 9 to 20 ms.
+
+| Estimate | Finding |
+|---|---|
+| The slowest lately seen, with a fixed surprise of 4 while rationing | Up to 10 times too cautious when rationing, and twice too bold just before. Log loss 0.33 |
+| **A multiple of the mean wait** | Right to within 1.6 times on the check and `tidewater`, and 3 times too cautious on `overload`. Log loss 0.25 |
+| That, corrected by the node's own timed hand-overs | No better in any of 17 forms: the lead cannot time the applications |
+| A tail that falls with the square, not the cube | Fits up to 16 ms, and is 5 times too heavy at 30 |
+
+The surprise did more harm than the floor. Two misses on a link multiplied its risks by 8, and two of the modest
+application's own shut it out for two minutes. Misses that luck explains now count gently. A wide allowance on
+a calm machine made chances false for slow applications, so it is wide only on a crowded one.
+
+### Cutting floods first
+
+The ration had one threshold. It refused the modest application itself, while the hub's spokes, each too small to be
+blamed, let everything through. With a limit of 5 a second forced on every node, the wait fell to 0.12 ms and the
+modest application got 69%. So there are now two tightnesses: one for floods, which starts early and at nearly
+every node, and one for everybody, which starts later on few CPUs.
+
+| | Before | After |
+|---|---|---|
+| Modest, 4 cores | 54%, 56% | 80%, 92% |
+| Modest, 3 cores | 6%, side by side with 10% | 32%; with a floor of 2.5 beside modest applications, 51% |
+| Modest, a hub on 8 cores | 0 to 13% | 48 to 67%; with that floor, 66% |
+| `crowded`'s modest applications, 4 cores | 77 to 85% | 85 to 86%; with that floor, 80 to 85% |
+| `overload`, 2 cores | 65, 78 a second | 104, 110 |
+| `overload`, 4 cores | 214, 238 | 215, 236 |
+| `tidewater --load 10 --scale 0.125`, 4 cores | 82 a second, 97.7% kept, p99 22 ms | 107, 99.0%, 33 ms |
+| The same at 0.25, 8 cores | 195 to 281, p99 27 ms | 261 to 285, 31 ms |
+
+The lower floor costs a tenth of all orders, and an application that asks for 6 a second can get fewer than one that
+asks for 4. We took that, as the promise is to the modest.
+
+These did not help:
+
+- A scheduler slice of 0.3 to 1 ms for nodes and stations changed nothing. `nice -15` moved the waits to the
+  applications, where the lead cannot see them, and made the chances false.
+- The margin that is best for each order, up to twice the usual one, cost `overload` a tenth on 4 cores. Only
+  smaller ones are tried.
+- A later threshold on 8 CPUs gave `tidewater` longer waits and no more orders.
+
+### The first second
+
+Nearly all of its failures were admitted in the first 0.1 s, before any node had waited. What failed them was the
+planning of refusals in the next 0.2 s, while the ration tightened. A jam now refuses fragile orders unplanned,
+and a count of orders that has just begun is scaled up to a rate.
+
+| The first second: fulfilled, failed | Before | After |
+|---|---|---|
+| `overload`, 2 cores | 1 to 5, 16 | 42 to 65, 7 to 10 |
+| `tidewater --load 10 --scale 0.125`, 4 cores | 66 to 91, 17 to 25 | 83 to 93, 7 |
+| The same at 0.25, 8 cores | 210, 29 | 211, 8 |
+
+### What is left
+
+- Check 5.5 still breaks on 3 cores, and with a hub on 8. It has no run without the flood to compare with.
+- A flood that the ration has thinned no longer looks like one to the planner, so it leaves no room. That cost the modest
+  application up to a fifth of its orders.
+- A margin that shrinks as the deadline nears would add about one point of true chance, in the plain model.
 
 ## A hub's burst
 

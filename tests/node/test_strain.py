@@ -217,6 +217,17 @@ def test_floods_are_cut_further_while_a_modest_application_is_about():
     assert beside_modest < 0.95 * fullness({"flood": 60})[0]
 
 
+def test_a_flood_is_cut_to_half_its_floor_for_a_modest_application_which_loses_nothing():
+    ration, machine, passed = Ration(), Machine(0, {}, 1), Counter()
+    for now in range(0, 20 * SECOND, 20 * MS):
+        ration.follow(Load(crowded=2, full=0.5), 20 * MS, now)
+        for app in ["flood", "modest"] if now % (300 * MS) == 0 else ["flood"]:
+            refused = ration.refuses(machine.request(app), now, hurried=True)
+            passed[app] += not refused and now >= 5 * SECOND
+    assert passed["modest"] == 50
+    assert 2 < passed["flood"] / 15 < 3
+
+
 def test_a_flood_is_cut_at_a_node_that_has_little_other_work():
     machine = Machine(10, {"flood": 30, "modest": 2}, capacity=3000)
     machine.nodes = [Strain(lambda n=n: tenth_of_its_share(machine.uses[n])) for n in range(10)]

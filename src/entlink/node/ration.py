@@ -27,12 +27,12 @@ _GRACE = 1.0
 """Nothing is refused up to this tightness. Each 1 beyond it divides the limit by about e."""
 _TIGHTEST = 7.5
 _SCALE_PER_S = 30
-_BRISK, _MODEST = 2.4, 2.95
-"""The tightnesses at which the limit is 10 and 5 orders a second."""
-_MODEST_PER_S = 4
+_BRISK, _STEADY, _SPARING = 2.4, 2.95, 3.55
+"""The tightnesses at which the limit is 10, 5 and 2.5 orders a second."""
+_MODEST_PER_S, _FLOOD_PER_S = 4, 5
 _AWAITED_NS = 3 * SECOND
 _CAUTION = 1.4
-"""While a modest application is about, floods are cut as if the load were so many times higher."""
+"""While a modest application is about, floods are cut as if the load were this much higher."""
 _DEAREST_ORDER_NS = 20 * MS
 """Several times the CPU that serving one takes."""
 _SWAMPED = 0.5
@@ -74,8 +74,9 @@ class Ration:
             self._counted_since = now
         swamped = busy > max(_SWAMPED, self._passed.value(now) * _DEAREST_ORDER_NS / SECOND)
         most = _BRISK if swamped else _TIGHTEST
-        crowded = load.crowded * (_CAUTION if now < self._modest_awaited_until else 1)
-        self._on_floods = _adjusted(self._on_floods, crowded, span_ns, min(most, _MODEST))
+        caution, floor = (_CAUTION, _SPARING) if now < self._modest_awaited_until else (1, _STEADY)
+        crowded = caution * load.crowded
+        self._on_floods = _adjusted(self._on_floods, crowded, span_ns, min(most, floor))
         self._on_all = _adjusted(self._on_all, load.full, span_ns, most)
         self._tightness = max(self._on_floods, self._on_all)
         self.applies = self._tightness > _GRACE
@@ -92,7 +93,8 @@ class Ration:
             self._modest_awaited_until = now + _AWAITED_NS
         if not self.applies:
             return False
-        limit_per_s = ticket.weight * _SCALE_PER_S / math.expm1(self._tightness - _GRACE)
+        tightness = self._tightness if asks_per_s > _FLOOD_PER_S * ticket.weight else self._on_all
+        limit_per_s = ticket.weight * _limit_per_s(tightness)
         if not hurried:
             limit_per_s = max(limit_per_s, _PATIENT_PER_S)
         # The deadline's nanoseconds are as good as random, and the same at both ends. So an order
@@ -106,6 +108,10 @@ class Ration:
     def _part_counted(self, now: int) -> float:
         """A count that has only just begun stands for a much higher rate."""
         return -math.expm1(-max(now - self._counted_since, _LEAST_COUNT_NS) / _DEMAND_NS)
+
+
+def _limit_per_s(tightness: float) -> float:
+    return _SCALE_PER_S / math.expm1(tightness - _GRACE) if tightness > _GRACE else math.inf
 
 
 def _adjusted(tightness: float, load: float, span_ns: int, most: float) -> float:
