@@ -8,7 +8,7 @@ import pytest
 
 PRELUDE = """
 import os
-from entlink.runtime import heap
+from entlink.runtime.parts import heap
 
 def private_kb():
     with open("/proc/self/smaps_rollup") as lines:
