@@ -15,7 +15,7 @@ from random import Random
 from typing import NamedTuple
 
 from entlink.model.orders import Quote, Terms
-from entlink.model.physics import Calibration
+from entlink.model.physics import Calibration, idle_cutoff_ns
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.planner.interface import Decision, Job, Policy, Unheralded, View
 
@@ -121,7 +121,7 @@ class LinkModel:
         self._at(until, self._events.clear)
         while self._events:
             rate = self._rate()
-            expiry = self._unheralded[0] + self._running.cutoff_ns if self._unheralded else NEVER
+            expiry = self._next_expiry() if self._unheralded else NEVER
             next_event = min(self._events[0][0], expiry)
             if rate and (success := self._now + math.ceil(self._hazard / rate)) < next_event:
                 self._now, self._hazard = success, self._photons.expovariate(1)
@@ -150,6 +150,13 @@ class LinkModel:
         wanted = wanted or any(self._made[job] < s[0] for job, s in plan.streams.items())
         free = min(self._link.emitters, self._link.qubits - self._occupied - len(self._unheralded))
         return wanted * free * self._link.emitter_rate / SECOND
+
+    def _next_expiry(self) -> int:
+        plan = self._running
+        cutoff_ns = plan.cutoff_ns
+        if self._stored >= plan.keep_until:
+            cutoff_ns = idle_cutoff_ns(cutoff_ns, gather=plan.gather)
+        return max(self._unheralded[0] + cutoff_ns, self._now)
 
     def _succeed(self) -> None:
         plan, streams = self._running, self._running.streams
@@ -242,7 +249,7 @@ class LinkModel:
     def _unheralded_view(self) -> Unheralded | None:
         if not self._plan.leaves_unheralded(self._heard):
             return None
-        return Unheralded(self._unheralded_since, self._plan.cutoff_ns)
+        return Unheralded(self._unheralded_since, self._plan.cutoff_ns, self._plan.gather)
 
     def _arrive(self, request: Request) -> None:
         terms = request.terms

@@ -154,3 +154,12 @@ def test_the_messages_of_version_0_1_0_are_read_both_ways():
     assert read(OldPlan(*terms), Plan) == Plan(*terms, 0, False)
     assert read(Light(True, True), OldLight) == OldLight(True)
     assert read(OldLight(True), Light) == Light(True, False)
+
+
+def test_a_set_that_is_ready_before_its_order_has_a_quarter_of_its_cutoff_to_spare():
+    rig, ages = Rig(emitters=8, success_prob=1e-2), []
+    for _ in range(10):
+        ages += ages_of_new(rig, 8, gather=True)
+        rig.command(Release([herald.at for herald in rig.heralds()], True))
+        rig.run(SECOND)
+    assert 0.6 * CUTOFF_NS < max(ages) < 0.75 * CUTOFF_NS

@@ -42,6 +42,11 @@ def werner_fidelity(fresh: float, decay_ms: float, age_ns: float) -> float:
     return 0.25 + (fresh - 0.25) * math.exp(-age_ns / (decay_ms * MS))
 
 
+def idle_cutoff_ns(cutoff_ns: int, *, gather: bool) -> int:
+    """A set's cut-off leaves only a hand-over's life. A ready one should outlast a stall too."""
+    return cutoff_ns - cutoff_ns // 4 if gather else cutoff_ns
+
+
 class Calibration(Struct, frozen=True):
     """One link's hardware."""
 

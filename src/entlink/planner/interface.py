@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.physics import idle_cutoff_ns
 from entlink.model.time import NEVER
 
 
@@ -41,6 +42,12 @@ class Unheralded(NamedTuple):
     since: int
     """It may have had none then, and has had every qubit that is not held now."""
     cutoff_ns: int
+    gather: bool = False
+
+    @property
+    def idle_ns(self) -> int:
+        """The cut-off while no order waits."""
+        return idle_cutoff_ns(self.cutoff_ns, gather=self.gather)
 
     def serves(self, cutoff_ns: int) -> bool:
         """Cut-offs drift with the hand-over times, and a new one would cost a new plan."""

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from entlink.model.names import pair_prefix
+from entlink.model.physics import idle_cutoff_ns
 from entlink.model.time import MS, NEVER
 from entlink.station.optics import Optics
 from entlink.station.stored import StoredHeralds
@@ -68,7 +69,8 @@ class Epoch:
             else:
                 timing = plan.cutoff_ns > 0
         if timing or self._timing:
-            optics.set_cutoff(plan.cutoff_ns if timing else 0, now)
+            idle_ns = idle_cutoff_ns(plan.cutoff_ns, gather=plan.gather) if timing else 0
+            optics.set_cutoff(plan.cutoff_ns if gathering else idle_ns, now)
         self._storing, self._measuring = storing, measuring
         self._timing, self._gathering, self._gathered_until = timing, gathering, now
         optics.set_attempting(storing or measuring, now)

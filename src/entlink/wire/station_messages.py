@@ -35,7 +35,8 @@ class Plan(Struct, frozen=True, array_like=True):
     reset each at this age. A plan that wants more pairs takes the youngest that are within its own
     cut-off, which stops their timers, and resets the rest."""
     gather: bool = False
-    """Keep the halves that `keep_until` asks for in that way too, until all are alive at once."""
+    """Keep the halves that `keep_until` asks for in that way too, until all are alive at once.
+    Beyond them, the cut-off is then a quarter shorter."""
 
 
 class Arm(Struct, frozen=True, array_like=True, tag=1):

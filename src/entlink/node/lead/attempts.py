@@ -63,7 +63,7 @@ class Attempts:
         timing = self._leaves_unheralded(plan.keep_until, plan.streams, plan.gather)
         if not (plan.cutoff_ns and timing and now < plan.expires):
             return None
-        return Unheralded(self._timed_since, plan.cutoff_ns)
+        return Unheralded(self._timed_since, plan.cutoff_ns, plan.gather)
 
     def take(self, halves: Iterable[int]) -> list[Herald]:
         return [self.spare.pop(half) for half in halves]

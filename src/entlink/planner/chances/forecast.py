@@ -260,7 +260,7 @@ class Forecast:
         if not storing or storing.head in (entry, None):
             timed = self.view.unheralded if entry.is_set else None
             if timed and timed.serves(cutoff := cutoff_ns(entry, self.view)):
-                if now - timed.since <= cutoff:
+                if now - timed.since <= (cutoff if storing else timed.idle_ns):
                     unheard_ns = max(now - timed.since, 0)
                 elif not holds and now - timed.since > settling_ns(self.source, cutoff):
                     cutoff = min(cutoff, timed.cutoff_ns)

@@ -7,6 +7,7 @@ those halves, but knows their distribution, so its chances are true on average o
 import math
 from functools import lru_cache
 
+from entlink.model.physics import idle_cutoff_ns
 from entlink.model.time import SECOND
 from entlink.planner.backlog import Entry
 from entlink.planner.chances.duration import INSTANT, Duration, mixture, stages
@@ -59,7 +60,7 @@ def head_start_ns(source: Source, entry: Entry, view: View) -> float:
     timed, cutoff = view.unheralded, cutoff_ns(entry, view)
     if not timed or (cutoff < timed.cutoff_ns and not timed.serves(cutoff)):
         return 0.0
-    cutoff = min(cutoff, timed.cutoff_ns)
+    cutoff = min(cutoff, timed.idle_ns)
     if view.now - timed.since <= cutoff:
         return max(view.now - timed.since, 0)
     # It is emptiest as its first halves expire. Shared emitters then only just keep up.
@@ -76,10 +77,11 @@ def _usable_ns(entry: Entry, view: View) -> int:
 
 @lru_cache(maxsize=32)  # Cut-offs drift, so a large cache would go on filling for hours.
 def _shortfall(source: Source, pairs: int, cutoff_ns: int) -> tuple[float, Duration]:
-    """The chance of fewer than `pairs` halves, and the wait for them if so."""
+    """The chance that an idle memory has fewer than `pairs` halves, and the wait for them if so."""
+    idle_ns = idle_cutoff_ns(cutoff_ns, gather=True)
     chance = fullest = 1.0  # `fullest`: the chance of `stored` halves, given at most that
     for stored in range(1, source.qubits + 1):
-        weight = fullest * source.rate(source.qubits - stored + 1) * cutoff_ns / stored
+        weight = fullest * source.rate(source.qubits - stored + 1) * idle_ns / stored
         fullest = weight / (1 + weight)
         if stored >= pairs:
             chance *= 1 - fullest
