@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 from . import odds
@@ -54,6 +54,9 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     if modest:
         risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
         _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
+        answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
+        refusals = Counter(f"{a['reason']} at {a.get('chance', 0):.1f}" for a in answers)
+        findings.figures["5.5 refusals, by their stated chance"] = dict(refusals.most_common())
 
 
 def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
