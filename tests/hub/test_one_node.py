@@ -98,7 +98,9 @@ def test_what_a_client_says_just_before_it_hangs_up_is_heard(cluster, client):
         + client.line("verdict", **verdict)
     )
     client.close()
-    cluster.run(3.1)  # until its node gives up on the first order's verdict
+    cluster.run(0.1)
+    assert cluster.app("a", "raw").ask(wire.LookUp, order="m/raw/2").reason == "deadline"
+    cluster.run(3)  # until its node gives up on the first order's verdict
     found = [cluster.app("a", "raw").ask(wire.LookUp, order=f"m/raw/{n}") for n in "12"]
     assert [status.reason for status in found] == ["cancelled", "deadline"]
 
