@@ -1,7 +1,7 @@
 """Finished orders, in SQLite. SQLite does not checksum its pages, so every row carries its own."""
 
 import sqlite3
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -82,7 +82,7 @@ class SqliteArchive:
     def head(self) -> Head:
         return self._head
 
-    def commit(self, head: Head, entries: Collection[Filed], forget_before_ns: int) -> None:
+    def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
         db = self._db
         self._names.add(entry.name for entry in entries)
         try:

@@ -1,6 +1,6 @@
 """What the ledger needs from a disk, real or simulated. Every call may raise `DiskError`."""
 
-from collections.abc import Collection
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from entlink.storage.interface import DiskError, Filed
@@ -48,7 +48,7 @@ class Head(NamedTuple):
 class Archive(Protocol):
     def head(self) -> Head: ...
 
-    def commit(self, head: Head, entries: Collection[Filed], forget_before_ns: int) -> None:
+    def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
         """In one durable step: forget old entries, file these at `head.running_ns`, set the head.
 
         If this raises, the step may or may not have been taken.

@@ -14,7 +14,6 @@ from entlink.storage.directory import Directory
 from entlink.storage.disk import Corrupt, Disk, Head
 from entlink.storage.interface import DiskError, Filed
 from entlink.storage.log import Log, packed
-from entlink.storage.unarchived import Unarchived
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -42,7 +41,7 @@ class DiskLedger:
         self._retention_ns = int(retention_s * SECOND)
         self._checkpoint_bytes = checkpoint_bytes
         self._unsynced: list[bytes] = []
-        self._unarchived = Unarchived()
+        self._unarchived: dict[str, Filed] = {}
         self._counted_until: int | None = None
         self._head = Head()
         self._head_in_doubt = False
@@ -91,16 +90,16 @@ class DiskLedger:
         self._idle_log.erase()
 
     def file(self, entry: Filed) -> None:
-        self._unarchived.add(entry)
+        self._unarchived[entry.name] = entry
 
     def find(self, name: str) -> Filed | None:
-        return self._unarchived.find(name) or self._archive.find(name)
+        return self._unarchived.get(name) or self._archive.find(name)
 
     def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
         recent = self._unarchived
         archived = self._archive.filed_after(link, position, limit + len(recent))
-        entries = [entry for entry in archived if not recent.find(entry.name)]
-        entries += [e for e in recent if e.link == link and e.position > position]
+        entries = [entry for entry in archived if entry.name not in recent]
+        entries += [e for e in recent.values() if e.link == link and e.position > position]
         return sorted(entries, key=lambda entry: (entry.position, entry.name))[:limit]
 
     def forgotten_through(self, link: str) -> int:
@@ -113,11 +112,11 @@ class DiskLedger:
         head = Head(self._head.generation + 1, running_ns)
         self._idle_log.begin(head.generation, records)
         self._head_in_doubt = True
-        self._archive.commit(head, self._unarchived, running_ns - self._retention_ns)
+        self._archive.commit(head, list(self._unarchived.values()), running_ns - self._retention_ns)
         self._head, self._head_in_doubt = head, False
         self._current_log, self._idle_log = self._idle_log, self._current_log
         self._unsynced.clear()
-        self._unarchived = Unarchived()
+        self._unarchived.clear()
 
     def _settle_head(self) -> None:
         """A commit that failed may yet have reached the disk. Undo that before writing a log."""

@@ -1,6 +1,6 @@
 """A disk in memory that fails as real ones do, for running the ledger in a simulation."""
 
-from collections.abc import Collection
+from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -157,7 +157,7 @@ class _MemoryArchive:
     def head(self) -> Head:
         return self.last_head
 
-    def commit(self, head: Head, entries: Collection[Filed], forget_before_ns: int) -> None:
+    def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
         self.check()
         self._disk.step()
         for entry, filed_ns in list(self.filed.values()):
