@@ -10,9 +10,10 @@ entlink bench soak --out run --retention 60      # report.json has a row for eac
 `benchmarks/soak.py run` prints the table and a verdict. The first two runs predate the changes under
 [what grew](#what-grew).
 
-**Disk levels off, at 0.88 MB a node. Memory has not levelled off after 40 minutes**: in the
-[latest runs](#forty-minutes-with-and-without-a-full-collection) it still rises by about 4 kB a node a minute, or 1.7 kB
-with a full collection each minute, which nodes make since 4dc169d; it was 7 kB. Latency and CPU move with the machine. No run had a violation.
+**Nothing leaks, and latency does not drift. But the soak's test, under 1 kB a node a minute, is not yet shown to
+pass.** What rises is [the allocators' high-water marks](#where-the-rest-goes). In [the latest runs](#thirty-minutes-with-the-changes)
+a node's memory rose by 0.5 and 1.5 kB a minute in minutes 21 to 30, of 9.5 MB; it was about 3. Disk levels off near
+0.88 MB a node. No run had a violation.
 
 All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
 "Fulfilled" is of all orders, hopeless ones too. Logs and the simulators' files stayed at 87 MB.
@@ -152,3 +153,72 @@ They fulfilled 94.7% and 95.1% of the possible stored orders, kept 99.4%, and fu
 - Both runs end slower than their second minute. Latency follows the cores used, down as well as up: the first
   machine had a slow spell in minutes 33 to 36, which also lifts its last slope. One run on each machine cannot
   separate a slow drift from the machines' own changes of speed.
+
+## Where the rest goes
+
+These runs shared ten oversubscribed CPUs with other work, so nodes stalled and refused far more than usual.
+That sets new peaks late, and lifts the slopes. Every 30 s, `/proc/PID/pagemap` gave each node's private pages by mapping.
+Each minute, after its collection, a node wrote out `sys._debugmallocstats`, `mallinfo2` and SQLite's own count.
+
+c7e6cf8, `--scale 0.03` for 65 minutes, as the mean of 12 nodes:
+
+| kB a minute, in minutes | 5-10 | 10-20 | 20-30 | 30-50 | 50-65 |
+|---|---|---|---|---|---|
+| Anonymous memory, proportional | 20.1 | 8.4 | 3.4 | 2.3 | 0.8 |
+| `malloc`'s heap | 11.2 | 4.3 | 2.0 | 1.4 | 0.6 |
+| pymalloc's arenas | 9.3 | 4.2 | 1.5 | 0.9 | 0.2 |
+| Libraries' data | 0.3 | 0.1 | 0 | 0 | 0 |
+| Of the three, pages shared since the fork | 8.0 | 1.5 | 1.3 | 0.5 | 0.2 |
+
+- **What is in use is flat.** Python's blocks took 10,468 kB in minutes 11 to 20, and 10,462 after minute 60. `malloc`'s
+  rose by 13 kB, 9 of them SQLite's cache. Resident memory rose by 118 kB: free space that a peak had once touched.
+- **It follows time, not orders.** With six times the load, minutes 20 to 30 rose by 2.8 kB a minute, and Python's blocks were
+  flat from minute 7. From minute 15, each doubling of a node's age adds 50 to 70 kB, as a running maximum would. No run was long enough to see it stop.
+- Pages that were copied late were compared with the parent's. About half had a new object in a block that was free at the fork.
+  The others had been written to by a rare path, or by the method cache as it evicted a name.
+- Nodes load no event loop library and map no data files. SQLite's WAL index is in its heap. The launcher gains about 1 MB
+  when `pathlib` makes it rebuild its table of interned strings.
+- One real filler turned up, a few hours old: an `lru_cache` of 4,096 waits in the planner's `cutoffs.py`, with keys that
+  drift. Nodes with it gained roughly 10 kB a minute more, and would have for hours. It now has 32 entries (ac72faa), and a miss costs 8 µs.
+  The census had missed it, since no node's objects lead to a function's cache. It counts those now.
+
+| Option | Result, side by side with 20 or 60 nodes | |
+|---|---|---|
+| `malloc_trim` each minute, a SQLite cache of 64 kB, and the method cache emptied before forking | 1.7 kB a minute against 3.1 in minutes 20 to 30, but 6.5 against 5.0 in the ten before. 360 kB less a node. The minute's pause is about 0.9 ms, from 0.6. Latency is the same; CPU was 1 to 4% higher in the one pair of runs | kept, 7a041cc |
+| Filling pymalloc's free blocks before forking | 120 kB less a node, for 1 MB once a machine. No clear change of slope | kept, 7a041cc |
+| Forgetting rows one at a time | A checkpoint held up to 288 whole rows. Not soaked by itself | kept, 7a041cc |
+| The small cache, spilling in a commit | 2.35 ms of CPU a commit with an hour's orders, against 2.00. Without spilling, 1.98 | spilling is off |
+| Packing the entries that wait for a checkpoint | The arenas grew by 38 kB in minutes 10 to 30, against 35 without | 67446e1, reverted |
+| `PYTHONMALLOC=malloc`, so that all can be trimmed | 28 kB a minute against 17 in minutes 2 to 12, 0.9 MB more a node, and 5% more CPU | no |
+| Touching spare memory at the start | It would hide a leak as well | not tried |
+
+pymalloc returns only whole arenas of 1 MB, so its high-water mark stays. After minute 20, its arenas are now all of the rise.
+
+## Thirty minutes, with the changes
+
+`tidewater --scale 0.15 --seconds 1800 --seed 12400005`: 60 nodes and 135,233 orders, twice side by side. Each run
+had its own copies of Python's and the system's libraries, so that other programs could not move its proportional set size.
+
+| kB a node a minute, in each third | 7a041cc | With the packing that was reverted |
+|---|---|---|
+| Nodes' memory | 21.66, 4.74, **1.51** | 20.66, 4.20, 0.48 |
+| Stations' memory | 2.55, 0.46, 0.43 | 2.43, 0.51, 0.43 |
+| Nodes' disks | 61.24, 3.30, 0.83 | 59.86, 3.57, **1.03** |
+| Last third, from the samples every 30 s: `malloc`'s heap | -0.19 | -0.26 |
+| pymalloc's arenas | 1.27 | 1.04 |
+
+**Each fails the test on one line.** The minute's reading of a trimmed heap varies by some 4 kB a node, which is ±0.4 on these
+slopes, so the two do not differ. They were not at full load either: short of CPU, they fulfilled 33 to 68% of the orders in the last third.
+
+## Does latency drift?
+
+No. Beside the 65-minute run, fresh networks of the same code and links ran for ten minutes on the same CPUs. These are medians of the ten minutes:
+
+| Age in minutes | Answer | Hand-over | CPU an order |
+|---|---|---|---|
+| 32-41 | 4.1 / 21.2 | 2.8 / 17.1 | 14.4 |
+| 1-10, at the same time | 4.4 / 21.7 | 2.9 / 19.5 | 14.9 |
+| 53-62 | 5.6 / 20.2 | 3.8 / 16.5 | 16.0 |
+| 1-10, at the same time | 5.9 / 22.2 | 4.3 / 18.0 | 16.9 |
+
+The old network was no slower than the new ones, and both followed the machine. A drift of a few percent would not show.
