@@ -57,3 +57,19 @@ requester had. That time no longer counts.
 - A test of a refusal after admission became two. Its order is doubted, and so now fails where it was
   refused; the look-up is the same. A second has a true refusal, and reads it from `refusal`.
 - A client's test expects a `verdict` where it expected the `cancel`.
+
+## The wider search
+
+The search then learnt blackouts, flapping, planned changes, bursts and extreme terms. Its first 4,000
+seeds had 18 failures. The eight that were cut down all had a link that was recalibrated while a
+client waited on it, and none failed once that was mended (`tests/virtual/test_recalibration.py`).
+73,000 more ran, at commits from 1de2df6 to ce961c6.
+
+| Seed | Cause |
+|---|---|
+| 13059403, 13124704 | above, and mended |
+| 13163184 | The draw was wrong. A burst of 35 key orders booked 27 s of the 30 s that others were meant to have to spare, and an outage took the rest. Such a burst now has at most 8. The orders that failed included two of 13 and 24 pairs, so a link that is behind does not favour those that it could still finish. |
+| 13181195 | **Open**, at ce961c6. In a burst of single pairs, with syncs of 1 to 8 ms and a slow application, 3 of 6 orders missed their hand-over where their chances predicted 0.018. |
+
+A measured order still fails after 128 separate lost runs. That is a bound on its record, not an
+impossibility. Lifting it needs each application to confirm the voids that it has heard of.
