@@ -159,7 +159,9 @@ and a count of orders that has just begun is scaled up to a rate.
 
 ### What is left
 
-- Check 5.5 still breaks on 3 cores, and with a hub on 8. It has no run without the flood to compare with.
+- Check 5.5 still breaks on 3 cores, and with a hub on 8. The check itself, for 100 s with `--fault-gap 3`, gave
+  113 of 132 on 5 cores, 53 of 180 on 3, and 66 of 135 with the hub; before the lower floor, 119 of 144, 51 of 167 and
+  49 of 129. It broke nothing else. It has no run without the flood to compare with.
 - A flood that the ration has thinned no longer looks like one to the planner, so it leaves no room. That cost the modest
   application up to a fifth of its orders.
 - A margin that shrinks as the deadline nears would add about one point of true chance, in the plain model.
