@@ -34,3 +34,16 @@ A lost pair kept its qubits until T, up to 200 ms, in case a client that had bee
 hand it over. One order that missed its deadline thus failed the two behind it (seed 7001333). A node knows
 which client it sent a pair to. If that same client reports the loss, the acknowledgement now says so, and
 both ends free their qubits.
+
+## A burst to a slow application
+
+The lead cannot time the way from a node to its application. In seed 12011384 that took up to 4 ms, pairs lived for
+8 ms, and nine orders were admitted together at up to 0.9, before any miss could be learned. Seven failed.
+
+| Option | Verdict |
+|---|---|
+| Time each client with a ping when it connects | One sample, taken while thousands dial, would shut a quick application out. Not built. |
+| Assume that every application is slow | It would refuse most orders on short-lived memories, for good. |
+| **Stake few orders on a flow until it has been served** | The seed passes. `patchwork` and `bursts` fulfil exactly the same orders in the link model. |
+
+The risk of a miss triples with each waiting order from the third on, as such orders fail together.

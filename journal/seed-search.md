@@ -207,3 +207,11 @@ Links meet only in their nodes, so `--parts` deals them out to processes. Eight 
 runs agree: 681,785 and 681,783 pairs, and a hand-over p99 of 1.89 and 1.88 ms. It was not the
 default at first, because a hub's links no longer waited for each other's syncs.
 [virtual-parts.md](virtual-parts.md) has the split that is.
+
+## A check that a new draw made wrong
+
+A *patient* measured order must outlast every fault, since it has 30 s to spare and a case's other orders need 14 s at
+most. Bursts broke that premise. In seed 12110511, 39 copies of one booked the link for all of 32 s, faults took 2 s,
+and the last order ran out of time on a link that never idled. The contract promises survival only "if their deadline
+allows". The check now passes over a `deadline` failure if the link's applications got 27 s worth of measured pairs,
+which no case without a burst can reach.

@@ -193,6 +193,22 @@ def test_a_slow_application_lowers_its_own_chances_most_and_one_stall_counts_onc
     assert risks(gap_ms=1)[0] < 0.005
 
 
+@pytest.mark.parametrize(("life_ms", "most"), [(7, range(3, 8)), (80, [40])])
+def test_few_orders_of_short_lived_pairs_are_staked_on_an_untried_application(life_ms, most):
+    policy, terms = planner(hardware(12, 12, life_ms, 50)), replace(ONE_PAIR, deadline_ms=5000)
+
+    def burst():
+        jobs = [job(terms) for _ in range(40)]
+        return [each for each in jobs if policy.admit(each, view()).reason is None]
+
+    first = burst()
+    assert len(first) in most
+    for each in first:
+        each.newest = NOW
+        policy.remove(each)
+    assert len(burst()) == min(3 * len(first), 40)
+
+
 def test_missed_hand_overs_lower_the_chances_for_a_while():
     policy, terms = planner(hardware(12, 12, 7, 50)), replace(ONE_BY_ONE, pairs=12)
     calm = policy.quote(job(terms), view()).chance

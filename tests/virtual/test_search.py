@@ -27,6 +27,10 @@ def test_no_seed_breaks_a_promise(share):
     assert failures == {}
 
 
+def test_a_burst_of_short_lived_pairs_to_slow_applications_has_true_chances():
+    assert not run_seed(12011384).failures
+
+
 def test_a_seed_gives_the_same_result_on_any_number_of_cores():
     assert list(sweep(range(6), jobs=2)) == list(sweep(range(6), jobs=1))
 

@@ -36,6 +36,8 @@ class Entry:
     """Whether halves are likely to expire before its set is complete."""
     surprise: float = 1.0
     """How many times likelier a late hand-over is for it than the link's times suggest."""
+    fragile: bool = False
+    """Whether an application that is slower than the lead can see would miss its pairs."""
     margin: float = 1.0
     """How many slow hand-overs' worth of life a half must have left to be committed to it."""
     longest_cutoff_ns: int = 0

@@ -74,7 +74,13 @@ class Planner:
         queue.insert(index, entry)
 
     def remove(self, job: Job) -> None:
-        self._state.queue[:] = [entry for entry in self._state.queue if entry.job is not job]
+        state = self._state
+        for index, entry in enumerate(state.queue):
+            if entry.job is job:
+                del state.queue[index]
+                if entry.fragile and job.newest and (flow := state.flows.get(job.flow)):
+                    flow.fragile_orders += 1
+                return
 
     def missed(self, flow: str, now: int) -> None:
         """Once a flow is known to be slow, its misses say nothing more of the link."""

@@ -37,6 +37,9 @@ BOLD_MARGIN = 0.75
 CROWDED_MARGINS = (1.0, 0.75, 0.5)
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
+FRAGILE = 4
+"""Pairs that live for fewer slow hand-overs than this may not outlast a slow application."""
+UNTRIED_DOUBT = 3
 REGULAR = 0.06
 """A flow that is owed this much of the link comes often enough to be worth more room."""
 MAX_PROBES = 3
@@ -98,6 +101,9 @@ class Admission:
         if entry.stored:
             entry.surprise = self._surprise(job)
             entry.margin = self._margin(entry)
+            entry.fragile = entry.life_ns < FRAGILE * self._forecast.view.slow_handover_ns
+            if entry.fragile:
+                entry.surprise = max(entry.surprise, self._doubt(job.flow))
             cold, view = self._forecast.work(entry), self._forecast.view
             entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:
@@ -200,6 +206,16 @@ class Admission:
         crowded, flow = self._forecast.view.crowded, self._state.flows.get(job.flow)
         of_link = self._state.handovers.surprise.value(self._now, crowded=crowded)
         return max(of_link, flow.surprise.value(self._now, crowded=crowded)) if flow else of_link
+
+    def _doubt(self, name: str) -> float:
+        """An application that proves slow fails all its fragile orders, so few may be at stake.
+
+        Each one that it has been handed makes room for two more.
+        """
+        flow = self._state.flows.get(name)
+        at_stake = sum(entry.fragile and entry.job.flow == name for entry in self._state.queue)
+        untried = at_stake - 1 - 2 * (flow.fragile_orders if flow else 0)
+        return float(UNTRIED_DOUBT ** min(max(untried, 0), 10))
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""

@@ -44,6 +44,8 @@ class Flow:
     demand_ns: float = 0.0
     usage_ns: float = 0.0
     longest_pause_ns: int = 0
+    fragile_orders: int = 0
+    """How many it has been handed pairs of."""
     surprise: Surprise = field(default_factory=lambda: Surprise(OF_FLOW))
 
     def is_awaited(self, now: int) -> bool:

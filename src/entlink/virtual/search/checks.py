@@ -15,7 +15,7 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.injector import NODE_KILLS
 from entlink.virtual.search.case import Case
-from entlink.virtual.search.draw import PERFECT_DECAY_MS
+from entlink.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
 from entlink.virtual.search.strikes import both_disks_lost
 from entlink.wire import client_messages as wire
 
@@ -29,6 +29,8 @@ SETTLE_S = 3.1
 """After this much calm, the audit excuses no report that is still missing."""
 DRAIN_SLACK_NS = 5 * SECOND
 DAY_S = 86_400
+BOOKED_UP = 0.9
+"""The part of a patient order's spare time that a link spent on making measured pairs."""
 
 
 class Failure(Struct, frozen=True):
@@ -90,8 +92,16 @@ def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
             and not any(meddling.verb == "cancel" for meddling in request.meddling)
             and not gone & {f"{node}/{request.app}" for node in (request.node, request.peer)}
             and not both_disks_lost(case.strikes, order.link)
+            and not (order.reason == "deadline" and _is_booked_up(case, report, order.link))
         ):
             yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
+
+
+def _is_booked_up(case: Case, report: Report, name: str) -> bool:
+    """Whether other orders took up the time to spare. Only a burst of long ones can."""
+    link = next(link for link in case.links if link.name == name)
+    pairs = sum(o.pairs for o in report.orders if o.link == name and o.terms.mode == "measure")
+    return pairs / (link.emitters * link.calibration.emitter_rate) > BOOKED_UP * PATIENCE_S
 
 
 def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
