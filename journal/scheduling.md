@@ -133,7 +133,7 @@ On the sensing links of `tidewater`, four seeds, with messages at their measured
 
 A warm link also re-armed its station at every drop, by an accident of arithmetic. That was half of
 the sensing links' arms. Reaching 97% in the metro would take warm memories nearly everywhere, which only hardware
-that expires halves by itself could afford.
+that expires halves by itself could afford. That came later: [warm-memory.md](warm-memory.md).
 
 Letting one-by-one pairs wait up to 60 ms, not 30, saved 0.7 of 1.9 commits an order on the best links.
 On 12 qubits it cost 1 to 2% of the orders, and over all links it saved under 0.2 commits, so it is 30.
