@@ -68,8 +68,8 @@ client waited on it, and none failed once that was mended (`tests/virtual/test_r
 | Seed | Cause |
 |---|---|
 | 13059403, 13124704 | above, and mended |
-| 13163184 | The draw was wrong. A burst of 35 key orders booked 27 s of the 30 s that others were meant to have to spare, and an outage took the rest. Such a burst now has at most 8. The orders that failed included two of 13 and 24 pairs, so a link that is behind does not favour those that it could still finish. |
-| 13181195 | **Open**, at ce961c6. In a burst of single pairs, with syncs of 1 to 8 ms and a slow application, 3 of 6 orders missed their hand-over where their chances predicted 0.018. |
+| 13163184 | The [check was wrong](seed-search.md#a-check-that-a-new-draw-made-wrong). A burst of 35 key orders booked 27 s of the 30 s that others were meant to have to spare, and an outage took the rest. The orders that failed included two of 13 and 24 pairs, so a link that is behind does not favour those that it could still finish. |
+| 13181195 | Mended with [seed 12011384](first-chances.md#a-burst-to-a-slow-application). In a burst of single pairs, with syncs of 1 to 8 ms and a slow application, 3 of 6 orders missed their hand-over where their chances predicted 0.018. |
 
 A measured order still fails after 128 separate lost runs. That is a bound on its record, not an
 impossibility. Lifting it needs each application to confirm the voids that it has heard of.

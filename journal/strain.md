@@ -157,13 +157,17 @@ and a count of orders that has just begun is scaled up to a rate.
 | `tidewater --load 10 --scale 0.125`, 4 cores | 66 to 91, 17 to 25 | 83 to 93, 7 |
 | The same at 0.25, 8 cores | 210, 29 | 211, 8 |
 
+### A thinned flood
+
+Cut to 5 orders a second, a flood no longer looked like one to the planner, and left no room. An order that passes the
+ration now says how many it stands for. In the link model, with 61 ms of life and 3.5 ms hand-overs, the modest application
+gets 93% alone, 73% beside two such floods, and 90% once they are known. The link then fulfils half as many orders.
+
 ### What is left
 
 - Check 5.5 still breaks on 3 cores, and with a hub on 8. The check itself, for 100 s with `--fault-gap 3`, gave
   113 of 132 on 5 cores, 53 of 180 on 3, and 66 of 135 with the hub; before the lower floor, 119 of 144, 51 of 167 and
   49 of 129. It broke nothing else. It has no run without the flood to compare with.
-- A flood that the ration has thinned no longer looks like one to the planner, so it leaves no room. That cost the modest
-  application up to a fifth of its orders.
 - A margin that shrinks as the deadline nears would add about one point of true chance, in the plain model.
 
 ## A hub's burst

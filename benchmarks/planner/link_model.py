@@ -54,6 +54,7 @@ class Request:
     flow: str
     terms: Terms
     weight: float = 1.0
+    stands_for: float = 1.0
     quote: Quote | None = None
     fulfilled: bool = False
     ended: bool = False
@@ -256,6 +257,7 @@ class LinkModel:
         margin_ns = terms.verdict_margin_ns if self._delays.handover_ns else 0
         deadline = request.at + terms.deadline_ns - margin_ns
         job = Job("", request.flow, request.weight, terms, deadline, terms.pairs, terms.pairs)
+        job.stands_for = request.stands_for
         view, started = self._view(), time.thread_time_ns()
         request.quote = self._policy.admit(job, view)
         self.costs.admit_ns.append(time.thread_time_ns() - started)

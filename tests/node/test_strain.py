@@ -59,7 +59,7 @@ class Machine:
                         asked[app] += 1
                         node.read(self.now)
                         request, hurried = self.request(app), "patient" not in app
-                        passed[app] += not node.ration.refuses(request, self.now, hurried=hurried)
+                        passed[app] += bool(node.ration.screen(request, self.now, hurried=hurried))
             self._admitted = [*self._admitted[1:], passed.total() - before]
         return {app: passed[app] / asked[app] for app in asked}
 
@@ -127,9 +127,9 @@ def test_an_application_that_floods_with_hurried_orders_still_places_a_patient_o
     ration, machine = Ration(), Machine(0, {}, 1)
     ration.follow(FAR_PAST_FULL, 250 * MS, now=0)
     for now in range(SECOND, 10 * SECOND, STEP_NS):
-        ration.refuses(machine.request("app"), now, hurried=True)
+        ration.screen(machine.request("app"), now, hurried=True)
         if now % SECOND == 0:
-            assert not ration.refuses(machine.request("app"), now, hurried=False)
+            assert ration.screen(machine.request("app"), now, hurried=False)
 
 
 def test_refusals_stop_soon_after_the_overload():
@@ -188,7 +188,7 @@ def test_a_node_that_refusing_cannot_relieve_still_serves_a_modest_application(f
 def test_no_share_of_a_huge_flood_slips_through():
     ration, machine = Ration(), Machine(0, {}, 1)
     ration.follow(FAR_PAST_FULL, 250 * MS, now=0)
-    refused = [ration.refuses(machine.request("app"), 0, hurried=True) for _ in range(20_000)]
+    refused = [not ration.screen(machine.request("app"), 0, hurried=True) for _ in range(20_000)]
     assert all(refused[10_000:])
 
 
@@ -199,7 +199,7 @@ def test_an_order_that_passes_two_full_nodes_runs_the_risk_once():
     for now in range(0, 1000 * SECOND, 2 * SECOND):
         request = machine.request("app")
         for ration in ends:
-            if ration.refuses(request, now, hurried=True):
+            if not ration.screen(request, now, hurried=True):
                 break
             passed[ration] += 1
     assert 10 < passed[ends[1]] == passed[ends[0]] < 100
@@ -222,7 +222,7 @@ def test_a_flood_is_cut_to_half_its_floor_for_a_modest_application_which_loses_n
     for now in range(0, 20 * SECOND, 20 * MS):
         ration.follow(Load(crowded=2, full=0.5), 20 * MS, now)
         for app in ["flood", "modest"] if now % (300 * MS) == 0 else ["flood"]:
-            refused = ration.refuses(machine.request(app), now, hurried=True)
+            refused = not ration.screen(machine.request(app), now, hurried=True)
             passed[app] += not refused and now >= 5 * SECOND
     assert passed["modest"] == 50
     assert 2 < passed["flood"] / 15 < 3
@@ -268,4 +268,14 @@ def test_a_jam_turns_away_the_orders_that_it_would_fail_before_any_ration_applie
     hardy = replace(SENSING, min_fidelity=0.6)
     requests = [machine.request("app", terms=terms) for terms in (SENSING, hardy)]
     assert not strain.ration.applies
-    assert [strain.turns_away(each, GOOD, 50 * MS) for each in requests] == [to_blame, False]
+    assert [not strain.screen(each, GOOD, 50 * MS) for each in requests] == [to_blame, False]
+
+
+def test_an_order_that_passes_stands_for_those_that_did_not():
+    ration, machine = Ration(), Machine(0, {}, 1)
+    ration.follow(Load(crowded=9, full=0), 250 * MS, now=0)
+    times = range(0, 20 * SECOND, 20 * MS)
+    passed = [ration.screen(machine.request("app"), now, hurried=True) for now in times]
+    counts = [request.stands_for for request in passed if request]
+    assert len(counts) < len(times) / 5
+    assert sum(counts) == pytest.approx(len(times), rel=0.1)

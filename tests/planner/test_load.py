@@ -161,6 +161,17 @@ def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memo
     assert fulfilled(requests) / 40 > 9
 
 
+def test_a_flood_that_a_crowded_machine_has_thinned_still_leaves_room():
+    def modest_share(stands_for):
+        requests = traffic(150, modest=(SENSING, 2), flood=(SENSING, 10))
+        for request in requests:
+            request.stands_for = stands_for if "flood" in request.flow else 1
+        play(requests, 151, hardware(20, 20, 61))
+        return share_fulfilled(requests, "modest")
+
+    assert modest_share(stands_for=5) > 0.88 > modest_share(stands_for=1)
+
+
 def test_chances_allow_for_applications_that_are_slower_than_the_lead_can_see():
     link, slow = hardware(12, 12, 7, 50), Delays(unseen_ns=5 * MS // 4)
     requests = traffic(200, one=(ONE_PAIR, 3), eight=(replace(SENSING, together=False), 1))

@@ -27,8 +27,9 @@ def test_no_seed_breaks_a_promise(share):
     assert failures == {}
 
 
-def test_a_burst_of_short_lived_pairs_to_slow_applications_has_true_chances():
-    assert not run_seed(12011384).failures
+@pytest.mark.parametrize("seed", [12011384, 13181195])
+def test_a_burst_of_short_lived_pairs_to_slow_applications_has_true_chances(seed):
+    assert not run_seed(seed).failures
 
 
 def test_a_seed_gives_the_same_result_on_any_number_of_cores():

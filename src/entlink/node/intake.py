@@ -45,10 +45,10 @@ class Intake:
     def take(self, request: Request, now: int) -> None:
         """An order waits for its turn at this node. A quote does not."""
         end = self._end
-        if self._is_beyond_ration(request, now):
+        if passed := self._screen(request, now):
+            self._take_turn(passed, end.peer.session, now + patience_ns(passed.ticket.terms), now)
+        else:
             self._reply(request, refusal(Reason.OVERLOADED), now)
-            return
-        self._take_turn(request, end.peer.session, now + patience_ns(request.ticket.terms), now)
 
     def _take_turn(self, request: Request, session: int, latest: int, now: int) -> None:
         end = self._end
@@ -62,12 +62,12 @@ class Intake:
         else:
             self._proceed(request, now)
 
-    def _is_beyond_ration(self, request: Request, now: int) -> bool:
+    def _screen(self, request: Request, now: int) -> Request | None:
         strain = self._end.strain
         strain.read(now)
         if request.holder is None:
-            return False
-        return strain.turns_away(request, self._end.config.calibration, now)
+            return request
+        return strain.screen(request, self._end.config.calibration, now)
 
     def _proceed(self, request: Request, now: int) -> None:
         if self._lead is None:

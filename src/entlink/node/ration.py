@@ -11,6 +11,8 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from entlink.model.names import flow_of
 from entlink.model.time import MS, SECOND
 from entlink.planner.fading import Fading
@@ -81,10 +83,13 @@ class Ration:
         self._tightness = max(self._on_floods, self._on_all)
         self.applies = self._tightness > _GRACE
 
-    def refuses(self, request: Request, now: int, *, hurried: bool) -> bool:
-        """Count an order, and say whether it is beyond its application's limit."""
+    def screen(self, request: Request, now: int, *, hurried: bool) -> Request | None:
+        """Count an order, and give None if it is beyond its application's limit.
+
+        One that passes stands for those that did not, so that its link still knows a flood.
+        """
         if not self._tightness:
-            return False
+            return request
         ticket = request.ticket
         demand = self._demand[flow_of(ticket.name), hurried]
         demand.add(SECOND / _DEMAND_NS, now)
@@ -92,7 +97,7 @@ class Ration:
         if hurried and asks_per_s < _MODEST_PER_S * ticket.weight:
             self._modest_awaited_until = now + _AWAITED_NS
         if not self.applies:
-            return False
+            return request
         tightness = self._tightness if asks_per_s > _FLOOD_PER_S * ticket.weight else self._on_all
         limit_per_s = ticket.weight * _limit_per_s(tightness)
         if not hurried:
@@ -101,9 +106,9 @@ class Ration:
         # that passes through two strained nodes runs the risk only once.
         draw = max(request.deadline % DRAWS, 1) / DRAWS  # 0 would pass any limit
         if draw * asks_per_s > limit_per_s:
-            return True
+            return None
         self._passed.add(SECOND / _DEMAND_NS, now)
-        return False
+        return replace(request, stands_for=max(request.stands_for, asks_per_s / limit_per_s))
 
     def _part_counted(self, now: int) -> float:
         """A count that has only just begun stands for a much higher rate."""

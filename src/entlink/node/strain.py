@@ -88,14 +88,14 @@ class Strain:
         self._best_sync_ns = NEVER
         self._is_in_a_jam = False
 
-    def turns_away(self, request: Request, calibration: Calibration, now: int) -> bool:
-        """Count an order, and say whether to refuse it without the cost of planning it."""
+    def screen(self, request: Request, calibration: Calibration, now: int) -> Request | None:
+        """Count an order, and give None to refuse it without the cost of planning it."""
         delay_ns = _fatal_delay_ns(request.ticket.terms, calibration)
         hurried = delay_ns < _PATIENT_NS
-        if self.ration.refuses(request, now, hurried=hurried):
-            return True
+        passed = self.ration.screen(request, now, hurried=hurried)
         # A ration takes time to tighten, and planning these would fail the orders already admitted.
-        return hurried and self._is_in_a_jam and delay_ns < self.least_handover.slowest_ns
+        jammed = hurried and self._is_in_a_jam and delay_ns < self.least_handover.slowest_ns
+        return None if jammed else passed
 
     def read(self, now: int) -> None:
         """Call before answering an order. A node that has none spends nothing on this."""

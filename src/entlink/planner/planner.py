@@ -162,9 +162,7 @@ class Planner:
         if verdict.reason is Reason.HOPELESS:
             return
         admitted = verdict.reason is None
-        flow = state.flows.asked(
-            job.flow, job.weight, terms, verdict.cost_ns, now, admitted=admitted
-        )
+        flow = state.flows.asked(job, verdict.cost_ns, now, admitted=admitted)
         if entry.stored:
             state.warmth.asked(verdict.cost_ns, now)
             if admitted:

@@ -51,6 +51,8 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     holder: str | None
     clock: int = 0
     """The name of the link's clock, as the sender knew it."""
+    stands_for: float = 1.0
+    """How many orders its application places for each that the ration lets through."""
 
 
 class Cancel(Struct, frozen=True, array_like=True, tag=41):

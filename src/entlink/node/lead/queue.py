@@ -61,6 +61,7 @@ class Queue:
         ticket = request.ticket
         job, view = _job(ticket, request.deadline), self._view(now)
         job.overstay_ns = self.overstays.expected_ns(job.flow, view.now)
+        job.stands_for = request.stands_for
         if request.holder is None:
             return self._policy.quote(job, view)
         quote = self._policy.admit(job, view)

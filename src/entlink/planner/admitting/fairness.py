@@ -7,6 +7,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.planner.chances.handovers import OF_FLOW, Surprise
 from entlink.planner.fading import Fading
+from entlink.planner.interface import Job
 
 DEMAND_WINDOW_NS = 3 * SECOND
 USAGE_WINDOW_NS = 20 * SECOND
@@ -158,9 +159,8 @@ class Flows:
         may_idle = booked + self._use.value(now) + IDLE_PER_OWED * owed > LEAST_USE
         return Standing(share, greedy, modest, contended, ahead, underserved, may_idle)
 
-    def asked(
-        self, name: str, weight: float, terms: Terms, cost_ns: float, now: int, *, admitted: bool
-    ) -> Flow:
+    def asked(self, job: Job, cost_ns: float, now: int, *, admitted: bool) -> Flow:
+        name, weight, terms = job.flow, job.weight, job.terms
         demand_fade, usage_fade = self._fading(now)
         self._as_of, self._least_deadline_ns = now, terms.deadline_ns
         for flow in self._flows.values():
@@ -170,12 +170,12 @@ class Flows:
         flow = self._flows.pop(name) if name in self._flows else Flow(weight, terms, cost_ns, now)
         flow.longest_pause_ns = max(flow.longest_pause_ns, now - flow.last_seen)
         flow.weight, flow.terms, flow.work_ns, flow.last_seen = weight, terms, cost_ns, now
-        charge_ns = min(cost_ns, MAX_CHARGE_NS)
+        charge_ns = min(cost_ns * job.stands_for, MAX_CHARGE_NS)
         flow.demand_ns += charge_ns
         self._demand.add(charge_ns / DEMAND_WINDOW_NS, now)
         if admitted:
             flow.usage_ns += min(cost_ns, USAGE_WINDOW_NS)
-            self._use.add(charge_ns / DEMAND_WINDOW_NS, now)
+            self._use.add(min(cost_ns, MAX_CHARGE_NS) / DEMAND_WINDOW_NS, now)
         self._flows[name] = flow
         oldest = next(iter(self._flows))
         if len(self._flows) > MAX_FLOWS or now - self._flows[oldest].last_seen > FORGET_AFTER_NS:

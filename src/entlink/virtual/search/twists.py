@@ -58,8 +58,8 @@ def _planned_changes(rng: Random, case: Case) -> Case:
 def _burst(rng: Random, case: Case) -> Case:
     """Many copies of one order, from both ends at once."""
     _, first = _pick(rng, case)
-    most, copies = 8 if first.patient else 40, []  # a patient order must keep its time to spare
-    for number in range(rng.randint(5, most)):
+    copies = []
+    for number in range(rng.randint(5, 40)):
         node, peer = rng.sample((first.node, first.peer), 2)
         copies.append(Request(first.at_s, f"burst{number}", first.app, node, peer, first.terms))
     return replace(case, requests=(*case.requests, *copies))
