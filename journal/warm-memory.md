@@ -55,9 +55,10 @@ All eight mixes of an old or new lead, follower and station fulfilled 40 orders 
 
 A warm link costs the simulator nothing while idle, and 10 to 110 µs when its next order comes.
 
-`heralds_per_s` counts a warm pair when an order takes it, and the pairs that expire while a set is
-gathered. On one seed that gave 10,601, against 10,521 before. Counting by attempt time, which leaves
-out every pair made before its order, gave 9,253.
+A pair under a timer is heralded only when an order asks for it, and `heralds_per_s` counts it then. For a while it
+also counted the pairs that expire while a set is gathered (6c115f5), which gave 10,601 on one seed, against 10,521
+before. They are never heralded, so that went. Counting by attempt time, which leaves out every pair made before its order,
+gave 9,253.
 
 ## Wrong guesses
 

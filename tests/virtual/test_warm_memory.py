@@ -3,8 +3,7 @@
 import pytest
 
 from entlink.audit import records
-from entlink.model.orders import Terms
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS
 from entlink.station import station
 from entlink.virtual.cluster import Cluster
 from entlink.wire.station_messages import Light
@@ -60,18 +59,6 @@ def test_a_station_without_timers_is_asked_for_none(monkeypatch):
     wait_ms(cluster)
     assert {born.timed_ns for born in births(cluster)} == {0}
     audited(cluster)
-
-
-def test_pairs_that_expire_while_a_set_is_gathered_count_as_made_for_it_and_idle_ones_do_not():
-    cluster = Cluster([link(emitters=1, success_prob=1e-3, decay_ms=100)])  # 100/s, for 12 ms
-    terms, waited_ns = Terms("keep", 5, 0.9, 60_000, together=True), 0
-    for _ in range(20):
-        started = cluster.loop.now
-        run_to_end(cluster, cluster.app("a").order("b", terms))
-        waited_ns += cluster.loop.now - started
-        cluster.run(2)
-    run_to_end(cluster, cluster.app("a").order("b", key(1)))
-    assert audited(cluster).heralds_for_orders == pytest.approx(100 * waited_ns / SECOND, rel=0.15)
 
 
 @pytest.mark.parametrize("centre", ["a", "z"], ids=["leading", "following"])

@@ -247,14 +247,6 @@ class Born(_Record):
     """How long it lay under a cut-off timer, until a plan had it heralded."""
 
 
-class Expired(_Record):
-    """Timers reset this many of the pairs that were made for the set which was complete at `t`."""
-
-    t: Nanoseconds
-    link: str
-    count: Annotated[int, Meta(ge=0, le=1 << 24)]
-
-
 class HalvesEnded(_Record):
     """The halves at `node` of the pairs born at these times were released, measured or reset."""
 
@@ -296,4 +288,4 @@ class Closed(_Record):
     link: str
 
 
-TruthRecord = Header | Born | Expired | HalvesEnded | MeasuredBatch | Down | Closed
+TruthRecord = Header | Born | HalvesEnded | MeasuredBatch | Down | Closed

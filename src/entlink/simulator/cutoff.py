@@ -30,7 +30,6 @@ class TimedHalves:
         self._changed_at = 0
         self._times: list[int] = []  # of the successes up to `_known_until`, but for the long gone
         self._known_until = 0
-        self._drawn = 0  # how many there have been since the change, the long gone too
 
     def change(self, cutoff_ns: int, qubits: int, now: int) -> None:
         """From `now`, this many qubits attempt or hold a half for up to `cutoff_ns`."""
@@ -44,11 +43,6 @@ class TimedHalves:
         self._qubits -= len(taken)
         self._restart([], now)
         return taken
-
-    def expired(self, now: int) -> int:
-        """How many halves have come and gone since the last change, once `time_of` is at `now`."""
-        gone_until = max(now - self.cutoff_ns, self._changed_at)
-        return self._drawn - (len(self._times) - bisect_right(self._times, gone_until))
 
     def time_of(self, count: int, since: int, until: int) -> int:
         """When `count` halves are first alive at once; NEVER if after `until`.
@@ -66,7 +60,7 @@ class TimedHalves:
         return NEVER
 
     def _restart(self, alive: list[int], now: int) -> None:
-        self._times, self._random, self._drawn = alive, None, 0
+        self._times, self._random = alive, None
         self._changed_at = self._known_until = now
 
     def _alive(self, now: int) -> list[int]:
@@ -86,7 +80,7 @@ class TimedHalves:
         """Know `count` more successes, if they come by `until`. Returns whether they do."""
         times, cutoff_ns, rates, qubits = self._times, self.cutoff_ns, self._rates, self._qubits
         at, random = self._known_until, self._generator().random
-        oldest, known = bisect_right(times, at - cutoff_ns), len(times)
+        oldest = bisect_right(times, at - cutoff_ns)
         while count and at < until:
             alive = len(times) - oldest
             expiry = times[oldest] + cutoff_ns if alive else NEVER
@@ -98,7 +92,7 @@ class TimedHalves:
                 count -= 1
             else:  # Attempts have no memory, so the gap that was under way gives way to a new one.
                 at, oldest = expiry, oldest + 1
-        self._known_until, self._drawn = at, self._drawn + len(times) - known
+        self._known_until = at
         return not count
 
     def _settling_ns(self) -> float:

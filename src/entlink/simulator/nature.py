@@ -68,8 +68,6 @@ class Nature:
         self._timed.change(cutoff_ns, self.memory.free, now)
 
     def claim(self, count: int, prefix: str, seq: int, now: int) -> list[tuple[int, int]]:
-        if expired := self._timed.expired(now):
-            self._truth.expired(expired, now)
         halves = enumerate(self._timed.take(count, now), seq)
         return [(at, self.memory.store(at, prefix, number, now)) for number, at in halves]
 

@@ -34,10 +34,6 @@ class Truth:
             self._unwritten.append(records.Born(born, prefix, seq, bell, self.late_ns, now - at))
         return born
 
-    def expired(self, count: int, now: int) -> None:
-        if self._write:
-            self._unwritten.append(records.Expired(self._host_time(now), self._link, count))
-
     def halves_ended(self, end: int, born: list[int], by_application: bool, now: int) -> None:
         if self._write:
             t, node = self._host_time(now), self._ends[end]

@@ -1,21 +1,12 @@
 """The simulator's record, packed into columns: under 50 bytes a pair."""
 
 from array import array
-from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from entlink.audit.evidence.clocks import FOREVER, Clocks
 from entlink.audit.evidence.links import LinkPhysics
 from entlink.audit.evidence.spells import Interval
-from entlink.audit.records import (
-    Born,
-    Down,
-    Expired,
-    HalvesEnded,
-    Header,
-    MeasuredBatch,
-    TruthRecord,
-)
+from entlink.audit.records import Born, Down, HalvesEnded, Header, MeasuredBatch, TruthRecord
 from entlink.audit.report import Findings, Kind, RecordError
 
 UNKNOWN, STORED, MEASURED = 0, 1, 2
@@ -77,7 +68,7 @@ class LinkTruth:
         self.lost: list[Interval] = []
         self.recorded_until: dict[int, int] = {}
         """For each clock's origin, the time of the last record."""
-        self.births: dict[int, array[int]] = defaultdict(lambda: array("q"))
+        self.births: dict[int, array[int]] = {}
         """For each clock's origin, when the stored pairs were heralded."""
         self.batches: list[tuple[int, int, int]] = []
         """The first stamp, last stamp and size of each measured batch."""
@@ -112,9 +103,6 @@ class Truth:
                 link, until = self._add_stored(record), record.t
             elif isinstance(record, MeasuredBatch):
                 link, until = self._add_measured(record), record.until
-            elif isinstance(record, Expired):
-                link, until = self._link(record.link), record.t
-                link.births[self._origin].extend([record.t] * record.count)
             elif isinstance(record, Header):
                 self._origin = self._clocks.origin(record)
                 continue
@@ -158,6 +146,8 @@ class Truth:
         elif epoch.origin == self._origin:
             epoch.modes[seq], epoch.bells[seq], epoch.born[seq] = STORED, record.bell, record.t
             link.in_memory[self._origin + record.t] = epoch, seq
+        if self._origin not in link.births:
+            link.births[self._origin] = array("q")
         link.births[self._origin].append(record.t + record.timed_ns)
         self.late_ns.append(record.late_ns)
         return link
