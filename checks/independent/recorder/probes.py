@@ -10,6 +10,7 @@ from .record import Record, now
 
 APPS = ["probe", "stranger"]
 TIMEOUT_S = 20
+RETRIES_S = 10
 ONE_PAIR = {"mode": "keep", "pairs": 1, "min_fidelity": 0.5, "deadline_ms": 10_000}
 STREAM = {"mode": "measure", "pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 600_000}
 RATION_PER_S, RATION_AT_ONCE = 100, 32  # quotes, refusals and failures of one application
@@ -23,6 +24,7 @@ class Line:
         self.me = json.loads(layout.credential(node, app).read_text())
         self.socket = socket.create_connection((self.me["host"], self.me["port"]), TIMEOUT_S)
         self.seen: list[dict] = []
+        self.last_order: dict = {}
         self._file = self.socket.makefile("rb")
         self._counter = itertools.count(1)
         if greet:
@@ -60,8 +62,19 @@ class Line:
         return self.wait(ref=ref)
 
     def order(self, peer: str, terms: dict, **changes) -> dict:
+        """Tries again when a busy machine says to, for a few seconds."""
+        give_up = time.monotonic() + RETRIES_S
+        while True:
+            answer = self.order_once(peer, terms, **changes)
+            quote = answer.get("quote", {})
+            if quote.get("reason") != "overloaded" or time.monotonic() > give_up:
+                return answer
+            time.sleep(min(quote["retry_after_ms"] / 1000, RETRIES_S))
+
+    def order_once(self, peer: str, terms: dict, **changes) -> dict:
         request = {"id": f"{now()}", "peer": peer, "receiver": "probe", "terms": terms}
-        self.send("order", **request | {"submitted": now()} | changes)
+        self.last_order = request | {"submitted": now()} | changes
+        self.send("order", **self.last_order)
         return self.wait("acknowledged", "refused", "status")
 
     def give_up(self, name: str, peer: str) -> None:
@@ -190,7 +203,8 @@ class Probes:
         alice.send("ack", order=stored, through=1)
         pair = f"{block['prefix']}{block['seqs'][0]:012x}"
         measure = [{"type": "measure", "pair": pair, "basis": {}}]
-        name = alice.order(b, STREAM, id="secret")["order"]
+        name = alice.order(b, STREAM)["order"]
+        secret = alice.last_order["id"]
         alice.wait("measured_pairs")
 
         for node, peer, app in [(a, b, "stranger"), (b, a, "stranger"), (a, b, "operator")]:
@@ -228,12 +242,10 @@ class Probes:
             self._record.observe(check, answer["results"] != [None], f"own qubit: {answer}")
 
         check = "3.9 a retry places nothing"
-        self.expect(
-            check, "another client", self.connect(a).order(b, STREAM, id="secret"), "running"
-        )
-        answer = self.connect(a).order(b, STREAM | {"pairs": 7}, id="secret")
+        self.expect(check, "another client", self.connect(a).order(b, STREAM, id=secret), "running")
+        answer = self.connect(a).order(b, STREAM | {"pairs": 7}, id=secret)
         self.expect(check, "other terms", answer, "id_in_use")
-        answer = self.connect(a, "stranger").order(b, STREAM, id="secret")
+        answer = self.connect(a, "stranger").order(b, STREAM, id=secret)
         self.expect(check, "IDs are scoped", answer, "not_accepting")
 
         for order in (stored, name):
@@ -249,12 +261,13 @@ class Probes:
 
     def repeats(self) -> None:
         """A repeated line keeps its refusal, although it could now be admitted."""
+        check = "3.9 a retry places nothing"
         for here, there in [(self.a, self.b), (self.b, self.a)]:
-            alice, bob, again = self.connect(here), self.connect(there), {"submitted": now()}
-            for senders in ([], ["*/probe"]):
-                bob.ask("accept", senders=senders)
-                answer = alice.order(there, ONE_PAIR, id="repeated", **again)
-                self.expect("3.9 a retry places nothing", senders, answer, "not_accepting")
+            alice, bob = self.connect(here), self.connect(there)
+            bob.ask("accept", senders=[])
+            self.expect(check, "at first", alice.order(there, ONE_PAIR), "not_accepting")
+            bob.ask("accept", senders=["*/probe"])
+            self.expect(check, "repeated", alice.order_once(**alice.last_order), "not_accepting")
             bob.ask("accept", senders=[])
 
     def cancels(self) -> None:

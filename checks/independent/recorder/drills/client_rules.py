@@ -56,11 +56,11 @@ def full_queue(stage: Stage) -> None:
     for app in ("probe", "stranger"):
         stage.connect(stage.a, app).ask("accept", senders=["*/*"], max_open=1000)
     terms = STREAM | {"pairs": 10_000, "deadline_ms": 7 * 86_400_000}
-    answers = [line.order(stage.a, terms) for _ in range(QUEUE + 10)]
+    answers = [line.order_once(stage.a, terms) for _ in range(QUEUE + 10)]
     fates = Counter(answer.get("quote", {}).get("reason", "admitted") for answer in answers)
     holds = FLOODED_QUEUE <= fates["admitted"] <= QUEUE and fates.keys() <= {"admitted", *NOT_NOW}
     stage.record.observe(check, holds, f"a full queue: {fates}")
-    answer = stage.connect(stage.b, "stranger").order(stage.a, ONE_PAIR, receiver="stranger")
+    answer = stage.connect(stage.b, "stranger").order_once(stage.a, ONE_PAIR, receiver="stranger")
     stage.expect(check, "beside a full queue", answer, "acknowledged", *NOT_NOW)
 
 

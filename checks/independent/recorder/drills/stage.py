@@ -16,7 +16,7 @@ from .. import network, skewed
 from ..network import Layout
 from ..probes import APPS, Line, Probes
 from ..processes import Process
-from ..record import Record, now
+from ..record import Record
 
 MS = 1_000_000
 SECOND = 1000 * MS
@@ -118,9 +118,8 @@ class Holder:
         self.receiver.ask("accept", senders=["*/probe"])
         self.line = self.reconnect()
         self.line.ask("get_links")
-        submitted = now()
-        self.deadline = submitted + terms["deadline_ms"] * MS
-        answer = self.line.order(stage.a, terms, submitted=submitted)
+        answer = self.line.order(stage.a, terms)
+        self.deadline = self.line.last_order["submitted"] + terms["deadline_ms"] * MS
         if answer["type"] != "acknowledged":
             raise RuntimeError(f"an idle link answered {answer}")
         self.name = answer["order"]
