@@ -27,6 +27,7 @@ SURVIVORS = ("node b", "station b:c", "client b/steady", "client b/sloppy")
 """They are never restarted, which would hide a leak. Node b both leads and follows."""
 CAPPED = {
     "OrderBook.finished": "a client's last 256 orders",
+    "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
     "Device._operations": "a simulated device's last 256 results",
     "Agreement._left": "a station's last 64 epochs",
     "Refusals._feasible": "counter-offers to a link's last 64 hopeless terms",

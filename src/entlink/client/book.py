@@ -13,7 +13,10 @@ MAX_UNRECORDED = 16_384
 MAX_REPEATING = 256
 """Verdicts that are repeated at a time. A node hangs up on a client that sends all of them."""
 MAX_FINISHED = 256
-"""Finished orders that are remembered, because a restarted node may repeat their pairs."""
+"""Finished orders that are remembered, because a restarted node may repeat their pairs.
+
+As many again are kept of those that may yet hear of a void, so that no others crowd them out.
+"""
 
 
 class OrderBook:
@@ -21,6 +24,7 @@ class OrderBook:
         self.open: dict[str, Order] = {}
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
+        self.voidable: OrderedDict[str, Order] = OrderedDict()
         self.failures = Failures()
         self.to_repeat: deque[Order] = deque()
         self._repeating: set[str] = set()
@@ -29,10 +33,18 @@ class OrderBook:
         self._changed: dict[Order, None] = {}  # their timers are set when next asked for
 
     def find(self, name: str) -> Order | None:
-        return self.open.get(name) or self.unrecorded.get(name) or self.finished.get(name)
+        live = self.open.get(name) or self.unrecorded.get(name)
+        return live or self.finished.get(name) or self.voidable.get(name)
+
+    def unfulfilled(self, active_since: int) -> Iterator[Order]:
+        """The finished orders whose last acknowledgement, or a void, may still be owed."""
+        for order in (*self.voidable.values(), *self.finished.values()):
+            if order.active_at > active_since and not (order.outcome and order.outcome.fulfilled):
+                yield order
 
     def add(self, order: Order) -> None:
         self.finished.pop(order.name, None)
+        self.voidable.pop(order.name, None)
         self.failures.discard(order.name)
         self.unrecorded.pop(order.name, None)
         self._repeating.discard(order.name)
@@ -110,6 +122,7 @@ class OrderBook:
     def _finish(self, order: Order) -> None:
         self.unrecorded.pop(order.name, None)
         self._repeating.discard(order.name)
-        self.finished[order.name] = order
-        if len(self.finished) > MAX_FINISHED:
-            self.finished.popitem(last=False)
+        kept = self.voidable if order.may_be_voided else self.finished
+        kept[order.name] = order
+        if len(kept) > MAX_FINISHED:
+            kept.popitem(last=False)

@@ -28,7 +28,7 @@ class Order:
 
     __slots__ = (
         "_clock", "_complete_through", "_deadline", "_ending", "_fail_at", "_known_deadline",
-        "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "acked_at",
+        "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "active_at",
         "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
         "name", "outcome", "peer", "resuming", "scheduled_at", "stream", "submitted_ns",
         "unrecorded", "void",
@@ -55,7 +55,8 @@ class Order:
         self.resuming = self.cancelling = self.detached = False
         self.unrecorded = False
         """Whether the nodes have yet to record this client's verdict."""
-        self.acked_at = -NEVER
+        self.active_at = -NEVER
+        """When it last did something that the nodes may have more to say about."""
         self.scheduled_at = NEVER
         """The time of its timer in the `OrderBook`."""
         self._out = out
@@ -96,6 +97,11 @@ class Order:
     @property
     def may_be_admitted(self) -> bool:
         return self.declined is None and (self._sent or self._request is None)
+
+    @property
+    def may_be_voided(self) -> bool:
+        """Whether it has pairs that the other end may yet turn out to have lost."""
+        return self.stream.seen > 0 and not (self.outcome and self.outcome.fulfilled)
 
     @property
     def _keeps(self) -> bool:
@@ -239,7 +245,7 @@ class Order:
             case wire.Recorded():
                 self.unrecorded = False
                 if not self._keeps:  # measured pairs that wait for the device may still follow
-                    self.acked_at = now
+                    self.active_at = now
             case wire.Ended():
                 self._receive_end(message.state, message.reason, now)
             case wire.Refused() if self._request and not self.outcome:
@@ -350,7 +356,7 @@ class Order:
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream
         if stream.acknowledged > known_through:
-            self.acked_at = now
+            self.active_at = now
             lost = stream.saved_lost
             ack = wire.Ack(self.name, stream.acknowledged, lost, now=now)
             unawaited = self._release_by > now and not lost
@@ -367,6 +373,8 @@ class Order:
         self._deadline = self._fail_at = NEVER
         if state != "fulfilled":
             self._out.hurry()
+        if self.may_be_voided:
+            self.active_at = now
         self._report_losses(now)
         if self.holding and self.may_be_admitted:
             self.unrecorded = True

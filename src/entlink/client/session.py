@@ -29,7 +29,7 @@ from entlink.client.stream import Cursor, Pairs
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire import client_messages as wire
 
 logger = logging.getLogger("entlink.client")
@@ -39,8 +39,11 @@ MAX_QUESTIONS = 1_024
 MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
-ACK_DOUBT_NS = 30 * SECOND
-"""An order that was last spoken of this soon before a connection broke may not be settled."""
+MIN_FOLLOW_NS = 30 * SECOND
+"""A finished order is resumed for this long, or for the retention time if that is longer.
+
+After that its name may be another order's.
+"""
 
 Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.Operate | wire.GetLinks
@@ -80,6 +83,7 @@ class Session:
         self._releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
         self._last_ref = self._last_order = 0
         self._disconnected_at = NEVER
+        self._follow_ns = MIN_FOLLOW_NS
 
     # The host's side
 
@@ -92,11 +96,8 @@ class Session:
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, now=now))
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
-        doubted_since = self._disconnected_at - ACK_DOUBT_NS
-        for order in orders.finished.values():
-            outcome = order.outcome
-            if not (outcome and outcome.fulfilled) and order.acked_at > doubted_since:
-                order.repeat(now)
+        for order in orders.unfulfilled(active_since=self._disconnected_at - self._follow_ns):
+            order.repeat(now)
         for order in orders.open.values():
             order.repeat(now)
             if order.cancelling:
@@ -341,6 +342,7 @@ class Session:
             self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
         else:
             self._out.welcomed = True
+            self._follow_ns = max(MIN_FOLLOW_NS, int(welcome.retention_ms * MS))
             self._out.events.append(events.Connected(now))
 
     def _receive_error(self, error: wire.Error, now: int) -> None:

@@ -188,6 +188,8 @@ Request = (
 class Welcome(_Event):
     node: str
     version: int
+    retention_ms: float = 0
+    """How long a finished order keeps its name. A node of 0.1.0 does not say."""
 
 
 class Ping(_Event):
