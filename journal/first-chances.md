@@ -46,4 +46,13 @@ The lead cannot time the way from a node to its application. In seed 12011384 th
 | Assume that every application is slow | It would refuse most orders on short-lived memories, for good. |
 | **Stake few orders on a flow until it has been served** | The seed passes. `patchwork` and `bursts` fulfil exactly the same orders in the link model. |
 
-The risk of a miss triples with each waiting order from the third on, as such orders fail together.
+The risk of a miss triples with each waiting order from the third on, as such orders fail together. At first
+only its tail did, which left seed 14005420: with 5 ms of life, the risk lies in the usual hand-over.
+
+## Three more from the search
+
+| Seed | What was overstated | Cure |
+|---|---|---|
+| 14005420 | A pair lost a quarter of a hand-over to its herald, by assumption. The station was 2 ms away. | The station's round trip counts, up to one hand-over. Uncapped, a stale reading kept an idle link refusing. |
+| 14102216 | In a queue of 40 doomed orders with one deadline, chances *rose* from 0.02 to 0.57. Each was credited with the one before giving up. | An order that is due with the one before gets no such credit. A floor under its risk, tried first, left a plateau at 0.06. |
+| 14155806 | On one qubit, each release came 3 ms late, and lateness under 20 ms counted for nothing. | A flow's usual lateness is added to its holds if it is over 1.5 ms. |

@@ -209,6 +209,15 @@ def test_few_orders_of_short_lived_pairs_are_staked_on_an_untried_application(li
     assert len(burst()) == min(3 * len(first), 40)
 
 
+def test_chances_never_rise_along_a_queue_with_one_deadline():
+    policy = planner(hardware(1, 1, 10_000, 200))
+    terms = replace(ONE_PAIR, together=True, deadline_ms=60, hold_ms=5, confidence=0)
+    slow = view(handover_ms=12, slow_ms=25)
+    chances = [policy.admit(job(terms), slow).chance for _ in range(40)]
+    assert chances[0] > 0.9
+    assert max(chances[10:]) < 0.05
+
+
 def test_missed_hand_overs_lower_the_chances_for_a_while():
     policy, terms = planner(hardware(12, 12, 7, 50)), replace(ONE_BY_ONE, pairs=12)
     calm = policy.quote(job(terms), view()).chance

@@ -27,8 +27,8 @@ def test_no_seed_breaks_a_promise(share):
     assert failures == {}
 
 
-@pytest.mark.parametrize("seed", [12011384, 13181195])
-def test_a_burst_of_short_lived_pairs_to_slow_applications_has_true_chances(seed):
+@pytest.mark.parametrize("seed", [12011384, 13181195, 14005420, 14102216, 14155806])
+def test_chances_hold_for_bursts_and_slow_applications(seed):
     assert not run_seed(seed).failures
 
 

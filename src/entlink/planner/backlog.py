@@ -38,6 +38,8 @@ class Entry:
     """How many times likelier a late hand-over is for it than the link's times suggest."""
     fragile: bool = False
     """Whether an application that is slower than the lead can see would miss its pairs."""
+    doubt: float = 1.0
+    """How many times its risk of a miss counts, as its flow is untried and has others waiting."""
     margin: float = 1.0
     """How many slow hand-overs' worth of life a half must have left to be committed to it."""
     longest_cutoff_ns: int = 0

@@ -78,6 +78,8 @@ class View:
     unheralded: Unheralded | None = None
     crowded_handover_ns: int = 0
     """What the slowest ones take, to judge by the waits for a CPU. A link times too few to tell."""
+    station_rtt_ns: int = 0
+    """A pair loses about this much of its life to its herald's way and to doubt about the clock."""
 
     @property
     def crowded(self) -> bool:

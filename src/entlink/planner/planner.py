@@ -167,7 +167,7 @@ class Planner:
             state.warmth.asked(verdict.cost_ns, now)
             if admitted:
                 for surprise in state.handovers.surprise, flow.surprise:
-                    surprise.expect(verdict.miss_risk / entry.surprise, now)
+                    surprise.expect(verdict.miss_risk / entry.surprise / entry.doubt, now)
         flooding = verdict.standing.greedy and verdict.standing.contended
         if verdict.placement and not admitted and not flooding:
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)

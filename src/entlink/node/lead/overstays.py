@@ -5,7 +5,9 @@ from entlink.node.recent import Recent
 from entlink.node.samples import Samples
 
 OVERSTAY_NS = 20 * MS
-"""Less than this is an ordinary delay, and counts for nothing."""
+"""Less than this is an ordinary delay, and counts only if it is usual."""
+_LAG_NS = 3 * MS // 2
+"""An application that is usually later than this is far from its node."""
 _SAMPLES = 16
 _MEMORY_NS = 30 * SECOND
 _MAX_COMMITS = _MAX_FLOWS = 256
@@ -26,7 +28,7 @@ class Overstays:
         if commit := self._commits.get(stamp):
             flow, due_at = commit
             samples = self._late.get(flow)
-            if samples or now - due_at > OVERSTAY_NS:
+            if samples or now - due_at > _LAG_NS:
                 samples = samples or Samples(_SAMPLES, _MEMORY_NS, least=2)
                 samples.add(now, now - due_at)
                 self._late.put(flow, samples, now)
@@ -34,5 +36,7 @@ class Overstays:
     def expected_ns(self, flow: str, now: int) -> int:
         """What to add to the hold of the flow's next order. One late hand-over adds nothing."""
         samples = self._late.get(flow)
-        _, long_ns = (samples and samples.summary(now)) or (0, 0)
-        return long_ns if long_ns > OVERSTAY_NS else 0
+        usual_ns, long_ns = (samples and samples.summary(now)) or (0, 0)
+        if long_ns > OVERSTAY_NS:
+            return long_ns
+        return -(-usual_ns // MS) * MS if usual_ns > _LAG_NS else 0  # coarse, to share forecasts

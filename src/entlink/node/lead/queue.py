@@ -250,6 +250,7 @@ class Queue:
             self.has_cutoffs and not (end.turns.bursty or self._epochs.follower.bursty),
             attempts.unheralded(link_now),
             end.strain.least_handover.slowest_ns,
+            end.hardware.station.rtt_ns,
         )
 
 

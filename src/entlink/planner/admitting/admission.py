@@ -102,8 +102,7 @@ class Admission:
             entry.surprise = self._surprise(job)
             entry.margin = self._margin(entry)
             entry.fragile = entry.life_ns < FRAGILE * self._forecast.view.slow_handover_ns
-            if entry.fragile:
-                entry.surprise = max(entry.surprise, self._doubt(job.flow))
+            entry.doubt = self._doubt(job.flow) if entry.fragile else 1.0
             cold, view = self._forecast.work(entry), self._forecast.view
             entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:

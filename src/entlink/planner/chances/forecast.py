@@ -144,8 +144,8 @@ class Forecast:
         interruptions = interruptions_ns(queue, self.source.full_rate, self.view.now)
         for index, lost_ns in enumerate(interruptions):
             if lost_ns:
-                finish, due_ns, queued = outlooks[index]
-                outlooks[index] = Outlook(finish, due_ns - lost_ns, queued)
+                outlook = outlooks[index]
+                outlooks[index] = outlook._replace(due_ns=outlook.due_ns - lost_ns)
         return outlooks
 
     def _step(self, last: "_Step", entry: Entry) -> "_Step":
@@ -163,7 +163,8 @@ class Forecast:
         if last.entry and last.entry.stored != entry.stored:  # the plan must change
             clock = clock.plus(2 * self._hop)
         finish = clock.then(work)
-        if last.entry and last.may_fail:
+        # An entry that is due with the one before fails with it, and gains nothing by that.
+        if last.entry and last.may_fail and due > last.outlook.due_ns + self._handover:
             finish = self._relieved(finish, work, entry, last.entry, clock)
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
         waits = last.waits
@@ -196,16 +197,18 @@ class Forecast:
         if not entry.stored:
             return BASE_MISS
         terms = entry.job.terms
-        window = max(min(entry.life_ns - entry.linger_ns - self._hop, MAX_WINDOW_NS), 1)
+        herald_ns = min(self.view.station_rtt_ns, self._handover)  # an idle link's may be stale
+        spent_ns = entry.linger_ns + max(self._hop, herald_ns)
+        window = max(min(entry.life_ns - spent_ns, MAX_WINDOW_NS), 1)
         tail = entry.surprise * beyond(self._slowest, window)
         miss = min(max(tail, (self._handover / window) ** 6 / 2), 1.0)
         if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
             oldest = max(entry.life_ns - entry.usable_ns(self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
             miss += marginal * entry.surprise * beyond(self._slowest, oldest)
-            return min(BASE_MISS + miss, 1.0)
+            return min(BASE_MISS + miss * entry.doubt, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
-        return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
+        return 1 - (1 - BASE_MISS) * float((1 - miss) ** (max(commits, 1) * entry.doubt))
 
     def occupied_ns(self, entry: Entry) -> int:
         """From a commit until its qubits attempt again."""
