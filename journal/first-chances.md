@@ -56,3 +56,4 @@ only its tail did, which left seed 14005420: with 5 ms of life, the risk lies in
 | 14005420 | A pair lost a quarter of a hand-over to its herald, by assumption. The station was 2 ms away. | The station's round trip counts, up to one hand-over. Uncapped, a stale reading kept an idle link refusing. |
 | 14102216 | In a queue of 40 doomed orders with one deadline, chances *rose* from 0.02 to 0.57. Each was credited with the one before giving up. | An order that is due with the one before gets no such credit. A floor under its risk, tried first, left a plateau at 0.06. |
 | 14155806 | On one qubit, each release came 3 ms late, and lateness under 20 ms counted for nothing. | A flow's usual lateness is added to its holds if it is over 1.5 ms. |
+| 14333002 | Of many tiny measured orders, all but the first two had one weight. Until each new plan arrived, they got a pair each, and none finished. | Weights fall by four along the queue, so the station itself serves them in turn. |

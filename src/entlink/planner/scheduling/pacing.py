@@ -24,7 +24,7 @@ TURN_AFTER_NS = SECOND
 MAX_BATCH_NS = 3 * SECOND
 FIRST_BATCH_NS = SECOND // 2
 MIN_BATCH_NS = 1 << 21
-FULL_WEIGHT = 1 << 16
+FULL_WEIGHT = 1 << 32
 SHORT_NS = 2 * SECOND
 """An order of less work than this is finished off first when time is tight."""
 TRICKLE = 0.01
@@ -193,10 +193,10 @@ class Pacer:
 
     def _by_deadline(self, jobs: list[Job], paces: list[float]) -> list[float]:
         """Each gets its pace in queue order, while the link lasts, and never nothing."""
-        granted, left, next_in_line = [], 1.0, 0.9 * TRICKLE
+        granted, left, next_in_line = [], 1.0, 0.75 * TRICKLE
         for job, pace in zip(jobs, paces, strict=True):
-            if left <= 0:  # the first of these takes over at once when those in front finish
-                pace, next_in_line = next_in_line, 0.1 * TRICKLE / len(jobs)
+            if left <= 0:  # each takes over at once when those in front finish, with no new plan
+                pace, next_in_line = next_in_line, next_in_line / 4
             elif self.is_short(job) or pace > left:
                 pace = max(left, TRICKLE)
             granted.append(pace)
