@@ -46,10 +46,12 @@ The lead cannot time the way from a node to its application. In seed 12011384 th
 | Assume that every application is slow | It would refuse most orders on short-lived memories, for good. |
 | **Stake few orders on a flow until it has been served** | The seed passes. `patchwork` and `bursts` fulfil exactly the same orders in the link model. |
 
-The risk of a miss triples with each waiting order from the third on, as such orders fail together. At first
-only its tail did, which left seed 14005420: with 5 ms of life, the risk lies in the usual hand-over.
+Such orders fail together, so the risk of a miss grows with each one that waits. It took three tries. Tripling only its
+tail, from a flow's third order on, left seed 14005420: with 5 ms of life, the risk lies in the usual hand-over. Tripling
+all of it left 15038579 and 15067004, where both ends ordered. It now grows five times from the second order, and untried
+flows count together. The root cure would be for clients to report their round trip.
 
-## Three more from the search
+## More from the search
 
 | Seed | What was overstated | Cure |
 |---|---|---|

@@ -215,3 +215,12 @@ most. Bursts broke that premise. In seed 12110511, 39 copies of one booked the l
 and the last order ran out of time on a link that never idled. The contract promises survival only "if their deadline
 allows". The check now passes over a `deadline` failure if the link's applications got 27 s worth of measured pairs,
 which no case without a burst can reach.
+
+## After bursts were added
+
+| Seed | Cause |
+|---|---|
+| 15080340 | A holder died while its `resume` waited for a link to catch up. The node took it for paused, and waited 60 s, not 3. Mended. |
+| 15054234 | **A false alarm, and left as it is.** A link of 20 pairs a second made 2 in 440 ms, which happens once in 140 tries. That failed a whole burst of queued orders, each with a true chance. The audit's test takes failures to be independent. |
+
+The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-application).

@@ -60,6 +60,19 @@ def test_a_corrupt_archive_does_not_end_the_node(cluster):
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
+def test_a_holder_that_dies_while_its_resumption_waits_is_known_to_be_lost(cluster):
+    order = cluster.app("b").order("a", key(4000))
+    cluster.run(0.1)
+    cluster.inject("cut", "b>a", for_s=0.5)
+    cluster.inject("recalibrate", "b", for_s=0)
+    cluster.run(0.3)
+    cluster.inject("kill_app", "b", for_s=100)
+    cluster.run(1)
+    cluster.operator("b").ask(wire.Cancel, order=order.name)
+    cluster.run(4)
+    assert [told.reason for told in recorded(cluster, records.Outcome, "a")] == ["cancelled"]
+
+
 def test_a_cancel_and_the_loss_of_the_holder_are_remembered(cluster):
     order = cluster.app("b").order("a", key(4000))
     cluster.run(0.1)

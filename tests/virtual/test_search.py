@@ -27,7 +27,9 @@ def test_no_seed_breaks_a_promise(share):
     assert failures == {}
 
 
-@pytest.mark.parametrize("seed", [12011384, 13181195, 14005420, 14102216, 14155806, 14333002])
+@pytest.mark.parametrize(
+    "seed", [12011384, 13181195, 14005420, 14102216, 14155806, 14333002, 15038579, 15067004]
+)
 def test_chances_hold_for_bursts_and_slow_applications(seed):
     assert not run_seed(seed).failures
 

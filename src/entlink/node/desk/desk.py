@@ -71,11 +71,13 @@ class Desk:
 
     def hang_up(self, connection: Connection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
+        left = self.parking.forget(connection)
         for link, order in self._orders_read_by(connection):
             link.readers.detach(order, now)
+            left.append(order)
+        for order in left:
             if order.record.holder == connection.client:
-                order.holder_left = not connection.rejected
-        self.parking.forget(connection)
+                order.holder_left, order.left_at = not connection.rejected, now
 
     def _order(self, connection: Connection, request: client.Order, now: int) -> None:
         if not _check_bases(connection, request.bases, None):

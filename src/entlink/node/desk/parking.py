@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from entlink.node.history.order import Order
 from entlink.node.link import Link
 from entlink.node.service.connection import Connection
 from entlink.wire import client_messages as client
@@ -40,10 +41,16 @@ class Parking:
     def waiting_for(self, link: Link) -> list[Connection]:
         return [who for on, requests in self.orders.values() if on is link for who, _ in requests]
 
-    def forget(self, connection: Connection) -> None:
+    def forget(self, connection: Connection) -> list[Order]:
+        """Drop its requests. Returns the open orders that they were about."""
         if not connection.parked:
-            return
-        for name, (_, requests) in list(self.orders.items()):
-            requests[:] = [(sender, each) for sender, each in requests if sender is not connection]
+            return []
+        awaited = []
+        for name, (link, requests) in list(self.orders.items()):
+            others = [(sender, each) for sender, each in requests if sender is not connection]
+            if len(others) < len(requests) and (order := link.end.book.open.get(name)):
+                awaited.append(order)
+            requests[:] = others
             if not requests:
                 del self.orders[name]
+        return awaited

@@ -39,7 +39,7 @@ TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 FRAGILE = 4
 """Pairs that live for fewer slow hand-overs than this may not outlast a slow application."""
-UNTRIED_DOUBT = 3
+UNTRIED_DOUBT = 5
 REGULAR = 0.06
 """A flow that is owed this much of the link comes often enough to be worth more room."""
 MAX_PROBES = 3
@@ -209,12 +209,13 @@ class Admission:
     def _doubt(self, name: str) -> float:
         """An application that proves slow fails all its fragile orders, so few may be at stake.
 
-        Each one that it has been handed makes room for two more.
+        Untried flows count together, as they may share an application. Each order that a flow
+        has been handed makes room for two more.
         """
-        flow = self._state.flows.get(name)
-        at_stake = sum(entry.fragile and entry.job.flow == name for entry in self._state.queue)
-        untried = at_stake - 1 - 2 * (flow.fragile_orders if flow else 0)
-        return float(UNTRIED_DOUBT ** min(max(untried, 0), 10))
+        tried = self._state.flows.fragile_orders
+        waiting = (entry.job.flow for entry in self._state.queue if entry.fragile)
+        at_stake = sum(flow == name or not tried(flow) for flow in waiting)
+        return float(UNTRIED_DOUBT ** min(max(at_stake - 2 * tried(name), 0), 10))
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""

@@ -114,6 +114,9 @@ class Flows:
     def get(self, name: str) -> Flow | None:
         return self._flows.get(name)
 
+    def fragile_orders(self, name: str) -> int:
+        return flow.fragile_orders if (flow := self._flows.get(name)) else 0
+
     def may_object(self, hold_ns: int, booked: float, now: int) -> bool:
         """Whether any standing could count against an order that has no rival in the queue."""
         demand = booked + self._demand.value(now)
