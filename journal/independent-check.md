@@ -2,9 +2,71 @@
 
 The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
-processes. All runs below were on a shared 32-core machine.
+processes. The runs at 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
-## The final commit, a10e5cc
+## The third release check, at 3ce167d
+
+**Promises 1, 2 and 4 and the chances held. Fairness (5.5) broke in three runs of six, and the deadline (3.2) in two.**
+Each run was made once, on an otherwise idle 8-core machine. Their speeds differed by a factor of two.
+
+| | Seed 7401 | 7402, `--fault-gap 3 --datagram-faults` | 7403, `--fault-gap 20` | 7404, `--hub` | 7405, `--fault-gap 3`, 3 cores | 7407, `--fault-gap 2 --datagram-faults --disk-faults` |
+|---|---|---|---|---|---|---|
+| µs for a fixed loop | 140 | 135 | 226 | 219 | 149 | 119 |
+| Seconds; faults | 150; 157 | 150; 48 | 240; 9 | 120; 99 | 120; 43 | 150; 72 |
+| Orders, and those fulfilled | 25,324; 5,804 | 26,013; 6,430 | 30,548; 9,698 | 50,956; 7,885 | 14,873; 1,555 | 20,206; 4,817 |
+| Pairs | 161,455 | 287,943 | 519,470 | 285,762 | 117,350 | 239,779 |
+| 3.2, late outcomes; undecided | 0; 16 | **1**; 3 | 0; 0 | **1**; 20 | 0; 9 | 0; 0 |
+| 5.2, calm failures against those allowed for | 50, 69 | 107, 119 | 74, 158 | 79, 89 | 21, 29 | 41, 55 |
+| 5.5, calm modest orders fulfilled | 67 of 98 | **129 of 215** | 393 of 431 | **15 of 37** | **26 of 171** | 136 of 186 |
+| The same with no flood, on the same machine | | | | **16 of 63** | **13 of 201** | |
+
+Bold figures broke their check. The 68% and 73% are below 85% too, and pass only because the check allows for chance.
+All 58 drills passed, and `doctor` caught all 51 forgeries in the first run's records.
+[On seven machines](separate-machines.md#the-third-release-check) nothing was broken.
+
+- **5.5 follows the machine, not the flood.** The two controls (seeds 7414 and 7415, with the flood's rate set to 0) are no
+  better. Most refusals are `overloaded` at a stated 0.9: these pairs live for 61 ms, so slower hand-overs put the
+  order just under its confidence. Up to 12 in a run were `over_share` at a chance near 1, in clumps, when the
+  application's own orders bunched. That is not explained.
+- **3.2.** A failure came 0.05 ms late, and another 2.67 ms. Each process had just stood still, for 5 and 15 ms, but too
+  little of that fell within the margin for the check to excuse it. The hub's control had a third, 0.42 ms late, in the
+  check's own JSON client. That is 3 of 56,000 outcomes. A wait for the CPU is the likely cause, and is not proven.
+
+| Drill | Result |
+|---|---|
+| A modest application beside hoarded sets, hoarded qubits, bookings and a patient flood | 72, 69, 67 and 68 of 75 |
+| A link at three times its pairs | 0.94 of its capacity; weights of 3 and 1 got 605 and 217; a stream's longest wait was 4.0 s |
+| 24 pairs on 20 held qubits; a set from 10 emitters | 101 of 145 fulfilled, with 80 stated; 168 of 193, with 162 stated |
+
+### What was added, and what the trial runs found
+
+The promises were listed afresh. That gave 18 new checks, 16 forgeries, disk faults and jumbled datagrams.
+
+| Check | Found | What came of it |
+|---|---|---|
+| 8.3 | Look-ups said `failed`, two old disks came back, and a new receiver let the order complete. | Cured as far as it can be: [old-disks.md](old-disks.md). |
+| 5.16 | Orders that reuse held qubits were given 34 successes in 145, and had 86. | Cured, though still cautious. |
+| 5.13 | On one machine, whose syncs took 0.4 ms, the modest application got 27% to 51% in 7 drills of 16. | No regression: c7e6cf8 did the same there, and alone it got 63% to 88%. On three other machines it got 84% to 97%. |
+| 3.6 | After a power cut, 29 fulfilled orders lacked their receiver's pairs. | The recorder was wrong: it could save a cursor before its block, and did not sync an incoming order. The check is unchanged. |
+| 7.3 | `max_open=2` let in one order. | A cancelled order kept its seat until its holder's verdict. It no longer does, and the probes now give verdicts. |
+| 6.3 | A probe waited for the pairs of an order that a busy machine had refused. | The probes now retry `overloaded`, for up to 10 s. |
+
+`apps` now resumes after a power cut. It syncs its record before an order, a cancel or a measured acknowledgement, and on
+each incoming order. Syncing every line would have stalled the applications, and syncing none made false violations.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `key_order`, which now counts lost batches | Stricter without restarts, and right with them. |
+| A restart frees both memories | As strict. A lone set shows no qubit in use, so the old form could test nothing. |
+| A refusal after admission, now two tests; a receiver's recalled failure | As strict. |
+| What a client says just before it hangs up | It had become looser, and its look-up at 0.1 s is back. The cancel is seen only after 3.1 s, as the product changed. |
+| The ration's model, with evenly spread draws and 32 nodes | The same bounds, but it no longer shows that the ration is steady under random bursts. |
+| The search's `_is_booked_up` | A new excuse, so less strict. It needs 27 s worth of delivered pairs, which a stalled link cannot show. |
+| `OrderBook.voidable` among the capped tables | A new exemption, bounded at 256 and stated in the guarantees. |
+
+## The second release, at a10e5cc
 
 **One check was broken: fairness (5.5) at the hub, on eight cores.** Three runs of 100 s went side by
 side, once, each on eight cores of its own. The drills were not repeated.

@@ -3,7 +3,7 @@
 Until these runs, every "host" had been a loopback address. Four questions were open: whether the
 promises hold under real partitions and power cuts, what a real round trip costs, whether ten times
 the load and ten times the nodes work, and whether the deployment page is right.
-The first sections are from before the first release; [the last](#the-second-release-check) repeats them.
+The first sections are from before the first release; the [second](#the-second-release-check) and [third](#the-third-release-check) checks repeat them.
 
 **Set-up.** Virtual machines of 8 AMD EPYC cores, Python 3.11.7, MTU 1,500, TLS on. Their network
 is tunnelled: the tunnels use the machines' own cores, speeds vary between runs and between machines,
@@ -220,3 +220,53 @@ The hopeless orders, all refused, are left out of that table.
 - **4,000 nodes meet their target**: on 23 machines an order placed costs 18% less CPU than with 400, and a stored
   order fulfilled 8% less. They were ready in 17 s, in 76 GB. On 18 machines they kept only 97.25%, mostly through
   2,042 missed hand-overs, while the generators stalled 37,066 times.
+
+## The third release check
+
+3ce167d, on the same kind of machines and network. Each run was made once. **No run had a violation, and none was left out.**
+The first three had 1% real loss, and wall clocks set up to 51 s apart.
+
+### Eight machines, no faults
+
+| Seed, 45 s | Round trip | Possible | Kept | Answer | Hand-over | Cores | One-sided pairs | Clock error | Bounds undecided |
+|---|---|---|---|---|---|---|---|---|---|
+| 7411 | 2.6 / 7.6 | 95.4% | 99.57% | 5.8 / 11.4 | 3.7 / 8.6 | 6.9 | 32 of 515,605 | 3.5 ms | 794 |
+| 7412 | 5.6 / 9.4 | 89.6% | 99.40% | 8.7 / 13.2 | 7.0 / 11.2 | 7.0 | 42 of 508,442 | 6.5 ms | 1,322 |
+
+The shorter round trip gives 3.5 points more than at 722c96e, on other machines. The longer gives the same.
+
+### Eight machines, under faults
+
+Seed 7413, 240 s and 119,719 orders, at a round trip of 2.4 ms. There were 5 s partitions of four from four, both ways
+and one way; power cuts on one machine, on all eight, and on one that was cut off; and a clock stepped by 30 s. At about
+90 s a machine was destroyed. **Its empty successor served from about 127 s on**, and fulfilled 6,711 orders, some 600 in
+each 10 s, as its neighbours did.
+
+The run kept 99.4%, delivered 2,021,223 pairs and left no qubit held. Two orders stayed open, and three key orders lost
+their requester. The simulators' files were on the disks that lost power, so much is unverified: 651,188 pairs without truth,
+52,957 reports, 6,411 orders with lost records, 13,586 that were never submitted, 3,811 bounds and 303 voids.
+
+A rehearsal with 80 nodes had reported 1,850 `pair_never_made`. An early power cut had emptied both the truth and the file by
+which the simulator knows that it lost some. Since 1e80c21 a host that rejoins says so itself.
+
+### The independent check
+
+Seed 7410, 100 s, on seven machines as before: three partitions between nodes (two one-way), one between applications and
+their nodes, five power cuts (one on every machine, one with an emptied disk), a pause and a clock step. The applications'
+records were on the disks that lost power, and `apps` resumed from them. **No promise was broken**, in 112,155 pairs and
+3,494 fulfilled orders. 17,021 fidelity checks and 637 others were undecided.
+
+### Ten times the load, and ten times the nodes
+
+31 machines, 30 s, seed 7420 and the options as before. Median round trips were 2.8 to 3.0 ms.
+
+| Run | Stored/s | Possible | Kept | Answer | Hand-over | Cores | CPU, ms | One-sided in 10,000 |
+|---|---|---|---|---|---|---|---|---|
+| plain | 444 | 93.8% | 99.62% | 6.9 / 13.4 | 4.4 / 9.8 | 8.0 | 15.9 | 0.7 |
+| `--load 10` | 3,449 | 73.5% | 99.44% | 6.1 / 19.3 | 4.4 / 17.0 | 57.5 | 11.5 | 3.4 |
+| `--scale 10` | 4,237 | 90.2% | 99.41% | 6.3 / 14.6 | 4.3 / 11.6 | 69.2 | 13.8 | 3.7 |
+
+- **`--load 10` keeps its 98%, and still misses the other two targets**: 3,449 a second against 3,600, and a hand-over p99 of
+  17 ms against 10. It refused 22,060 orders as `overloaded`, two thirds of them at a stated 0.9, and 14,768 as `over_share`,
+  at a chance near 1.
+- **4,000 nodes meet their target**: an order costs 13% less CPU than with 400. They were ready in 13 s, in 52 GB.
