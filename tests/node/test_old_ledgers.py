@@ -37,10 +37,14 @@ def assert_opens_whole(ledgers, kept, folder):
 
 
 @pytest.mark.parametrize("kept", ["ab", "a", "b"])
-@pytest.mark.parametrize("version", range(1, FORMAT_VERSION + 1))
-def test_a_kept_ledger_opens_whole(version, kept, tmp_path, caplog):
-    assert_opens_whole(FIXTURES / f"ledger-{version}", kept, tmp_path)
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("ledger-*")))
+def test_a_kept_ledger_opens_whole(name, kept, tmp_path, caplog):
+    assert_opens_whole(FIXTURES / name, kept, tmp_path)
     assert not [record for record in caplog.records if record.levelno >= logging.WARNING]
+
+
+def test_every_version_of_the_format_has_a_kept_ledger():
+    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION + 1))
 
 
 def test_the_script_still_writes_one(tmp_path):
