@@ -271,6 +271,15 @@ def test_a_jam_turns_away_the_orders_that_it_would_fail_before_any_ration_applie
     assert [not strain.screen(each, GOOD, 50 * MS) for each in requests] == [to_blame, False]
 
 
+def test_a_modest_applications_order_stands_only_for_itself():
+    ration, machine = Ration(), Machine(0, {}, 1)
+    ration.follow(FAR_PAST_FULL, 250 * MS, now=0)
+    times = range(0, 200 * SECOND, 500 * MS)
+    passed = [ration.screen(machine.request("app"), now, hurried=True) for now in times]
+    assert None in passed
+    assert {request.stands_for for request in passed if request} == {1}
+
+
 def test_an_order_that_passes_stands_for_those_that_did_not():
     ration, machine = Ration(), Machine(0, {}, 1)
     ration.follow(Load(crowded=9, full=0), 250 * MS, now=0)

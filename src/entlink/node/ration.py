@@ -86,7 +86,7 @@ class Ration:
     def screen(self, request: Request, now: int, *, hurried: bool) -> Request | None:
         """Count an order, and give None if it is beyond its application's limit.
 
-        One that passes stands for those that did not, so that its link still knows a flood.
+        One of a flood that passes stands for those that did not, so that its link still knows a flood.
         """
         if not self._tightness:
             return request
@@ -108,6 +108,8 @@ class Ration:
         if draw * asks_per_s > limit_per_s:
             return None
         self._passed.add(SECOND / _DEMAND_NS, now)
+        if demand.value(now) <= _FLOOD_PER_S * ticket.weight:
+            return request  # one lucky order must not make a modest application look greedy
         return replace(request, stands_for=max(request.stands_for, asks_per_s / limit_per_s))
 
     def _part_counted(self, now: int) -> float:
