@@ -2,9 +2,39 @@
 
 The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
-processes. The runs at 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
+processes. The runs at 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
-## The third release check, at 3ce167d
+## The third release check, at 61d849f
+
+**Promises 1, 2 and 4 and the chances held. Three checks broke: fairness (5.5), the deadline (3.2), and the wait before
+`unconfirmed` (3.12).** These runs repeat those of the next section, with the same options and lengths, each once.
+
+| | Seed 7501 | 7502, datagrams | 7508, datagrams | 7503, long gap | 7504, hub | 7505, 3 cores | 7507, disks |
+|---|---|---|---|---|---|---|---|
+| µs for a fixed loop | 225 | 267 | 232 | 115 | 241 | 212 | 239 |
+| Faults | 130 | 43 | 52 | 11 | 104 | 45 | 89 |
+| Orders, and those fulfilled | 20,705; 4,745 | 22,326; 6,148 | 28,937; 7,370 | 24,726; 8,023 | 56,405; 6,063 | 19,672; 2,780 | 26,011; 7,504 |
+| Pairs | 134,026 | 197,860 | 239,825 | 473,505 | 197,380 | 128,642 | 169,284 |
+| 3.2, late outcomes; undecided | 0; 1 | 0; 0 | 0; 1 | 0; 0 | **1**; 11 | 0; 3 | **1**; 1 |
+| 3.12, early `unconfirmed` | **2** | 0 | 0 | 0 | 0 | 0 | 0 |
+| 5.2, calm failures against those allowed for | 22, 50 | 118, 133 | 147, 155 | 86, 129 | 66, 84 | 37, 48 | 83, 126 |
+| 5.5, calm modest orders fulfilled | 88 of 129 | **179 of 252** | **129 of 200** | 384 of 443 | **21 of 54** | **116 of 181** | **116 of 171** |
+| Of the rest, refused as `over_share` | 12 | 4 | 10 | 0 | 0 | 32 | 0 |
+| 5.5 with no flood, on the same machine | | | | | **34 of 81** | **96 of 193** | |
+| 5.5 at c7e6cf8, on the same machine | | 127 of 170 | **89 of 198** | | | | |
+
+All 58 drills passed, and `doctor` caught all 51 forgeries. The controls had seeds 7514 and 7515, and c7e6cf8 had 7512 and 7518.
+
+- **5.5 is no worse in all than at c7e6cf8**: 68% against 59%, in two pairs of runs that disagree. But that commit refused no modest
+  order as `over_share`. So those refusals are new, and the change that was meant to cure them has not.
+- **3.2.** Four outcomes of about 70,000 were late: by 0.24 and 0.01 ms, by 0.12 ms in the hub's control, and by 0.55 ms
+  [on seven machines](separate-machines.md#the-third-release-check). The last came just after a sync of the recorder's own.
+  The two runs of c7e6cf8 had none, nor had the two beside them.
+- **3.12.** Two measured orders were `unconfirmed` 0.4 s before their deadlines. In the one that was traced, both nodes had restarted and
+  the holder had been dead for 14 s. It lacked 11 pairs at 10 a second, a chance of 0.3%. So the lead probably failed it early, which for a
+  doubted order is reported as `unconfirmed`. The contract allows that, and the check is older than the rule. It is unchanged.
+
+## Just before, at 3ce167d
 
 **Promises 1, 2 and 4 and the chances held. Fairness (5.5) broke in three runs of six, and the deadline (3.2) in two.**
 Each run was made once, on an otherwise idle 8-core machine. Their speeds differed by a factor of two.

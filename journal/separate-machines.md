@@ -223,7 +223,7 @@ The hopeless orders, all refused, are left out of that table.
 
 ## The third release check
 
-3ce167d, on the same kind of machines and network. Each run was made once. **No run had a violation, and none was left out.**
+3ce167d, on the same kind of machines and network. Each run was made once. **No replay had a violation, and none was left out.**
 The first three had 1% real loss, and wall clocks set up to 51 s apart.
 
 ### Eight machines, no faults
@@ -255,6 +255,10 @@ Seed 7410, 100 s, on seven machines as before: three partitions between nodes (t
 their nodes, five power cuts (one on every machine, one with an emptied disk), a pause and a clock step. The applications'
 records were on the disks that lost power, and `apps` resumed from them. **No promise was broken**, in 112,155 pairs and
 3,494 fulfilled orders. 17,021 fidelity checks and 637 others were undecided.
+
+The same faults at 61d849f (seed 7510) gave 121,700 pairs and 4,950 fulfilled orders, and **one outcome that was 0.55 ms late**.
+Its application had begun to sync its record 3 ms before the deadline, just as the margin began. Nothing else was broken;
+24,701 fidelity checks and 563 others were undecided.
 
 ### Ten times the load, and ten times the nodes
 

@@ -10,9 +10,9 @@ entlink bench soak --out run --retention 60      # report.json has a row for eac
 `benchmarks/soak.py run` prints the table and a verdict. The first two runs predate the changes under
 [what grew](#what-grew).
 
-**Nothing leaks, and latency does not drift. But the soak's test, under 1 kB a node a minute, is not yet shown to
-pass.** What rises is [the allocators' high-water marks](#where-the-rest-goes). In [the latest runs](#thirty-minutes-with-the-changes)
-a node's memory rose by 0.5 and 1.5 kB a minute in minutes 21 to 30, of 9.5 MB; it was about 3. Disk levels off near
+**Nothing leaks, and latency does not drift. But the soak's test, under 1 kB a node a minute, still fails.**
+What rises is [the allocators' high-water marks](#where-the-rest-goes). In [the release's run](#the-release-check)
+a node's memory rose by 1.6 kB a minute in minutes 21 to 30, of 9.9 MB; it was about 3. Disk levels off near
 0.88 MB a node. No run had a violation.
 
 All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
@@ -222,3 +222,28 @@ No. Beside the 65-minute run, fresh networks of the same code and links ran for 
 | 1-10, at the same time | 5.9 / 22.2 | 4.3 / 18.0 | 16.9 |
 
 The old network was no slower than the new ones, and both followed the machine. A drift of a few percent would not show.
+
+## The release check
+
+3ce167d, `tidewater --scale 0.4 --seconds 1800 --seed 7400`, once, on an 8-core virtual machine that ran nothing else.
+Of 360,401 orders it fulfilled 97.1% of the possible stored ones, kept 99.68%, and fulfilled all 20 key orders.
+
+| kB a node a minute, in each third | |
+|---|---|
+| Nodes' memory | 24.14, 3.07, **1.56** |
+| Stations' memory | 1.35, 0.19, 0.02 |
+| Nodes' disks | 47.12, 3.56, 0.78 |
+| Logs and simulators' files | 0, 0, 0 |
+
+**It fails the test on the nodes' memory.** The last third of the forty-minute run with collections gave 1.68, ten minutes later in its life.
+
+| Minute | Fulfilled | Answer | Hand-over | Cores | Nodes' memory | Nodes' disks |
+|---|---|---|---|---|---|---|
+| 1 | 96.5% | 3.0 / 5.4 | 1.3 / 2.9 | 1.8 | 1,541 | 54 |
+| 3 | 75.4% | 7.7 / 30.0 | 5.3 / 23.0 | 3.3 | 1,570 | 101 |
+| 10 | 96.2% | 3.9 / 8.5 | 1.8 / 5.3 | 2.3 | 1,583 | 133 |
+| 20 | 96.6% | 3.2 / 4.9 | 1.3 / 2.9 | 1.8 | 1,588 | 140 |
+| 30 | 96.7% | 3.6 / 6.2 | 1.5 / 3.7 | 2.1 | 1,590 | 142 |
+
+Minutes 2 to 5 were slow, and the generator and simulator ran late too. Other runs were then busy on neighbouring
+virtual machines, which may be why. From minute 6 on, the share fulfilled and the median times are flat.
