@@ -245,5 +245,5 @@ Of 360,401 orders it fulfilled 97.1% of the possible stored ones, kept 99.68%, a
 | 20 | 96.6% | 3.2 / 4.9 | 1.3 / 2.9 | 1.8 | 1,588 | 140 |
 | 30 | 96.7% | 3.6 / 6.2 | 1.5 / 3.7 | 2.1 | 1,590 | 142 |
 
-Minutes 2 to 5 were slow, and the generator and simulator ran late too. Other runs were then busy on neighbouring
+Minutes 2 to 5 were slow, and the generator stalled 23,443 times in the whole run. Other runs were then busy on neighbouring
 virtual machines, which may be why. From minute 6 on, the share fulfilled and the median times are flat.
