@@ -26,7 +26,9 @@ processes. The runs at 61d849f and 3ce167d each had a virtual machine of their o
 All 58 drills passed, and `doctor` caught all 51 forgeries. The controls had seeds 7514 and 7515, and c7e6cf8 had 7512 and 7518.
 
 - **5.5 is no worse in all than at c7e6cf8**: 68% against 59%, in two pairs of runs that disagree. But that commit refused no modest
-  order as `over_share`. So those refusals are new, and the change that was meant to cure them has not.
+  order as `over_share`. So those refusals were new, and the change that was meant to cure them had not.
+  The cause was the lag that had just been added to holds: 5 ms and 3 more counted as hoarding, beside orders with 30 ms deadlines.
+  With lag kept apart, four side-by-side runs on 4 cores each had 1 such refusal in all, against 21, and broke no check.
 - **3.2.** Four outcomes of about 70,000 were late: by 0.24 and 0.01 ms, by 0.12 ms in the hub's control, and by 0.55 ms
   [on seven machines](separate-machines.md#the-third-release-check). The last came just after a sync of the recorder's own.
   The two runs of c7e6cf8 had none, nor had the two beside them.
@@ -57,7 +59,7 @@ All 58 drills passed, and `doctor` caught all 51 forgeries in the first run's re
 - **5.5 follows the machine, not the flood.** The two controls (seeds 7414 and 7415, with the flood's rate set to 0) are no
   better. Most refusals are `overloaded` at a stated 0.9: these pairs live for 61 ms, so slower hand-overs put the
   order just under its confidence. Up to 12 in a run were `over_share` at a chance near 1, in clumps, when the
-  application's own orders bunched. That is not explained.
+  application's own orders bunched. The section above explains them.
 - **3.2.** A failure came 0.05 ms late, and another 2.67 ms. Each process had just stood still, for 5 and 15 ms, but too
   little of that fell within the margin for the check to excuse it. The hub's control had a third, 0.42 ms late, in the
   check's own JSON client. That is 3 of 56,000 outcomes. A wait for the CPU is the likely cause, and is not proven.

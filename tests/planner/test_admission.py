@@ -209,6 +209,17 @@ def test_few_orders_of_short_lived_pairs_are_staked_on_an_untried_application(li
     assert len(burst()) == min(3 * len(first), 40)
 
 
+@pytest.mark.parametrize(("late", "reason"), [("lag_ns", None), ("overstay_ns", Reason.OVER_SHARE)])
+def test_an_application_that_is_a_little_slow_is_not_taken_for_a_hoarder(late, reason):
+    policy = planner(hardware(20, 20, 80))
+    policy.remove(admitted(policy, replace(ONE_PAIR, deadline_ms=30), flow="a/urgent"))
+    for _ in range(20):
+        policy.remove(admitted(policy, SENSING))
+    slow = job(SENSING)
+    setattr(slow, late, 3 * MS)
+    assert policy.admit(slow, view()).reason is reason
+
+
 def test_chances_never_rise_along_a_queue_with_one_deadline():
     policy = planner(hardware(1, 1, 10_000, 200))
     terms = replace(ONE_PAIR, together=True, deadline_ms=60, hold_ms=5, confidence=0)

@@ -30,6 +30,8 @@ class Job:
     """The last half that it was assigned. Pair IDs increase, so it can take only later ones."""
     overstay_ns: int = 0
     """How much longer than their terms say its flow's orders have lately kept their qubits."""
+    lag_ns: int = 0
+    """The same where it is slight, and so slows the link but is no hoarding."""
     stands_for: float = 1.0
     """How many orders its flow places for each that a crowded machine lets through."""
 

@@ -33,10 +33,10 @@ class Overstays:
                 samples.add(now, now - due_at)
                 self._late.put(flow, samples, now)
 
-    def expected_ns(self, flow: str, now: int) -> int:
-        """What to add to the hold of the flow's next order. One late hand-over adds nothing."""
+    def expected_ns(self, flow: str, now: int) -> tuple[int, int]:
+        """The overstay or else the lag of its next order. One late hand-over counts for nothing."""
         samples = self._late.get(flow)
         usual_ns, long_ns = (samples and samples.summary(now)) or (0, 0)
         if long_ns > OVERSTAY_NS:
-            return long_ns
-        return -(-usual_ns // MS) * MS if usual_ns > _LAG_NS else 0  # coarse, to share forecasts
+            return long_ns, 0
+        return 0, -(-usual_ns // MS) * MS if usual_ns > _LAG_NS else 0  # coarse, to share forecasts

@@ -60,7 +60,7 @@ class Queue:
         """Quote the request or, if it has a holder, try to admit it."""
         ticket = request.ticket
         job, view = _job(ticket, request.deadline), self._view(now)
-        job.overstay_ns = self.overstays.expected_ns(job.flow, view.now)
+        job.overstay_ns, job.lag_ns = self.overstays.expected_ns(job.flow, view.now)
         job.stands_for = request.stands_for
         if request.holder is None:
             return self._policy.quote(job, view)
@@ -219,7 +219,7 @@ class Queue:
         stamp = self._commit(order, seqs, bells, halves, limit, now)
         released_at = link_now + self._handover_ns + terms.hold_ns
         self.overstays.committed(stamp, job.flow, released_at)
-        self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns)
+        self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns + job.lag_ns)
 
     def _commit(
         self, order: Order, seqs: list[int], bells: bytes, attempts: list[int], limit: int, now: int

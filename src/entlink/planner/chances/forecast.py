@@ -212,7 +212,7 @@ class Forecast:
 
     def occupied_ns(self, entry: Entry) -> int:
         """From a commit until its qubits attempt again."""
-        return self._handover + entry.job.hold_ns + 2 * self._hop
+        return self._handover + entry.job.hold_ns + entry.job.lag_ns + 2 * self._hop
 
     def _shape(self, entry: Entry, *, rough: bool = False) -> Shape:
         job, qubits = entry.job, self.source.qubits
