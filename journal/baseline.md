@@ -55,3 +55,21 @@ Three alternating runs each, on a 32-core virtual machine whose kernel crowds li
 
 In the last run of 4dc169d the host withheld 10 s of CPU, against under 2 s in every run of the release. I have
 not shown that this alone explains its 98.1%.
+
+## The third round
+
+Three alternating runs of 20 s each, on the same kind of machine, in order.
+
+| Seeds 4101 and 4102 | c7e6cf8 | 61d849f |
+|---|---|---|
+| `overload`, share of capacity | 0.934, 0.934, 0.936 | 0.937, 0.938, 0.938 |
+| kept | 99.0, 98.9, 99.0% | 98.9, 98.8, 98.8% |
+| `tidewater`, possible orders fulfilled | 96.3, 96.2, 96.4% | 97.5, 96.9, 97.3% |
+| kept | 99.5, 99.2, 99.3% | 99.6, 99.0, 99.6% |
+| hand-over p50; p99, ms | 2.3, 2.1, 2.1; 6.7, 4.9, 4.8 | 1.6, 1.5, 1.6; 4.6, 4.1, 4.6 |
+| wait p50; p99, ms | 46, 46, 47; 154, 154, 151 | 18, 17, 18; 138, 140, 142 |
+| one-sided pairs | 40, 131, 111 | 12, 283, 34 |
+| cores | 4.8, 4.4, 4.4 | 4.2, 3.9, 4.2 |
+
+The host withheld 6 to 7 s of CPU in each commit's second run. Warm pairs are older, so such stalls seem to cost more now.
+A hub's burst has a longer hand-over p99 than in the second round, 17 ms against 6.8; I did not find out why.

@@ -224,3 +224,11 @@ which no case without a burst can reach.
 | 15054234 | **A false alarm, and left as it is.** A link of 20 pairs a second made 2 in 440 ms, which happens once in 140 tries. That failed a whole burst of queued orders, each with a true chance. The audit's test takes failures to be independent. |
 
 The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-application).
+
+**The search is not clean.** Each of the last two runs had 100,000 fresh seeds.
+
+| Commit, first seed | Seeds that fail | Cause |
+|---|---|---|
+| 61d849f, 16,000,000 | 16015391, 16042805, 16086756 | `chances_overstated`. A first burst meets messages or applications that take up to 2 ms a hop. Each order takes longer than forecast, and the back of the queue fails together. |
+| 2fb5641, 17,000,000 | 17097111 | `chances_overstated`, in a burst of short measured orders. Not traced. |
+| | 17023977 | `needless_unconfirmed`. After two rollbacks of one end and two restarts of the other, a disk seems to bring back an order that had been failed as `node_unreachable`. Dropping such orders would also erase outcomes after a plain double crash, so it needs more thought. |
