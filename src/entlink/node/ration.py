@@ -86,7 +86,7 @@ class Ration:
     def screen(self, request: Request, now: int, *, hurried: bool) -> Request | None:
         """Count an order, and give None if it is beyond its application's limit.
 
-        One of a flood that passes stands for those that did not, so that its link still knows a flood.
+        One that passes in a flood stands for the rest, so that its link still knows a flood.
         """
         if not self._tightness:
             return request
