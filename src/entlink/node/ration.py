@@ -93,7 +93,8 @@ class Ration:
         ticket = request.ticket
         demand = self._demand[flow_of(ticket.name), hurried]
         demand.add(SECOND / _DEMAND_NS, now)
-        asks_per_s = demand.value(now) / self._part_counted(now)
+        counted_per_s = demand.value(now)
+        asks_per_s = counted_per_s / self._part_counted(now)
         if hurried and asks_per_s < _MODEST_PER_S * ticket.weight:
             self._modest_awaited_until = now + _AWAITED_NS
         if not self.applies:
@@ -108,7 +109,7 @@ class Ration:
         if draw * asks_per_s > limit_per_s:
             return None
         self._passed.add(SECOND / _DEMAND_NS, now)
-        if demand.value(now) <= _FLOOD_PER_S * ticket.weight:
+        if counted_per_s <= _FLOOD_PER_S * ticket.weight:
             return request  # one lucky order must not make a modest application look greedy
         return replace(request, stands_for=max(request.stands_for, asks_per_s / limit_per_s))
 

@@ -219,15 +219,14 @@ class Admission:
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""
-        forecast, terms = self._forecast, entry.job.terms
-        view, is_set = forecast.view, terms.together and terms.pairs > 1
+        forecast, view = self._forecast, self._forecast.view
         margin = 1.0
         if entry.surprise > TOLERABLE_SURPRISE:
             margin = min(round(4 * math.cbrt(entry.surprise / TOLERABLE_SURPRISE)) / 4, MAX_MARGIN)
-        elif is_set and entry.life_ns > 8 * view.slow_handover_ns:
+        elif entry.is_set and entry.life_ns > 8 * view.slow_handover_ns:
             overloaded = self._state.warmth.demand.value(self._now) > OVERLOADED
             return BOLD_MARGIN if overloaded else margin
-        if not is_set or not view.crowded:
+        if not entry.is_set or not view.crowded:
             return margin
         # On a crowded machine the usual margin can leave too little life to gather a set in.
         variants = [replace(entry, margin=margin * part) for part in CROWDED_MARGINS]

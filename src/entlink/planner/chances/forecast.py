@@ -202,7 +202,7 @@ class Forecast:
         window = max(min(entry.life_ns - spent_ns, MAX_WINDOW_NS), 1)
         tail = entry.surprise * beyond(self._slowest, window)
         miss = min(max(tail, (self._handover / window) ** 6 / 2), 1.0)
-        if terms.together and terms.pairs > 1:  # its oldest half may be of any usable age
+        if entry.is_set:  # its oldest half may be of any usable age
             oldest = max(entry.life_ns - entry.usable_ns(self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
             miss += marginal * entry.surprise * beyond(self._slowest, oldest)
