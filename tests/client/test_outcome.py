@@ -1,6 +1,7 @@
 """One outcome, by the deadline."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.errors import ClientClosed
@@ -47,6 +48,15 @@ def test_a_silent_node_fails_the_order_a_margin_before_the_deadline(alive, reaso
     script.wait(500 * MS)
     assert script.outcomes() == [f"failed: {reason}"]
     assert order.outcome.at_ns == order.submitted_ns + 200 * MS - KEEP.verdict_margin_ns
+
+
+@pytest.mark.parametrize(("deadline_ms", "margin_ms"), [(4, 2), (32, 8), (200, 20), (5000, 50)])
+def test_an_order_with_no_answer_fails_with_more_time_to_spare(deadline_ms, margin_ms):
+    script = Script()
+    order = script.place(replace(KEEP, deadline_ms=deadline_ms))
+    script.wait(6000 * MS)
+    assert script.outcomes() == ["failed: deadline"]
+    assert order.outcome.at_ns == order.submitted_ns + (deadline_ms - margin_ms) * MS
 
 
 def test_a_client_that_was_paused_past_its_deadline_does_not_fulfil():

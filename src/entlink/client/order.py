@@ -237,6 +237,7 @@ class Order:
                 self._receive_pairs(message, now)
             case wire.Acknowledged() if self._request and not self.outcome:
                 self._request, self.chance = None, message.chance
+                self._hold_until(self._deadline)
                 self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
                 self._announce_pairs(now)
             case wire.Complete() if self.holding:
@@ -384,7 +385,9 @@ class Order:
     def _hold_until(self, deadline: int) -> None:
         self.holding = True
         self._deadline = self._known_deadline = deadline
-        self._fail_at = deadline - self.terms.verdict_margin_ns
+        terms = self.terms
+        margin_ns = terms.unanswered_margin_ns if self._request else terms.verdict_margin_ns
+        self._fail_at = deadline - margin_ns
 
     def _time_out(self, now: int) -> None:
         reason = Reason.DEADLINE if self._out.welcomed else Reason.NODE_UNREACHABLE

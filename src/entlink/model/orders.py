@@ -48,6 +48,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
         """How long before the deadline a client that has heard nothing declares failure."""
         return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS, self.deadline_ns // 2)
 
+    @property
+    def unanswered_margin_ns(self) -> int:
+        """The same for an order with no answer yet, which has little to lose by a safer one."""
+        return max(self.verdict_margin_ns, min(20 * MS, self.deadline_ns // 4))
+
 
 class Reason(StrEnum):
     """Why an order was refused or failed."""
