@@ -12,8 +12,9 @@ from entlink.client.errors import InvalidRequest
 from entlink.client.events import Outcome, OutcomeState
 from entlink.client.outbox import Outbox
 from entlink.client.stream import Cursor, Pairs, PairStream
+from entlink.client.voids import Voids
 from entlink.model.orders import Quote, Reason, Terms
-from entlink.model.runs import Runs, uncovered, union
+from entlink.model.runs import Runs
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
 
@@ -31,7 +32,7 @@ class Order:
         "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "active_at",
         "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
         "name", "outcome", "peer", "resuming", "scheduled_at", "stream", "submitted_ns",
-        "unrecorded", "void",
+        "unrecorded", "voids",
     )  # fmt: skip
 
     def __init__(
@@ -46,7 +47,7 @@ class Order:
         self.declined: Quote | wire.Status | None = None
         """Its refusal, or what the node said of an order that is another client's."""
         self.outcome: Outcome | None = None
-        self.void: Runs = ()
+        self.voids = Voids()
         self.context: Any = None
         """The application's own."""
         self.stream = PairStream(is_requester)
@@ -81,10 +82,15 @@ class Order:
         return self.stream.terms
 
     @property
+    def void(self) -> Runs:
+        return self.voids.known
+
+    @property
     def cursor(self) -> Cursor:
         """The place after everything that has been reported."""
         stream, timing = self.stream, (self._known_deadline, self._clock)
-        return Cursor(self.name, self.peer, stream.reported, stream.lost, *timing, stream.last_seen)
+        place = self.name, self.peer, stream.reported, stream.lost
+        return Cursor(*place, *timing, stream.last_seen, stream.settled, self.voids.untaken)
 
     @property
     def wake_at(self) -> int:
@@ -119,12 +125,13 @@ class Order:
 
     def offered(self, incoming: wire.Incoming) -> None:
         self.stream.terms, self.stream.bases = incoming.terms, incoming.bases
-        self.stream.skip_to(incoming.position, incoming.lost)
+        self.stream.skip_to(incoming.position, incoming.lost, incoming.settled)
         self.stream.doubted |= incoming.doubted
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.resuming = True
-        self.stream.skip_to(cursor.through, cursor.lost)
+        self.stream.skip_to(cursor.through, cursor.lost, cursor.settled)
+        self.voids.add(cursor.void)
         self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
             self._known_deadline = cursor.deadline
@@ -151,6 +158,7 @@ class Order:
                 take_over=self.resuming and self.is_requester,
                 deadline=self._known_deadline,
                 last_seen=stream.last_seen,
+                settled=stream.settled,
                 now=now,
             )
         )
@@ -174,6 +182,7 @@ class Order:
             return None
         acknowledged = stream.acknowledged
         block = stream.deliver(now)
+        self.voids.block_given(stream.reported)
         terms = stream.terms
         if terms and terms.mode == "keep" and 0 < (hold_ns := terms.hold_ns) <= SHORT_HOLD_NS:
             self._release_by = now + hold_ns + RELEASE_SLACK_NS
@@ -193,6 +202,7 @@ class Order:
             )
         before = self.stream.acknowledged
         self.stream.acknowledge(through)
+        self.voids.blocks_saved(through)
         self._send_ack(before, now)
 
     def cancel(self, now: int) -> None:
@@ -258,6 +268,7 @@ class Order:
             case wire.Refused():
                 self.end("failed", message.quote.reason, now)
             case wire.Void():
+                self.stream.settle(message.settled)
                 self._receive_void(message.lost, now)
             case wire.Status():
                 self._receive_status(message, now)
@@ -277,10 +288,8 @@ class Order:
     def _receive_void(self, runs: Runs, now: int) -> None:
         if self._keeps and self.outcome and self.outcome.fulfilled:
             return  # the other end had them all; only a client that replaced it can have missed any
-        known, self.void = self.void, union(self.void, runs)
-        for run in self.void:
-            for positions in uncovered(run, known):
-                self._out.events.append(events.PairsVoided(now, self, positions, run))
+        for positions, run in self.voids.add(runs):
+            self._out.events.append(events.PairsVoided(now, self, positions, run))
         if self.void and self.holding and self._keeps:
             self.end("failed", Reason.HANDOVER_MISSED, now)
 
@@ -324,11 +333,16 @@ class Order:
         self.chance = status.chance
         self.stream.terms = status.terms
         self.stream.bases = status.bases or self.stream.bases
-        self.stream.skip_to(status.acknowledged[0 if self.is_requester else 1], status.lost)
+        acknowledged = status.acknowledged[0 if self.is_requester else 1]
+        self.stream.skip_to(acknowledged, status.lost, status.settled)
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
             self._hold_until(self._known_deadline or self._resumed_at + int(remaining_ns))
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
+        for run in self.void:  # from the cursor
+            self._out.events.append(
+                events.PairsVoided(now, self, range(run.position, run.end), run)
+            )
 
     # Pairs
 
@@ -359,7 +373,9 @@ class Order:
         if stream.acknowledged > known_through:
             self.active_at = now
             lost = stream.saved_lost
-            ack = wire.Ack(self.name, stream.acknowledged, lost, now=now)
+            ack = wire.Ack(self.name, stream.acknowledged, lost, stream.settled, now=now)
+            if self._out.settles and not self._keeps:
+                ack.void_saved = self.voids.saved
             unawaited = self._release_by > now and not lost
             completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
             self._out.send(ack, self._release_by if unawaited and not completes else 0)

@@ -123,6 +123,15 @@ class BaseOrder(Generic[B]):
         """The place after the last block. Save it with that block, to `resume` from there."""
         return self._order.cursor
 
+    def take_void(self) -> tuple[Lost, ...]:
+        """The runs of `void` that are new or have grown since the last call.
+
+        They leave the cursor, so save them no later than the next one.
+        """
+        taken: list[Lost] = []
+        self._act(lambda: taken.extend(self._order.voids.take()))
+        return tuple(taken)
+
     def acknowledge(self, through: int | None = None) -> None:
         """The pairs before position `through` (by default, all so far) are safely saved."""
         self._act(lambda: self._reader.acknowledge(through))

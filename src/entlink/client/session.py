@@ -196,7 +196,8 @@ class Session:
         """Carry on with a measured order where an earlier client, now gone, left off."""
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
-        check(wire.Resume(*place, deadline=cursor.deadline, last_seen=cursor.last_seen, now=now))
+        rest = cursor.deadline, cursor.last_seen, cursor.settled
+        check(wire.Resume(*place, cursor.through, False, *rest, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self.name_of(""))
@@ -341,7 +342,7 @@ class Session:
         if welcome.node != self.credential.node:
             self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
         else:
-            self._out.welcomed = True
+            self._out.welcomed, self._out.settles = True, welcome.settles
             self._follow_ns = max(MIN_FOLLOW_NS, int(welcome.retention_ms * MS))
             self._out.events.append(events.Connected(now))
 

@@ -12,7 +12,7 @@ from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis, werner_fidelity
-from entlink.model.runs import Runs, union
+from entlink.model.runs import Runs, reaching, union
 from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.wire import client_messages as wire
 
@@ -39,12 +39,16 @@ class Cursor(Struct, frozen=True):
     """Names one boot of one machine."""
     last_seen: wire.Landmark | None = None
     """By this a node can tell that old disks have changed the order's past."""
+    settled: wire.Count = 0
+    """`lost` leaves out the runs that end before this position."""
+    void: tuple[Lost, ...] = ()
+    """The voids that the application has not taken. The nodes may forget them once it is saved."""
 
 
 class PairStream:
     __slots__ = (
         "_at_requester", "_last_pair", "acknowledged", "bases", "doubted", "expires_at",
-        "last_seen", "lost", "reported", "seen", "terms", "waiting",
+        "last_seen", "lost", "reported", "seen", "settled", "terms", "waiting",
     )  # fmt: skip
 
     def __init__(self, at_requester: bool) -> None:
@@ -52,6 +56,8 @@ class PairStream:
         self.bases: tuple[Basis, ...] = ()
         self.seen = self.reported = self.acknowledged = 0
         self.lost: Runs = ()
+        self.settled = 0
+        """`lost` leaves out the runs that end before this position: the nodes count them."""
         self.waiting: list[Pairs] = []  # bounded by the node's window
         self.expires_at = NEVER
         """When the next pairs in line can no longer be handed over."""
@@ -66,13 +72,18 @@ class PairStream:
         """The lost runs that an acknowledgement covers. It never ends inside one."""
         return self.lost and tuple(r for r in self.lost if r.position < self.acknowledged)
 
-    def skip_to(self, position: int, lost: Runs) -> None:
+    def skip_to(self, position: int, lost: Runs, settled: int) -> None:
         """An earlier client of this application has dealt with the pairs before `position`."""
         if position > self.seen:
             self.waiting.clear()
             self.expires_at = NEVER
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
+            self.settle(settled)
+
+    def settle(self, position: int) -> None:
+        self.settled = max(self.settled, position)
+        self.lost = reaching(self.lost, self.settled)
 
     def starts_over(self, pairs: Pairs) -> bool:
         """Whether these are of a later order with the same name: pair IDs only increase."""

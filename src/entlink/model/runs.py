@@ -1,5 +1,6 @@
 """Arithmetic on runs of lost pairs, which are kept sorted and merged."""
 
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 
 from entlink.model.orders import Lost
@@ -22,7 +23,7 @@ def union(runs: Runs, more: Iterable[Lost]) -> Runs:
 def uncovered(run: Lost, known: Runs) -> Iterator[range]:
     """The positions of `run` that are in none of `known`."""
     start, end = run.position, run.end
-    for other in known:
+    for other in known[bisect_left(known, start, key=lambda other: other.end) :]:
         if other.position >= end:
             break
         if other.position > start:
@@ -30,6 +31,16 @@ def uncovered(run: Lost, known: Runs) -> Iterator[range]:
         start = max(start, other.end)
     if start < end:
         yield range(start, end)
+
+
+def reaching(runs: Runs, position: int) -> Runs:
+    """Those that end at `position` or later. One that ends just there may yet grow."""
+    return tuple(run for run in runs if run.end >= position)
+
+
+def count_between(runs: Runs, start: int, end: int) -> int:
+    """How many of the positions from `start` to before `end` are in merged runs."""
+    return sum(max(0, min(run.end, end) - max(run.position, start)) for run in runs)
 
 
 def covers(runs: Runs, position: int) -> bool:

@@ -89,6 +89,9 @@ def _account(end: Testimony) -> str:
 def _receipts(status: Status, end: Testimony) -> str:
     through = status.acknowledged[end.role == "receiver"]
     lost = sum(run.count for run in status.lost)
+    if status.settled_lost:
+        earlier = f"{status.settled_lost} before position {status.settled} were lost at either end"
+        return f"{status.committed} committed; its application got through {through}; {earlier}"
     text = f"{status.committed} committed; its application confirmed {max(0, through - lost)}"
     return f"{text} and lost {lost} ({_runs(status.lost)})" if lost else text
 

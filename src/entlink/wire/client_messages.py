@@ -90,12 +90,16 @@ class GetQuote(_Question):
     terms: Terms
 
 
-class Ack(_Request):
+class Ack(_Request, omit_defaults=True):
     """The application has the pairs before position `through`, except for all those in `lost`."""
 
     order: OrderName
     through: Count
     lost: tuple[Lost, ...] = ()
+    settled: Count = 0
+    """`lost` leaves out the runs that end before this position, as the node has allowed."""
+    void_saved: Count | None = None
+    """Every void before this position is saved. Only if `welcome` says `settles`."""
 
 
 class Resume(_Request, omit_defaults=True):
@@ -113,6 +117,8 @@ class Resume(_Request, omit_defaults=True):
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
     last_seen: Landmark | None = None
     """Once the order is `doubted`. Two old disks may have given that position another pair."""
+    settled: Count = 0
+    """As in `ack`."""
 
 
 class Verdict(_Request):
@@ -190,6 +196,8 @@ class Welcome(_Event):
     version: int
     retention_ms: float = 0
     """How long a finished order keeps its name. A node of 0.1.0 does not say."""
+    settles: bool = False
+    """Whether `ack` may have `void_saved`, without which an order can lose only 127 runs."""
 
 
 class Ping(_Event):
@@ -234,6 +242,8 @@ class Incoming(_Event):
     lost: tuple[Lost, ...] = ()
     """What this end has already reported lost."""
     doubted: bool = False
+    settled: int = 0
+    """`lost` leaves out the runs that end before this position."""
 
 
 class _Pairs(_Event):
@@ -267,10 +277,12 @@ class LostPairs(_Pairs):
 
 
 class Void(_Event):
-    """Everything that the other application has reported lost so far."""
+    """Everything that the other application has reported lost, and that is not yet settled."""
 
     order: str
     lost: tuple[Lost, ...]
+    settled: int = 0
+    """The client need no longer list its own runs that end before this position."""
 
 
 class Complete(_Event):
@@ -321,6 +333,10 @@ class Status(_Event):
     """For an unknown order that this node recently refused."""
     doubted: bool = False
     """Both nodes restarted together while it was open."""
+    settled: int = 0
+    """`lost` and `void` leave out the runs that end before this position."""
+    settled_lost: int = 0
+    """The pairs before `settled` that either application lost."""
 
 
 class Results(_Event):

@@ -51,6 +51,22 @@ class Cursor(Struct, frozen=True, array_like=True):
 
     through: int = 0
     lost: tuple[Lost, ...] = ()
+    """Without the runs that end before the record's `settled` position."""
+    told: int = 0
+    """Both applications have acknowledged the pairs before this, and this one their voids too.
+
+    It is 0 once the order has ended, as in the record that a lead of an earlier release files.
+    """
+
+
+class Settled(Struct, frozen=True, array_like=True, order=True):
+    """The start of a long measured order, whose lost runs are no longer listed but counted."""
+
+    position: int = 0
+    lost: int = 0
+    """The pairs before `position` that either application lost."""
+    committed: int = 0
+    """The record's at the time. Once a later commit is safe, so are the acknowledgements."""
 
 
 class Verdict(Struct, frozen=True, array_like=True):
@@ -91,6 +107,8 @@ class Record(Struct, array_like=True):
     """The name of the clock that `deadline` is on. Only the lead changes it."""
     replaced: tuple[str, ...] = ()
     """The last few holders before this one. Only the lead changes it."""
+    settled: Settled = Settled()
+    """Either end can move it on."""
 
 
 class Known(Struct, frozen=True, array_like=True, tag=1):
@@ -150,6 +168,7 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
     cursor: Cursor
     for_good: bool = False
     """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
+    settled: Settled | None = None
 
 
 class Decided(Struct, frozen=True, array_like=True, tag=10):

@@ -12,7 +12,8 @@ from entlink.bench.recording import read_part
 from entlink.client.stream import Cursor
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
-from entlink.model.runs import union
+from entlink.model.runs import reaching, union
+from entlink.node.limits import MAX_LOST_RUNS
 
 Seat = tuple[str, str]
 """A node, and an application there."""
@@ -66,7 +67,10 @@ def _follow(cursors: dict[str, Cursor], record: records.OrderRecord) -> None:
         case records.Lost(prefix=prefix, seqs=seqs), Cursor() as cursor:
             first, last = pair_id(prefix, seqs[0]), pair_id(prefix, seqs[-1])
             lost = union(cursor.lost, [Lost(cursor.through, len(seqs), first, last)])
-            cursors[name] = replace(cursor, through=cursor.through + len(seqs), lost=lost)
+            # The nodes list fewer runs than this, so they have counted any earlier ones.
+            settled = lost[-MAX_LOST_RUNS].position if len(lost) > MAX_LOST_RUNS else cursor.settled
+            through, lost = cursor.through + len(seqs), reaching(lost, settled)
+            cursors[name] = replace(cursor, through=through, lost=lost, settled=settled)
         case records.Resumed(through=through), Cursor() as cursor:
             cursors[name] = replace(cursor, through=through)
         case records.Refused() | records.Outcome() | records.LookedUp(), Cursor():

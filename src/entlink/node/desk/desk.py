@@ -107,7 +107,7 @@ class Desk:
             return
         match request:
             case client.Ack():
-                link.progress.acknowledge(order, connection.client, request.through, request.lost)
+                link.progress.acknowledge(order, connection.client, request)
             case client.Verdict():
                 link.progress.decide(order, connection, request, now)
             case client.Resume():

@@ -6,7 +6,7 @@ Everything here is a pure function of its arguments, and applying a fact twice c
 from msgspec.structs import replace
 
 from entlink.model.physics import Basis
-from entlink.model.runs import union
+from entlink.model.runs import count_between, reaching, union
 from entlink.wire.records import (
     RECEIVER,
     Accepted,
@@ -19,6 +19,7 @@ from entlink.wire.records import (
     Held,
     Record,
     Retimed,
+    Settled,
     Verdict,
 )
 
@@ -33,6 +34,8 @@ def apply(record: Record, change: Change) -> None:
                 record.cursors = (requester, _join_cursors(receiver, cursor))
             else:
                 record.cursors = (_join_cursors(requester, cursor), receiver)
+            if change.settled:
+                record.settled = max(record.settled, change.settled)
             _trim(record)
         case Committed(_, commit) if commit.stamp > record.revision:
             record.revision = commit.stamp
@@ -46,6 +49,7 @@ def apply(record: Record, change: Change) -> None:
             record.verdict = _join_verdicts(record.verdict, verdict)
         case Ended(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
+            _trim(record)
         case Held(_, stamp, holder, replaced) if stamp > record.revision:
             record.revision, record.holder, record.replaced = stamp, holder, replaced
         case Retimed(_, stamp, deadline, clock) if stamp > record.revision:
@@ -67,6 +71,7 @@ def merge(one: Record, other: Record) -> Record:
         ),
         verdict=_join_verdicts(one.verdict, other.verdict),
         doubted=one.doubted or other.doubted,
+        settled=max(one.settled, other.settled),
     )
     if one.revision == other.revision:  # an end that ran release 0.1 did not keep these
         merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
@@ -82,25 +87,46 @@ def acknowledged(record: Record) -> int:
 
 def missing(record: Record) -> int:
     """How many more pairs must be committed for both applications to get the full number."""
-    requester, receiver = record.cursors
-    uncommitted = record.ticket.terms.pairs - record.committed
+    return record.ticket.terms.pairs - record.committed + _lost_before(record, record.committed)
+
+
+def settlement(record: Record, acked: Acked) -> Settled | None:
+    """How far the order can be settled with this acknowledgement, if that is any further."""
+    record = replace(record)
+    apply(record, acked)
+    position = min(cursor.told for cursor in record.cursors)
+    if position <= record.settled.position:
+        return None
+    return Settled(position, _lost_before(record, position), record.committed)
+
+
+def _lost_before(record: Record, position: int) -> int:
+    (requester, receiver), settled = record.cursors, record.settled
     if not requester.lost and not receiver.lost:
-        return uncommitted
-    return uncommitted + sum(run.count for run in union(requester.lost, receiver.lost))
+        return settled.lost
+    listed = union(requester.lost, receiver.lost)
+    return settled.lost + count_between(listed, settled.position, position)
 
 
 def _trim(record: Record) -> None:
-    """Forget the commits that both applications have acknowledged."""
-    done = acknowledged(record)
+    """Forget the commits that both applications have acknowledged, and the settled runs."""
+    (requester, receiver), done = record.cursors, acknowledged(record)
+    if record.settled.position or (record.ended and (requester.told or receiver.told)):
+        record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
     if record.commits and record.commits[0].end <= done:
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
 
 
+def _trimmed(cursor: Cursor, record: Record) -> Cursor:
+    lost = reaching(cursor.lost, record.settled.position)
+    return Cursor(cursor.through, lost, 0 if record.ended else cursor.told)
+
+
 def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
-    if not one.lost and not other.lost:
-        return one if one.through >= other.through else other
-    longest = {run.position: run for run in sorted(one.lost + other.lost)}
-    return Cursor(max(one.through, other.through), tuple(longest.values()))
+    lost = one.lost + other.lost
+    if lost:
+        lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each
+    return Cursor(max(one.through, other.through), lost, max(one.told, other.told))
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

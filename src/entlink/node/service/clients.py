@@ -58,7 +58,8 @@ class Clients:
         if stale := clients.get(hello.client):
             stale.reject(Error("busy", "this client has connected again"))
         clients[hello.client] = connection
-        connection.send(Welcome(self.config.name, VERSION, self.config.retention_s * 1000.0))
+        retention_ms = self.config.retention_s * 1000.0
+        connection.send(Welcome(self.config.name, VERSION, retention_ms, settles=True))
         connection.ping()  # `hello` may have waited for long, and so says little about its clock
         return stale
 

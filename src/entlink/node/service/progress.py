@@ -1,5 +1,7 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
+from msgspec.structs import replace
+
 from entlink.model.names import link_of, pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
@@ -10,6 +12,7 @@ from entlink.node.history.order import Order
 from entlink.node.limits import (
     HOUSEKEEPING_NS,
     MAX_RECORDED_LOST_RUNS,
+    SETTLE_AT_RUNS,
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
     WINDOW,
@@ -41,14 +44,14 @@ class Progress:
         """Those that are waiting for an answer."""
         return [waiting[0] for waiting in (*self.claims.values(), *self._unrecorded.values())]
 
-    def acknowledge(
-        self, order: Order, client_id: str, through: int, lost: tuple[Lost, ...]
-    ) -> None:
+    def acknowledge(self, order: Order, client_id: str, ack: client.Ack | client.Resume) -> None:
         end, record, old = self._end, order.record, order.cursor
-        through = min(through, record.committed)
-        if through <= old.through:
+        through = min(ack.through, record.committed)
+        if through <= old.through or _omits_unknown_runs(ack, order):
             return
-        lost = tuple(run for run in lost if _is_new(run, old.through, through, record.committed))
+        lost = tuple(
+            run for run in ack.lost if _is_new(run, old.through, through, record.committed)
+        )
         lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
         for_good = False
         if lost:
@@ -57,7 +60,10 @@ class Progress:
                 if covers(lost, commit.position):
                     end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
-        acked = Acked(order.name, order.side, Cursor(through, lost), for_good)
+        cursor = Cursor(through, lost, _told(order, through, ack))
+        acked = Acked(order.name, order.side, cursor, for_good)
+        if lost and len(old.lost) + len(lost) >= SETTLE_AT_RUNS:
+            acked = replace(acked, settled=rules.settlement(record, acked))
         end.replica.publish(acked, pace)
         if for_good:
             end.memory.waive(order, acked)
@@ -76,7 +82,7 @@ class Progress:
         if stranger and (order.stored or not request.take_over):
             connection.send(status(self._end, order, now))
             return
-        self.acknowledge(order, connection.client, request.through, request.lost)
+        self.acknowledge(order, connection.client, request)
         order = self._end.book.open.get(order.name, order)
         if stranger and _may_have_been_fulfilled(order):
             connection.send(status(self._end, order, now))
@@ -202,10 +208,25 @@ class Progress:
         return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
 
 
+def _told(order: Order, through: int, ack: client.Ack | client.Resume) -> int:
+    """The position before which the application needs to hear nothing more."""
+    if order.stored or not isinstance(ack, client.Ack) or ack.void_saved is None:
+        return 0
+    far = order.far_cursor
+    return min(through, far.through, *(r.position for r in far.lost if r.end > ack.void_saved))
+
+
+def _omits_unknown_runs(ack: client.Ack | client.Resume, order: Order) -> bool:
+    """Whether two old disks may have lost runs that the client no longer lists either."""
+    return ack.settled > order.cursor.through
+
+
 def _knows_more(client_id: str, request: client.Resume, order: Order) -> bool:
     """Whether the client has seen pairs, or has taken the order over, unknown to the record."""
     record = order.record
     if max(request.through, request.send_from) > record.committed:
+        return True
+    if _omits_unknown_runs(request, order):
         return True
     if request.last_seen:
         position, pair = request.last_seen

@@ -27,6 +27,7 @@ class _Reader:
     """The position of the next pair to send."""
     announced: bool
     void: tuple[Lost, ...] = ()
+    settled: int = 0
     concluded: bool = False
 
 
@@ -89,9 +90,8 @@ class Readers:
         record = order.record
         announced = reader.announced or self._announce(order, reader, now)
         if announced and (reader.sent >= record.committed or self._send_pairs(order, reader, now)):
-            if (void := record.cursors[1 - order.side].lost) != reader.void:
-                reader.void = void
-                reader.connection.send(client.Void(order.name, void))
+            if record.cursors[1 - order.side].lost or record.settled.position:
+                self._send_void(order, reader)
             if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                 self._conclude(order, reader)
         if order.name not in self._end.book.open:
@@ -124,12 +124,9 @@ class Readers:
             self._tally.counters["acknowledged"] += 1
             connection.send(client.Acknowledged(order.name, record.chance))
         else:
-            peer, terms, lost = self._end.config.peer, record.ticket.terms, order.cursor.lost
-            connection.send(
-                client.Incoming(
-                    order.name, peer, terms, order.bases, reader.sent, lost, record.doubted
-                )
-            )
+            offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
+            past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
+            connection.send(client.Incoming(*offer, *past))
             if order.stored and now - connection.heard_at > _STALE_CLOCK_NS:
                 connection.ping()
         reader.announced = True
@@ -162,6 +159,14 @@ class Readers:
                 # Each pair is counted at one end only.
                 self._tally.counters["pairs"] += len(pairs.seqs) if order.side == REQUESTER else 0
         return True
+
+    def _send_void(self, order: Order, reader: _Reader) -> None:
+        """A client forgets its own settled runs, so it hears of that only once it is safe."""
+        void, settled = order.far_cursor.lost, order.record.settled
+        position = settled.position if reader.sent > settled.committed else reader.settled
+        if void != reader.void or position != reader.settled:
+            reader.void, reader.settled = void, position
+            reader.connection.send(client.Void(order.name, void, position))
 
     def _conclude(self, order: Order, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""

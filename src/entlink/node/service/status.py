@@ -40,4 +40,6 @@ def status(
         order.cursor.lost,
         order.far_cursor.lost,
         doubted=record.doubted,
+        settled=record.settled.position,
+        settled_lost=record.settled.lost,
     )

@@ -1,0 +1,45 @@
+"""The pairs of one order that the other application has lost, and how many this one has saved.
+
+The nodes forget the oldest voids of a long order, once they are saved. So a void stays in the
+order's cursor until the application takes it, and either way is saved with the next block.
+"""
+
+from entlink.model.orders import Lost
+from entlink.model.runs import Runs, reaching, uncovered, union
+
+
+class Voids:
+    __slots__ = ("_unsaved", "known", "saved", "untaken")
+
+    def __init__(self) -> None:
+        self.known: Runs = ()
+        self.untaken: Runs = ()
+        self.saved = 0
+        """The application has saved every void before this position."""
+        self._unsaved: dict[int, int] = {}  # what `saved` becomes, and the block end that does it
+
+    def add(self, runs: Runs) -> list[tuple[range, Lost]]:
+        """Returns the positions that are news, each with its whole run."""
+        before = self.known
+        changed = [run for run in runs if any(uncovered(run, before))]
+        if not changed:
+            return []
+        self.known = union(before, changed)
+        whole = reaching(self.known, min(changed).position)
+        news = [(positions, run) for run in whole for positions in uncovered(run, before)]
+        self.untaken = union(self.untaken, (run for _, run in news))
+        return news
+
+    def take(self) -> Runs:
+        taken, self.untaken = self.untaken, ()
+        return taken
+
+    def block_given(self, end: int) -> None:
+        if self.known and self.known[-1].end > self.saved:
+            self._unsaved.setdefault(self.known[-1].end, end)
+
+    def blocks_saved(self, through: int) -> None:
+        for voids_end, block_end in list(self._unsaved.items()):
+            if block_end <= through:
+                self.saved = max(self.saved, voids_end)
+                del self._unsaved[voids_end]
