@@ -92,6 +92,18 @@ up its turn. So no timer keeps promise 3 as surely in 3 ms as the old one did in
 margin that followed the lateness seen so far was not built: it would be smallest just when a quiet machine
 becomes busy. The `timerfd` was kept, as it halves the late outcomes.
 
+Outcomes still came late under faults, about 1 in 17,000. I had assumed that those were orders that nearly made it. But
+of 793 stored orders that the client's own timer failed, in 80 s of the independent check on 4 cores, 746 had never been
+answered, since a node was dead or paused. Such an order has almost nothing to gain from its last milliseconds, so it now
+gives up 20 ms early, or a quarter of its deadline. In one run each, with other seeds and fault times:
+
+| The library's unanswered stored orders | How many | Time to spare, 1st percentile by application | Late |
+|---|---|---|---|
+| The same margin as any order | 691 | 0.0 to 3.5 ms | 6 |
+| **A wider one** | 1,104 | 4.9 to 16.5 ms | 1, in a process that stood still for 22 ms |
+
+An acknowledged order keeps its 3 or 4 ms, where the main number pays for each one.
+
 ## Checking input
 
 The node hangs up on a malformed line, and the client repeats its orders when it reconnects, so one
