@@ -25,6 +25,13 @@ so machines can still be upgraded one at a time. An unnamed clock matches any ot
 A take-over without a saved deadline, after every clock that knew it has stopped, gets the wall
 clock's answer. The only sure lower bound is 0, which is the third option again.
 
+## A deadline that wore away
+
+An end keeps a deadline as a lower bound on its own clock, and moved it to a new link clock as a lower
+bound again. So each reboot of the station took 0.08% off the time that remained, so 20 would take about a
+minute off an hour. The move now gives back the allowance that the first conversion took. The result is
+an estimate, but each reader of it allows for drift once more, and the test keeps the loss under 0.2%.
+
 ## A paused holder
 
 Seed 2032281 paused a holder across its node's restart, and the order was `unconfirmed` 3 s later.

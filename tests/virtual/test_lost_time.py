@@ -7,6 +7,7 @@ from entlink.audit import records
 from entlink.model.time import MS, SECOND
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
+from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 
@@ -24,11 +25,11 @@ def reboot_everything(cluster, wall_clock_error_ms, for_s=0.5):
         cluster.inject("power_cut", node, for_s=for_s)
 
 
-def assert_remaining(cluster, node, order):
+def assert_remaining(cluster, node, order, short_by_ms=200):
     """What the node says is true, and short by no more than the margin and the drift."""
     said_ns = look_up(cluster, node, order).remaining_ms * MS
     (submitted,) = recorded(cluster, records.Submitted, order=order)
-    assert 0 <= submitted.deadline_at - cluster.loop.now - said_ns + MS < 200 * MS
+    assert 0 <= submitted.deadline_at - cluster.loop.now - said_ns + MS < short_by_ms * MS
 
 
 @ENDS
@@ -43,6 +44,21 @@ def test_a_holder_restates_a_deadline_that_no_node_knows(requester, receiver, er
         assert_remaining(cluster, node, order)
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("also_rebooted", ["", "a", "b", "ab"])
+def test_many_reboots_do_not_wear_a_deadline_away(requester, receiver, also_rebooted):
+    cluster = Cluster([link(success_prob=1e-5)], timing=Timing(max_drift_ppm=200))
+    order = cluster.app(requester).order(receiver, key(10_000, deadline_ms=HOUR_MS))
+    for count in range(20):
+        cluster.run(1)
+        cluster.inject("power_cut_station", "a:b", for_s=0.1, value=(-1) ** count * HOUR_MS)
+        for node in also_rebooted:
+            cluster.inject("power_cut", node, for_s=0.1)
+    cluster.run(1)
+    for node in "ab":
+        assert_remaining(cluster, node, order, short_by_ms=0.002 * HOUR_MS)
 
 
 @ENDS

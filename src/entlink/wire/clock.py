@@ -81,6 +81,15 @@ class RemoteClock:
         local = remote - self._ceiling_ns
         return local - int(abs(local - self._ceiling_at) * _SPREAD) - 1
 
+    def carried_over(self, local: int) -> int:
+        """The reading for a time that `local_before` took from an earlier clock. It is no bound.
+
+        It gives back that allowance for drift, which would otherwise add up with each new clock.
+        """
+        if not self._has_floor:
+            return -NEVER
+        return local + self._floor_ns + int((local - self._floor_at) * _SPREAD)
+
     def local_after(self, remote: int) -> int:
         """Once our clock reaches this, the remote one has surely reached `remote`."""
         if not self._has_floor:

@@ -47,7 +47,7 @@ def gives_up(terms: Terms, deadline: int, client_clock: RemoteClock) -> int:
 def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
     """The deadlines that this end is sure of, and that are recorded on an earlier clock."""
     return {
-        order.name: clock.at_least(order.expires)
+        order.name: clock.carried_over(order.expires)
         for order in orders
         if is_outdated(order, clock) and order.expires is not None and not order.doubt_ns
     }

@@ -62,7 +62,7 @@ class Progress:
         pace = Pace.URGENT if lost else self._pace(order, through)
         cursor = Cursor(through, lost, _told(order, through, ack))
         acked = Acked(order.name, order.side, cursor, for_good)
-        if lost and len(old.lost) + len(lost) >= SETTLE_AT_RUNS:
+        if len(old.lost) + len(lost) >= SETTLE_AT_RUNS:
             acked = replace(acked, settled=rules.settlement(record, acked))
         end.replica.publish(acked, pace)
         if for_good:
