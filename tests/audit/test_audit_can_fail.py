@@ -213,8 +213,8 @@ def starve_key_orders(patch):
 def overstate_chances(patch):
     """Admit whatever has any chance, and call it nearly sure."""
 
-    def reckless(job, name, flow, weight, terms, *rest):
-        return job(name, flow, weight, structs.replace(terms, confidence=0), *rest)
+    def reckless(job, name, flow, weight, terms, *rest, **more):
+        return job(name, flow, weight, structs.replace(terms, confidence=0), *rest, **more)
 
     wrap(patch, queue, "Job", reckless)
     wrap(patch, queue, "Record", lambda record, ticket, chance, *rest: record(ticket, 0.99, *rest))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.model.orders import Reason, Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, Reach
 from entlink.planner import policies
 from entlink.planner.admitting.admission import MAX_QUEUE
 from tests.support.planning import (
@@ -193,20 +193,13 @@ def test_a_slow_application_lowers_its_own_chances_most_and_one_stall_counts_onc
     assert risks(gap_ms=1)[0] < 0.005
 
 
-@pytest.mark.parametrize(("life_ms", "most"), [(7, range(3, 8)), (80, [40])])
-def test_few_orders_of_short_lived_pairs_are_staked_on_an_untried_application(life_ms, most):
+@pytest.mark.parametrize(("life_ms", "reason"), [(6, Reason.OVERLOADED), (80, None)])
+def test_the_way_to_a_far_application_comes_off_the_life_of_its_pairs(life_ms, reason):
     policy, terms = planner(hardware(12, 12, life_ms, 50)), replace(ONE_PAIR, deadline_ms=5000)
-
-    def burst():
-        jobs = [job(terms) for _ in range(40)]
-        return [each for each in jobs if policy.admit(each, view()).reason is None]
-
-    first = burst()
-    assert len(first) in most
-    for each in first:
-        each.newest = NOW
-        policy.remove(each)
-    assert len(burst()) == min(3 * len(first), 40)
+    far = job(terms)
+    far.reach = Reach(3 * MS, 4 * MS)
+    assert policy.admit(far, view()).reason is reason
+    assert policy.admit(job(terms), view()).reason is None
 
 
 @pytest.mark.parametrize(("late", "reason"), [("lag_ns", None), ("overstay_ns", Reason.OVER_SHARE)])

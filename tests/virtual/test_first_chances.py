@@ -6,7 +6,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.timing import Span, Timing
-from tests.support.virtual import audited, link, run_to_end
+from tests.support.virtual import ONE_PAIR, audited, link, run_to_end
 
 FAST = link(success_prob=5e-3)
 
@@ -53,3 +53,29 @@ def test_a_link_serves_within_a_second_of_its_disk_recovering(slow_at):
     cluster.inject("kill", "a", for_s=0)
     cluster.run(3)
     assert burst(cluster, deadline_ms=28) == [True] * 3
+
+
+FAR = Timing(stream=Span(2 * MS, 3 * MS))
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
+def test_a_first_burst_allows_for_the_way_to_far_applications(requester, receiver, workers):
+    """Each order keeps the only qubit until it has been to both applications and back."""
+    links = [link(qubits=1, success_prob=1e-2), link("a", "c"), link("b", "c")]
+    cluster = Cluster(links, timing=FAR, workers=workers)
+    orders = [cluster.app(requester).order(receiver, Terms("keep", 1, 0.9, 200)) for _ in range(40)]
+    run_to_end(cluster, *orders)
+    admitted = [order for order in orders if order.chance]
+    assert len(admitted) >= 5
+    assert all(order.outcome.fulfilled for order in admitted)
+
+
+@pytest.mark.parametrize("paused_at", "ab")
+def test_an_application_that_was_slow_only_while_it_dialled_is_not_held_to_be_far(paused_at):
+    cluster = Cluster([link(decay_ms=50, success_prob=1e-3)])
+    cluster.inject("disconnect", paused_at, for_s=0)
+    for step in range(30):
+        cluster.at(step * 0.01, lambda: cluster.inject("pause_app", paused_at, for_s=0.0099))
+    cluster.run(2)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]

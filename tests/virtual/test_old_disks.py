@@ -11,6 +11,8 @@ from tests.support.virtual import delivered, key, link, recorded, run_to_end
 
 ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
 STORED = Terms("keep", 1, 0.9, 60_000)
+SLOW_SET = Terms("keep", 8, 0.9, 60_000, together=True)
+"""Unlike a single pair, it is never complete by the time that it is acknowledged."""
 
 
 @pytest.fixture
@@ -61,7 +63,7 @@ def reports(cluster, order):
 
 def cancelled_behind_its_holder(cluster, requester, receiver, stage, away_s):
     """Returns the order, and the disks from just before the operator cancels it."""
-    order = acknowledged(cluster, requester, receiver, STORED if stage == "stored" else key(20))
+    order = acknowledged(cluster, requester, receiver, SLOW_SET if stage == "stored" else key(20))
     if stage == "all saved":  # by the receiver, which need not be there for the order to complete
         cluster.inject("pause_app", requester, for_s=0.6)
         cluster.run(0.5)

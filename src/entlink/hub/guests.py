@@ -41,7 +41,7 @@ class Guest:
         self._outboxes = outboxes
         self._everyone = range(len(outboxes))
         self._waiting = [0] * len(outboxes)  # bytes
-        self._pingers = set(self._everyone)  # each pings when it is greeted
+        self._pingers: list[int] = []  # each gets the pong to its own ping, which it times
         self._polls: dict[int, list[Poll]] = {}  # by `ref`, which a careless client may repeat
 
     def tell(self, worker: int, line: bytes) -> None:
@@ -59,9 +59,10 @@ class Guest:
         self.tell_all(line)
 
     def pong(self, line: bytes) -> None:
-        for worker in sorted(self._pingers) or self._everyone:
-            self.tell(worker, line)
-        self._pingers.clear()
+        if self._pingers:
+            self.tell(self._pingers.pop(0), line)
+        else:
+            self.tell_all(line)
 
     def hold(self) -> None:
         """One of its requests must wait for the workers to say whose it is."""
@@ -91,9 +92,10 @@ class Guest:
             if head.type in _PAIRS and origin_of(head.order) == config.name:
                 self._note_source(head.order, worker)
             if head.type == "ping":
-                self._pingers.add(worker)
-                self.connection.ping()
-            elif head.type != "welcome" and not self._takes_answer(worker, head, line, config):
+                if worker in self._pingers:
+                    continue
+                self._pingers.append(worker)
+            if head.type != "welcome" and not self._takes_answer(worker, head, line, config):
                 self.connection.send(cast(Event, msgspec.Raw(line)))
 
     def _takes_answer(self, worker: int, head: _Head, line: bytes, config: NodeConfig) -> bool:

@@ -1,5 +1,7 @@
 """Time is integer nanoseconds on a monotonic clock that counts suspension."""
 
+from typing import NamedTuple
+
 US = 1_000
 MS = 1_000_000
 SECOND = 1_000_000_000
@@ -7,3 +9,10 @@ NEVER = 1 << 62
 
 MAX_DRIFT = 401e-6
 """How far two clocks, each within 200 ppm of true, can run apart."""
+
+
+class Reach(NamedTuple):
+    """A round trip between a node and an application: the usual one, and nearly the slowest."""
+
+    usual_ns: int = 0
+    slow_ns: int = 0

@@ -53,8 +53,9 @@ class Link:
         random_bytes: Callable[[int], bytes],
     ) -> None:
         self.end = end
-        self.lead = Lead(end, clients.config.policy, random_bytes) if end.leads else None
-        self.readiness = Readiness(end, self.lead, log)
+        policy, reaches = clients.config.policy, clients.reaches
+        self.lead = Lead(end, policy, reaches, random_bytes) if end.leads else None
+        self.readiness = Readiness(end, self.lead, reaches, log)
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
         self.placing = Placing(end, self.readers, self.tally)

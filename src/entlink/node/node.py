@@ -113,6 +113,8 @@ class Node:
         disk = links.strain.disk
         if self._sync_began_at is not None or now >= disk.trial_at:
             self._time_the_disk(now)
+        if now >= clients.reaches.wake_at and clients.reaches.advance(now):
+            links.stir_all()
         if now >= self._timers_at:
             self._run_timers(now)
         output, settled = Output([], [], []), dict[Link, None]()
@@ -136,7 +138,7 @@ class Node:
                 self._unsynced[link] = None
         disk_at = log.retry_at if log.trouble else min(log.tidy_at, disk.trial_at)
         own_at = min(self._housekeeping_at, disk_at, links.turns.rush_ends_at)
-        wake_at = min([own_at, *links.wake_at.values()])
+        wake_at = min([own_at, clients.reaches.wake_at, *links.wake_at.values()])
         if clients.strangers:
             wake_at = min(wake_at, next(iter(clients.strangers.values())))
         output.wake_at = self._timers_at = max(wake_at, now)

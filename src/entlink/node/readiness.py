@@ -8,13 +8,14 @@ from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import deadlines
 from entlink.node.history.log import Log
 from entlink.node.lead.lead import Lead
+from entlink.node.service.reaches import Reaches
 from entlink.wire.peer_messages import Backlog, Condition, Merged, Summary
 
 _logger = logging.getLogger("entlink.node")
 
 
 class Readiness:
-    def __init__(self, end: End, lead: Lead | None, log: Log) -> None:
+    def __init__(self, end: End, lead: Lead | None, reaches: Reaches, log: Log) -> None:
         self.draining = False
         self.sessions = (0, 0, 0)
         """With the peer, the station and the device, as last acted on."""
@@ -22,6 +23,7 @@ class Readiness:
         """The follower's condition, as the lead last heard it."""
         self._end = end
         self._lead = lead
+        self._reaches = reaches
         self._log = log
         end.alarms[self.follow_sessions] = end.hardware.quiet_until
 
@@ -73,8 +75,10 @@ class Readiness:
         state = generation, trouble, (bursty := end.turns.bursty)
         if reported is None or (reported.hardware, reported.trouble, reported.bursty) != state:
             moved = deadlines.corrections(end.book.open.values(), end.clock)
-            sync_ns = end.strain.disk.reported_ns
-            self.reported = Condition(generation, trouble, moved, sync_ns, end.clock.name, bursty)
+            sync_ns, reaches = end.strain.disk.reported_ns, self._reaches.by_app
+            self.reported = Condition(
+                generation, trouble, moved, sync_ns, end.clock.name, bursty, reaches
+            )
             end.peer.send(self.reported)
 
     def _respect_handovers(self, now: int) -> None:

@@ -12,7 +12,7 @@ class Entry:
 
     job: Job
     life_ns: int
-    """How long a pair stays good enough for it."""
+    """How long a pair stays good enough for it, less the way to its applications."""
     stored: bool
     first_remaining: int = 0
     """How many pairs it lacked when this planner took it on."""
@@ -36,10 +36,6 @@ class Entry:
     """Whether halves are likely to expire before its set is complete."""
     surprise: float = 1.0
     """How many times likelier a late hand-over is for it than the link's times suggest."""
-    fragile: bool = False
-    """Whether an application that is slower than the lead can see would miss its pairs."""
-    doubt: float = 1.0
-    """How many times its risk of a miss counts, as its flow is untried and has others waiting."""
     margin: float = 1.0
     """How many slow hand-overs' worth of life a half must have left to be committed to it."""
     longest_cutoff_ns: int = 0

@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import idle_cutoff_ns
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, Reach
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +34,8 @@ class Job:
     """The same where it is slight, and so slows the link but is no hoarding."""
     stands_for: float = 1.0
     """How many orders its flow places for each that a crowded machine lets through."""
+    reach: Reach = Reach()  # noqa: RUF009 (a tuple)
+    """What the way to its applications and back adds to the link's hand-over times."""
 
     @property
     def hold_ns(self) -> int:

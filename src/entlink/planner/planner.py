@@ -78,8 +78,6 @@ class Planner:
         for index, entry in enumerate(state.queue):
             if entry.job is job:
                 del state.queue[index]
-                if entry.fragile and job.newest and (flow := state.flows.get(job.flow)):
-                    flow.fragile_orders += 1
                 return
 
     def missed(self, flow: str, now: int) -> None:
@@ -167,7 +165,7 @@ class Planner:
             state.warmth.asked(verdict.cost_ns, now)
             if admitted:
                 for surprise in state.handovers.surprise, flow.surprise:
-                    surprise.expect(verdict.miss_risk / entry.surprise / entry.doubt, now)
+                    surprise.expect(verdict.miss_risk / entry.surprise, now)
         flooding = verdict.standing.greedy and verdict.standing.contended
         if verdict.placement and not admitted and not flooding:
             wanted = min(1.5 * verdict.placement.wanted_allowance, MAX_ALLOWANCE)

@@ -5,7 +5,7 @@ from typing import get_args
 from msgspec import Struct
 
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, Reach
 from entlink.wire.records import Fact, Filed, Forgotten, Known, Marks, Ticket
 from entlink.wire.station_messages import Plan
 
@@ -90,6 +90,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=45):
     """The name of the link's clock, as the follower knows it."""
     bursty: bool = False
     """Whether the follower's process gets orders on many links at once."""
+    reaches: dict[str, Reach] = {}
+    """By name, of the follower's applications that are slow to answer it."""
 
 
 # From the lead

@@ -34,6 +34,8 @@ class Desk:
         if not connection.app:
             if replaced := self._clients.greet(connection, request):
                 self.hang_up(replaced, now)
+            if connection.app:  # its pongs also say more of its clock than a `hello` that waited
+                self._clients.reaches.begin(connection, now)
             return
         match request:
             case client.Ack() | client.Verdict() | client.Resume():
@@ -48,6 +50,7 @@ class Desk:
                 self._order(connection, request, now)
             case client.Pong():
                 self._pong(connection)
+                self._clients.reaches.answered(connection, now)
             case client.Operate():
                 self._operate(connection, request, now)
             case client.GetQuote():

@@ -2,13 +2,14 @@
 
 from collections import deque
 
-from entlink.model.time import MS, SECOND, US
+from entlink.model.time import MS, SECOND, US, Reach
 from entlink.node.lead.epochs import Epochs
 from entlink.node.samples import Samples
+from entlink.node.service.reaches import Reaches
 from entlink.node.strain import Strain
 
 _TO_APPLICATION_NS = 400 * US
-"""From a commit being safe until the application has it."""
+"""From a commit being safe until a nearby application has it."""
 _MARGIN_NS = MS
 _FAULT_NS = 15 * MS
 """A longer sample shows a fault on its link, and says nothing of the others."""
@@ -18,8 +19,9 @@ _IN_TURN_SCALE = 0.7
 
 
 class Delays:
-    def __init__(self, strain: Strain, epochs: Epochs) -> None:
+    def __init__(self, strain: Strain, epochs: Epochs, reaches: Reaches) -> None:
         self._epochs = epochs
+        self._reaches = reaches
         self._strain = strain
         self._link = Samples(32, 3 * SECOND // 4)
         self._started: deque[tuple[int, int, float]] = deque()  # (stamp, when, scale)
@@ -56,6 +58,12 @@ class Delays:
         usual = max(usual, least_usual)
         slow = max(slow, least_slow, node[1], usual + rtt_ns // 2)
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
+
+    def reach(self, app_here: str, app_there: str) -> Reach:
+        """What the further of an order's applications adds to that."""
+        here, there = self._reaches.by_app, self._epochs.follower.reaches
+        ends = zip(here.get(app_here, Reach()), there.get(app_there, Reach()), strict=True)
+        return Reach(*[max(max(times) - _TO_APPLICATION_NS, 0) for times in ends])
 
 
 def _with_syncs(overhead: tuple[int, int], sync_ns: int) -> tuple[int, int]:

@@ -22,6 +22,7 @@ from entlink.node.limits import (
     MAX_REPLACED_HOLDERS,
 )
 from entlink.node.refusals import refusal
+from entlink.node.service.reaches import Reaches
 from entlink.planner import policies
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import (
@@ -38,11 +39,14 @@ from entlink.wire.station_messages import FromStation, Light
 
 
 class Lead:
-    def __init__(self, end: End, policy: str, random_bytes: Callable[[int], bytes]) -> None:
+    def __init__(
+        self, end: End, policy: str, reaches: Reaches, random_bytes: Callable[[int], bytes]
+    ) -> None:
         self.epochs = Epochs(end, random_bytes)
         self.queue: Queue | None = None
         """None unless both ends have their hardware in the present epoch."""
         self._policy = policy
+        self._reaches = reaches
         self._random = Random(random_bytes(8))
         self._end = end
         self._light = Light(lit=True)
@@ -75,7 +79,8 @@ class Lead:
         if not self.epochs.is_equipped():
             return
         policy = policies.create(self._policy, end.config.calibration, self._random)
-        self.queue = Queue(end, self.epochs, epoch, policy, Delays(end.strain, self.epochs))
+        delays = Delays(end.strain, self.epochs, self._reaches)
+        self.queue = Queue(end, self.epochs, epoch, policy, delays)
         self.queue.has_cutoffs = self._light.has_cutoffs
         self.retime(deadlines.corrections(end.book.open.values(), end.clock))
         self.retime(self.epochs.follower.deadlines)

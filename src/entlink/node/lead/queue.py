@@ -59,7 +59,7 @@ class Queue:
     def answer(self, request: Request, now: int) -> Quote:
         """Quote the request or, if it has a holder, try to admit it."""
         ticket = request.ticket
-        job, view = _job(ticket, request.deadline), self._view(now)
+        job, view = self._job(ticket, request.deadline), self._view(now)
         job.overstay_ns, job.lag_ns = self.overstays.expected_ns(job.flow, view.now)
         job.stands_for = request.stands_for
         if request.holder is None:
@@ -100,7 +100,7 @@ class Queue:
         if not known and self._end.config.calibration.life_ns(record.ticket.terms.min_fidelity) < 0:
             self._fail(order, Reason.FIDELITY_UNREACHABLE)  # the link has been calibrated anew
             return
-        job = known or _job(record.ticket, order.due)
+        job = known or self._job(record.ticket, order.due)
         if not known or (job.remaining, job.credit, job.ready) != (remaining, credit, ready):
             job.remaining, job.credit, job.ready = remaining, credit, ready
             self.stale = True
@@ -217,7 +217,7 @@ class Queue:
         heralds = self.attempts.take(halves)
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
-        released_at = link_now + self._handover_ns + terms.hold_ns
+        released_at = link_now + self._handover_ns + job.reach.usual_ns + terms.hold_ns
         self.overstays.committed(stamp, job.flow, released_at)
         self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns + job.lag_ns)
 
@@ -253,8 +253,10 @@ class Queue:
             end.hardware.station.rtt_ns,
         )
 
-
-def _job(ticket: Ticket, deadline: int) -> Job:
-    name, terms = ticket.name, ticket.terms
-    credit = min(terms.pairs, WINDOW[terms.mode])
-    return Job(name, flow_of(name), ticket.weight, terms, deadline, terms.pairs, credit)
+    def _job(self, ticket: Ticket, deadline: int) -> Job:
+        name, terms, flow = ticket.name, ticket.terms, flow_of(ticket.name)
+        origin, _, requester = flow.partition("/")
+        apps = requester, ticket.receiver or requester  # a quote names no receiver
+        reach = self.delays.reach(*(apps[::-1] if origin == self._end.config.peer else apps))
+        credit = min(terms.pairs, WINDOW[terms.mode])
+        return Job(name, flow, ticket.weight, terms, deadline, terms.pairs, credit, reach=reach)

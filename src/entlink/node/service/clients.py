@@ -9,6 +9,7 @@ from entlink.model.orders import Reason, Terms
 from entlink.node.limits import HELLO_WITHIN_NS
 from entlink.node.service.connection import Connection
 from entlink.node.service.incoming import Incoming
+from entlink.node.service.reaches import Reaches
 from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
 
 
@@ -19,6 +20,7 @@ class Clients:
         self.strangers: dict[Connection, int] = {}
         """Those that have yet to say `hello`, and by when they must."""
         self.outbox: dict[Connection, list[Event]] = {}
+        self.reaches = Reaches()
         self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
         self._incoming = incoming
 
@@ -32,6 +34,7 @@ class Clients:
         connection.incoming.clear()
         self.connections.pop(connection.number, None)
         self.strangers.pop(connection, None)
+        self.reaches.forget(connection)
         clients = self._by_app.get(connection.app, {})
         if clients.get(connection.client) is connection:
             del clients[connection.client]
@@ -60,7 +63,6 @@ class Clients:
         clients[hello.client] = connection
         retention_ms = self.config.retention_s * 1000.0
         connection.send(Welcome(self.config.name, VERSION, retention_ms, settles=True))
-        connection.ping()  # `hello` may have waited for long, and so says little about its clock
         return stale
 
     def reconfigure(self, config: NodeConfig) -> None:

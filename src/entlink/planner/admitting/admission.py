@@ -37,9 +37,6 @@ BOLD_MARGIN = 0.75
 CROWDED_MARGINS = (1.0, 0.75, 0.5)
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
-FRAGILE = 4
-"""Pairs that live for fewer slow hand-overs than this may not outlast a slow application."""
-UNTRIED_DOUBT = 5
 REGULAR = 0.06
 """A flow that is owed this much of the link comes often enough to be worth more room."""
 MAX_PROBES = 3
@@ -101,8 +98,6 @@ class Admission:
         if entry.stored:
             entry.surprise = self._surprise(job)
             entry.margin = self._margin(entry)
-            entry.fragile = entry.life_ns < FRAGILE * self._forecast.view.slow_handover_ns
-            entry.doubt = self._doubt(job.flow) if entry.fragile else 1.0
             cold, view = self._forecast.work(entry), self._forecast.view
             entry.longest_cutoff_ns = longest_cutoff_ns(self._state.source, entry, cold, view)
         if entry.stored and not job.terms.together and job.terms.pairs > 1:
@@ -116,6 +111,8 @@ class Admission:
 
     def entry(self, job: Job) -> Entry:
         life_ns = self._state.calibration.life_ns(job.terms.min_fidelity)
+        if life_ns > 0:
+            life_ns = max(life_ns - job.reach.slow_ns, 0)
         stored = job.terms.mode == "keep"
         return Entry(
             job, life_ns, stored, job.remaining, allowance=MIN_ALLOWANCE, moved_at=self._now
@@ -205,17 +202,6 @@ class Admission:
         crowded, flow = self._forecast.view.crowded, self._state.flows.get(job.flow)
         of_link = self._state.handovers.surprise.value(self._now, crowded=crowded)
         return max(of_link, flow.surprise.value(self._now, crowded=crowded)) if flow else of_link
-
-    def _doubt(self, name: str) -> float:
-        """An application that proves slow fails all its fragile orders, so few may be at stake.
-
-        Untried flows count together, as they may share an application. Each order that a flow
-        has been handed makes room for two more.
-        """
-        tried = self._state.flows.fragile_orders
-        waiting = (entry.job.flow for entry in self._state.queue if entry.fragile)
-        at_stake = sum(flow == name or not tried(flow) for flow in waiting)
-        return float(UNTRIED_DOUBT ** min(max(at_stake - 2 * tried(name), 0), 10))
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""

@@ -45,8 +45,6 @@ class Flow:
     demand_ns: float = 0.0
     usage_ns: float = 0.0
     longest_pause_ns: int = 0
-    fragile_orders: int = 0
-    """How many it has been handed pairs of."""
     surprise: Surprise = field(default_factory=lambda: Surprise(OF_FLOW))
 
     def is_awaited(self, now: int) -> bool:
@@ -113,9 +111,6 @@ class Flows:
 
     def get(self, name: str) -> Flow | None:
         return self._flows.get(name)
-
-    def fragile_orders(self, name: str) -> int:
-        return flow.fragile_orders if (flow := self._flows.get(name)) else 0
 
     def may_object(self, hold_ns: int, booked: float, now: int) -> bool:
         """Whether any standing could count against an order that has no rival in the queue."""

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from entlink.model.orders import MAX_DEADLINE_MS, CounterOffer, Quote, Reason, Terms
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, SECOND, Reach
 from entlink.planner.admitting.admission import MAX_BOOKED, MAX_CHANCE, Admission, Verdict
 from entlink.planner.fading import Fading
 from entlink.planner.interface import Job
@@ -37,14 +37,16 @@ class Refusals:
         thorough = (
             self._rate.value(now) <= FULL_ANSWERS_PER_S and admission.queued <= FULL_ANSWER_QUEUE
         )
-        offerer = _Offerer(admission, job)
+        offerer = _Offerer(admission, job, job.reach)
         if verdict.reason in _NEVER_ADMITTED:
             variants = self._variants(admission, job.terms)
             hardier = _hardier(variants[0])
             offers = (
                 offerer.verified(variants, thorough)
                 or offerer.verified(hardier if thorough else [], thorough=False)
-                or _Offerer(admission.idle(), job).verified(variants + hardier, thorough=False)
+                or _Offerer(admission.idle(), job, Reach()).verified(
+                    variants + hardier, thorough=False
+                )
             )
             return Quote(verdict.chance, verdict.reason, None, offers)
         flooding = verdict.standing is not None and verdict.standing.must_yield
@@ -95,9 +97,10 @@ class Refusals:
 class _Offerer:
     """Finds offers for one refused job, and checks each against the link as it is."""
 
-    def __init__(self, admission: Admission, job: Job) -> None:
+    def __init__(self, admission: Admission, job: Job, reach: Reach) -> None:
         self._admission = admission
         self._job = job
+        self._reach = reach
 
     def verified(self, variants: list[Terms], thorough: bool) -> tuple[CounterOffer, ...]:
         near, far = [], []
@@ -148,6 +151,7 @@ class _Offerer:
 
     def _judge(self, terms: Terms) -> Verdict:
         job = self._admission.job(terms, self._job.flow, self._job.weight)
+        job.reach = self._reach
         return self._admission.attempt(job)
 
     def _offer(self, terms: Terms, verdict: Verdict) -> CounterOffer | None:

@@ -120,8 +120,6 @@ class Forecast:
         self._slow = _round_up(view.slow_handover_ns)
         self._slowest = slowest_ns or self._slow
         self._hop = self._handover // 4  # one message: a plan, a herald or a release
-        # From an order's last success until its requester hears that it is complete.
-        self._finale_ns = 1.5 * self._handover + self._slow / 4
         # The wait for a new plan, with the spread of all the protocol's delays.
         self._spread = spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
@@ -150,7 +148,7 @@ class Forecast:
 
     def _step(self, last: "_Step", entry: Entry) -> "_Step":
         job, clock, halves = entry.job, last.clock, last.halves
-        due = job.deadline - self.view.now - self._finale_ns
+        due = job.deadline - self.view.now - self._finale_ns(entry)
         if entry.stalled:
             return last._replace(outlook=Outlook(INSTANT, due), next={})
         shape = self._shape(entry, rough=last.depth >= CLOSE_ENTRIES)
@@ -187,7 +185,7 @@ class Forecast:
         """Its prospects, were it new, on an empty link that lacks `taken` qubits."""
         work = self._cold(self._shape(entry), taken)
         terms = entry.job.terms
-        due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns
+        due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns(entry)
         return Outlook(
             work.then(self._origin.clock).plus(0 if entry.stored else self._hop * 4), due
         )
@@ -206,13 +204,18 @@ class Forecast:
             oldest = max(entry.life_ns - entry.usable_ns(self._slow), 1)
             marginal = min(terms.pairs * oldest / window / 6, 1.0)
             miss += marginal * entry.surprise * beyond(self._slowest, oldest)
-            return min(BASE_MISS + miss * entry.doubt, 1.0)
+            return min(BASE_MISS + miss, 1.0)
         commits = terms.pairs / (1 + self.source.full_rate * entry.linger_ns)
-        return 1 - (1 - BASE_MISS) * float((1 - miss) ** (max(commits, 1) * entry.doubt))
+        return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
 
     def occupied_ns(self, entry: Entry) -> int:
         """From a commit until its qubits attempt again."""
-        return self._handover + entry.job.hold_ns + entry.job.lag_ns + 2 * self._hop
+        job = entry.job
+        return self._handover + job.reach.usual_ns + job.hold_ns + job.lag_ns + 2 * self._hop
+
+    def _finale_ns(self, entry: Entry) -> float:
+        """From its last success until its requester hears that it is complete."""
+        return 1.5 * self._handover + self._slow / 4 + sum(entry.job.reach)
 
     def _shape(self, entry: Entry, *, rough: bool = False) -> Shape:
         job, qubits = entry.job, self.source.qubits
@@ -294,7 +297,7 @@ class Forecast:
         """The work of an order that may find unheralded halves, and needs `cold` without them."""
         source, (together, pairs, qubits, time_ns, _) = self.source, shape
         qubits -= sum(count for _, count in holds)
-        due_ns = entry.job.deadline - self.view.now - self._finale_ns
+        due_ns = entry.job.deadline - self.view.now - self._finale_ns(entry)
         if qubits < 1 or not _may_exceed(cold, due_ns):
             return cold
         if not (start_ns := head_start_ns(source, entry, self.view)):
