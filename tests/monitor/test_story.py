@@ -43,6 +43,17 @@ def test_a_verdict_at_one_end_outranks_running_at_the_other():
     assert "its application confirmed 0 and lost 8 (from first to last)" in text
 
 
+def test_the_lost_pairs_of_a_long_order_do_not_count_as_made():
+    listed = {"lost": (Lost(95, 10, "p", "q"),), "void": (Lost(103, 4, "r", "s"),)}
+    counts = {"committed": 130, "acknowledged": (120, 110), "settled": 100, "settled_lost": 30}
+    terms = Terms("measure", 100, 0.9, 60_000)
+    status = Status(ORDER, "running", peer="b", terms=terms, **listed, **counts)
+    text = told({"a": status, "b": NoAnswer("gone")})
+    assert "The link has made 93 of its 100 pairs, with" in text
+    assert "of the first 100, both ends have 70; of the rest, its application confirmed 15" in text
+    assert "and lost 5 (from p to q)" in text
+
+
 def test_only_neighbours_that_might_know_are_mentioned():
     gone = NoAnswer("gone")
     story = piece_together(ORDER, {"a": UNKNOWN, "b": UNKNOWN, "c": gone})

@@ -23,6 +23,8 @@ def assert_opens_whole(ledgers, kept, folder):
     for node in "ab":
         found = {name: fixture.account_of(cluster, node, name) for name in expected["finished"]}
         assert found == expected["finished"]
+        settled = expected.get("settled", {})
+        assert {name: fixture.losses_of(cluster, node, name) for name in settled} == settled
 
     ends = {node: RawClient(cluster, node, "key", "successor") for node in "ab"}
     cursor = {"order": fixture.OPEN_ORDER, "through": fixture.ACKNOWLEDGED, "take_over": True}
@@ -49,4 +51,7 @@ def test_every_version_of_the_format_has_a_kept_ledger():
 
 def test_the_script_still_writes_one(tmp_path):
     fixture.write(tmp_path / "new")
+    settled = json.loads((tmp_path / "new" / "expected.json").read_text())["settled"]
+    listed = [[at, 1] for at in range(239, 280, 2)]
+    assert [*settled.values()] == [[s, 540, 240, 120, listed] for s in ("fulfilled", "running")]
     assert_opens_whole(tmp_path / "new", "ab", tmp_path)

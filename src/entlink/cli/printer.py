@@ -13,6 +13,7 @@ from entlink.client.blocks import MeasuredPair, StoredBlock, StoredPair
 from entlink.client.events import Outcome
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Basis, X, Y, Z
+from entlink.model.runs import Runs, reaching, union
 from entlink.monitor.meanings import MEANINGS
 
 NAMED_BASES = {"X": X, "Y": Y, "Z": Z}
@@ -47,17 +48,26 @@ class Printer:
 
     def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:
         """Print an order's pairs and its outcome. Stored qubits are released at once."""
+        void: Runs = ()
         for block in order:
             if isinstance(block, StoredBlock):
                 client.release(block)
             self._write([self._pair(pair) for pair in block])
+            # The nodes forget a long order's voids, so print them now; but the last may yet grow.
+            void = union(void, order.take_void(forget=True))
+            growing = reaching(void[-1:], order.cursor.settled)
+            self._void(order, void[: len(void) - len(growing)])
+            void = growing
         outcome = order.outcome()
-        for run in order.void:
-            text = f"{order.name}: the other end lost {run.first_pair} to {run.last_pair}"
-            self.say("void", text, order=order.name, **msgspec.structs.asdict(run))
+        self._void(order, union(void, order.take_void()))
         text = f"{order.name} {outcome}"
         self.say("outcome", text, order=order.name, state=outcome.state, reason=outcome.reason)
         return outcome
+
+    def _void(self, order: BlockingOrder[Any], runs: Runs) -> None:
+        for run in runs:
+            text = f"{order.name}: the other end lost {run.first_pair} to {run.last_pair}"
+            self.say("void", text, order=order.name, **msgspec.structs.asdict(run))
 
     def _pair(self, pair: StoredPair | MeasuredPair) -> str:
         if self._as_json:

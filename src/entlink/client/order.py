@@ -205,6 +205,9 @@ class Order:
         self.voids.blocks_saved(through)
         self._send_ack(before, now)
 
+    def take_void(self, *, forget: bool = False) -> Runs:
+        return self.voids.take(forget_before=self.stream.settled if forget else 0)
+
     def cancel(self, now: int) -> None:
         """Only the node can say whether a measured order had already been completed."""
         self.cancelling = True

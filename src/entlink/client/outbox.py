@@ -16,7 +16,7 @@ class Outbox:
         self.welcomed = False
         """Whether the node has answered on it."""
         self.settles = False
-        """Whether that node asks which voids are saved."""
+        """Whether the node asked, in its last answer, which voids are saved."""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
         self._lines: list[bytes] = []
@@ -55,6 +55,6 @@ class Outbox:
         return data
 
     def disconnect(self) -> None:
-        self.online = self.welcomed = self.settles = False
+        self.online = self.welcomed = False
         self._lines.clear()
         self.due_at = NEVER

@@ -174,12 +174,13 @@ class QlinkAdapter:
                     responses = self._kept(block, common)
                 else:
                     responses = _measured(block, common, order.terms, basis_names)
-                responses += self._expiries(create_id, order.void, told)
-                told = order.void
+                void = order.take_void(forget=True)
+                responses += self._expiries(create_id, void, told)
+                told = void or told  # only the last run can grow
                 yield responses
         finally:
             order.cancel()  # in case the caller stopped reading
-        responses = self._expiries(create_id, order.void, told)
+        responses = self._expiries(create_id, order.take_void(), told)
         outcome = await order.outcome()
         if not outcome.fulfilled:
             responses.append(self._error(create_id, _ERROR_CODES.get(outcome.reason, "OTHER")))

@@ -123,13 +123,14 @@ class BaseOrder(Generic[B]):
         """The place after the last block. Save it with that block, to `resume` from there."""
         return self._order.cursor
 
-    def take_void(self) -> tuple[Lost, ...]:
+    def take_void(self, *, forget: bool = False) -> tuple[Lost, ...]:
         """The runs of `void` that are new or have grown since the last call.
 
-        They leave the cursor, so save them no later than the next one.
+        They leave the cursor, so save them no later than the next one. With `forget` the oldest
+        leave `void` too, which then stays short however long the order is.
         """
         taken: list[Lost] = []
-        self._act(lambda: taken.extend(self._order.voids.take()))
+        self._act(lambda: taken.extend(self._order.take_void(forget=forget)))
         return tuple(taken)
 
     def acknowledge(self, through: int | None = None) -> None:

@@ -3,6 +3,7 @@
 Three cursors move along the positions: `acknowledged <= reported <= seen`.
 """
 
+from bisect import bisect_left
 from typing import Literal
 
 from msgspec import Struct
@@ -12,7 +13,7 @@ from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis, werner_fidelity
-from entlink.model.runs import Runs, reaching, union
+from entlink.model.runs import Runs, reaching, room_in, union
 from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.wire import client_messages as wire
 
@@ -47,8 +48,8 @@ class Cursor(Struct, frozen=True):
 
 class PairStream:
     __slots__ = (
-        "_at_requester", "_last_pair", "acknowledged", "bases", "doubted", "expires_at",
-        "last_seen", "lost", "reported", "seen", "settled", "terms", "waiting",
+        "_at_requester", "_before_given_up", "_last_pair", "acknowledged", "bases", "doubted",
+        "expires_at", "last_seen", "lost", "reported", "seen", "settled", "terms", "waiting",
     )  # fmt: skip
 
     def __init__(self, at_requester: bool) -> None:
@@ -66,16 +67,27 @@ class PairStream:
         self.last_seen: wire.Landmark | None = None
         self._last_pair = ("", 0)  # as prefix and number, which sort as its ID does
         self._at_requester = at_requester
+        self._before_given_up: list[Lost] = []
+        """For each block that was given up and is not yet saved, the run that it then joined."""
 
     @property
     def saved_lost(self) -> Runs:
-        """The lost runs that an acknowledgement covers. It never ends inside one."""
-        return self.lost and tuple(r for r in self.lost if r.position < self.acknowledged)
+        """The lost runs that an acknowledgement covers."""
+        runs = self.lost and tuple(r for r in self.lost if r.position < self.acknowledged)
+        if runs and runs[-1].end > self.acknowledged and self._before_given_up:
+            return *runs[:-1], self._before_given_up[0]
+        return runs
+
+    @property
+    def has_given_up(self) -> bool:
+        """Whether there are lost blocks that the application must acknowledge itself."""
+        return bool(self._before_given_up)
 
     def skip_to(self, position: int, lost: Runs, settled: int) -> None:
         """An earlier client of this application has dealt with the pairs before `position`."""
         if position > self.seen:
             self.waiting.clear()
+            self._before_given_up.clear()
             self.expires_at = NEVER
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
@@ -117,6 +129,9 @@ class PairStream:
 
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
+        if self.lost and self._must_give_up():
+            self._before_given_up.append(self.lost[-1])
+            return self.lose(now)
         pairs = self.waiting.pop(0)
         head = self._report(pairs, now, lost=False)
         if isinstance(pairs, wire.MeasuredPairs):
@@ -133,7 +148,7 @@ class PairStream:
         return StoredBlock(*head, bounds)
 
     def lose(self, now: int) -> Block:
-        """Give up the next pairs in line."""
+        """Report the next pairs in line as lost."""
         pairs = self.waiting.pop(0)
         first, last = (pair_id(pairs.prefix, pairs.seqs[i]) for i in (0, -1))
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
@@ -144,12 +159,26 @@ class PairStream:
         return StoredBlock(*head, [])
 
     def acknowledge(self, through: int) -> None:
-        """Move the saved cursor to `through`, and on over lost pairs, which need no saving."""
-        through = max(through, self.acknowledged)
+        """Move the saved cursor to `through`, and on over lost pairs, which need no saving.
+
+        Those that were given up do: the node still has them, and a later client could take them.
+        """
+        through, limit = max(through, self.acknowledged), self.reported
+        if unsaved := self._before_given_up:
+            del unsaved[: bisect_left(unsaved, through, key=lambda run: run.end)]
+            limit = unsaved[0].end if unsaved else limit
         for run in self.lost:
             if run.position <= through < run.end:
                 through = run.end
-        self.acknowledged = min(through, self.reported)
+        self.acknowledged = min(through, limit)
+
+    def _must_give_up(self) -> bool:
+        """While there is no room to list another lost run, good pairs join the last one.
+
+        Waiting for room would not do: the nodes make it only as further blocks are saved.
+        """
+        is_measured = isinstance(self.waiting[0], wire.MeasuredPairs)
+        return is_measured and room_in(self.lost) <= 0 and self.lost[-1].end == self.reported
 
     def _report(
         self, pairs: Pairs, now: int, *, lost: bool

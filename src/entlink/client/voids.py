@@ -30,8 +30,10 @@ class Voids:
         self.untaken = union(self.untaken, (run for _, run in news))
         return news
 
-    def take(self) -> Runs:
+    def take(self, forget_before: int = 0) -> Runs:
         taken, self.untaken = self.untaken, ()
+        if forget_before:
+            self.known = reaching(self.known, forget_before)
         return taken
 
     def block_given(self, end: int) -> None:

@@ -7,6 +7,20 @@ from entlink.model.orders import Lost
 
 Runs = tuple[Lost, ...]
 
+SETTLE_AT = 128
+"""Once one application's list is this long, the nodes count its oldest runs and forget them."""
+MAX_LISTED = 150
+"""Even with the longest names, these fit in one request."""
+
+
+def is_long(runs: Runs) -> bool:
+    return len(runs) >= SETTLE_AT
+
+
+def room_in(runs: Runs) -> int:
+    """How many more runs may be listed."""
+    return MAX_LISTED - len(runs)
+
 
 def union(runs: Runs, more: Iterable[Lost]) -> Runs:
     merged: list[Lost] = []

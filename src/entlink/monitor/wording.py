@@ -4,6 +4,7 @@ import textwrap
 from collections.abc import Iterable
 
 from entlink.model.orders import Lost, Quote, Terms
+from entlink.model.runs import count_between, union
 from entlink.monitor.meanings import MEANINGS
 from entlink.monitor.story import Story, Testimony, outcome_of
 from entlink.wire.client_messages import Status
@@ -42,18 +43,27 @@ def _fate(story: Story) -> Iterable[str]:
     if story.outcome in _VERDICTS:
         yield _VERDICTS[story.outcome]
     elif status and status.terms:
-        made = f"{status.committed} of its {status.terms.pairs} pairs"
+        usable = status.committed - _to_make_up(status)
+        made = f"{usable} of its {status.terms.pairs} pairs"
         if story.outcome == "refused":
             yield f"It was refused{because}."
             yield from _advice(status.refusal, status.terms) if status.refusal else ()
         elif story.outcome == "failed":
             yield f"It failed{because}."
             yield f"The link had made {made}."
-        elif status.committed >= status.terms.pairs:
+        elif usable >= status.terms.pairs:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
             left_s = (status.remaining_ms or 0) / 1000
             yield f"The link has made {made}, with {left_s:,.1f} s to go."
+
+
+def _to_make_up(status: Status) -> int:
+    """The pairs of a measured order that either end has lost."""
+    if status.terms is None or status.terms.mode == "keep":
+        return 0
+    listed = union(status.lost, status.void)
+    return status.settled_lost + count_between(listed, status.settled, status.committed)
 
 
 def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
@@ -89,10 +99,12 @@ def _account(end: Testimony) -> str:
 def _receipts(status: Status, end: Testimony) -> str:
     through = status.acknowledged[end.role == "receiver"]
     lost = sum(run.count for run in status.lost)
-    if status.settled_lost:
-        earlier = f"{status.settled_lost} before position {status.settled} were lost at either end"
-        return f"{status.committed} committed; its application got through {through}; {earlier}"
-    text = f"{status.committed} committed; its application confirmed {max(0, through - lost)}"
+    text = f"{status.committed} committed; "
+    if settled := status.settled:
+        text += f"of the first {settled}, both ends have {settled - status.settled_lost}; "
+        text += "of the rest, "
+        through, lost = through - settled, count_between(status.lost, settled, status.committed)
+    text += f"its application confirmed {max(0, through - lost)}"
     return f"{text} and lost {lost} ({_runs(status.lost)})" if lost else text
 
 

@@ -41,10 +41,6 @@ MAX_OPEN_PER_LINK = 4096
 MAX_OPEN_PER_APPLICATION = 1024
 """On one link."""
 MAX_REPLACED_HOLDERS = 8
-MAX_LOST_RUNS = 128
-"""An order fails once its record lists this many separate runs that one application has lost."""
-SETTLE_AT_RUNS = MAX_LOST_RUNS
-"""So the runs that both applications have saved are then counted, and no longer listed."""
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""
 

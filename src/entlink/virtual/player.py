@@ -216,9 +216,7 @@ class QuirkyPlayer(Player):
             cursor = order.cursor
             lost = tuple(run for run in cursor.lost if run.position < through)
             self._notebook.cursors[order.name] = structs.replace(cursor, through=through, lost=lost)
-        now = self._clock()
-        self._record(records.Cursor(*self._about(order.name, now), through))
-        self._session.acknowledge(order, through, now)
+        super()._save(order, through)
 
     def _release(self, name: str, pair_ids: list[str], now: int) -> None:
         if self._does(self.habits.hoard):

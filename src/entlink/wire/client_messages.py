@@ -197,7 +197,7 @@ class Welcome(_Event):
     retention_ms: float = 0
     """How long a finished order keeps its name. A node of 0.1.0 does not say."""
     settles: bool = False
-    """Whether `ack` may have `void_saved`, without which an order can lose only 127 runs."""
+    """Whether `ack` may have `void_saved`, without which an order fails at 128 lost runs."""
 
 
 class Ping(_Event):

@@ -53,10 +53,9 @@ class Cursor(Struct, frozen=True, array_like=True):
     lost: tuple[Lost, ...] = ()
     """Without the runs that end before the record's `settled` position."""
     told: int = 0
-    """Both applications have acknowledged the pairs before this, and this one their voids too.
-
-    It is 0 once the order has ended, as in the record that a lead of an earlier release files.
-    """
+    """Both applications have acknowledged the pairs before this, and this one their voids too."""
+    told_at: int = 0
+    """The same as `through`, unless its client or its node is too old to keep `told`."""
 
 
 class Settled(Struct, frozen=True, array_like=True, order=True):

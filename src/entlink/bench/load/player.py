@@ -145,6 +145,8 @@ class Player:
         pairs = block.prefix, block.seqs, bytes(block.bells)
         if block.lost:
             self._record(records.Lost(*about, *pairs))
+            if isinstance(block, MeasuredBlock) and order.stream.has_given_up:
+                self._save(order, block.end)
         elif isinstance(block, StoredBlock):
             self._record(records.Stored(*about, *pairs, block.fidelities))
             release_at = block.at_ns + order.terms.hold_ns
@@ -154,8 +156,12 @@ class Player:
             self._record(
                 records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
             )
-            self._record(records.Cursor(*about, block.end))
-            self._session.acknowledge(order, block.end, self._clock())
+            self._save(order, block.end)
+
+    def _save(self, order: LiveOrder, through: int) -> None:
+        now = self._clock()
+        self._record(records.Cursor(*self._about(order.name, now), through))
+        self._session.acknowledge(order, through, now)
 
     def _release(self, name: str, pair_ids: list[str], at: int) -> None:
         self._session.release(pair_ids, self._clock())

@@ -12,8 +12,7 @@ from entlink.bench.recording import read_part
 from entlink.client.stream import Cursor
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
-from entlink.model.runs import reaching, union
-from entlink.node.limits import MAX_LOST_RUNS
+from entlink.model.runs import room_in, union
 
 Seat = tuple[str, str]
 """A node, and an application there."""
@@ -67,9 +66,9 @@ def _follow(cursors: dict[str, Cursor], record: records.OrderRecord) -> None:
         case records.Lost(prefix=prefix, seqs=seqs), Cursor() as cursor:
             first, last = pair_id(prefix, seqs[0]), pair_id(prefix, seqs[-1])
             lost = union(cursor.lost, [Lost(cursor.through, len(seqs), first, last)])
-            # The nodes list fewer runs than this, so they have counted any earlier ones.
-            settled = lost[-MAX_LOST_RUNS].position if len(lost) > MAX_LOST_RUNS else cursor.settled
-            through, lost = cursor.through + len(seqs), reaching(lost, settled)
+            through, settled = cursor.through + len(seqs), cursor.settled
+            if room_in(lost) < 0:  # the client had room for this run, so the oldest is settled
+                settled, lost = lost[0].end + 1, lost[1:]
             cursors[name] = replace(cursor, through=through, lost=lost, settled=settled)
         case records.Resumed(through=through), Cursor() as cursor:
             cursors[name] = replace(cursor, through=through)

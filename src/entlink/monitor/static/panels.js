@@ -96,14 +96,28 @@ function memory({ node, held_qubits: held }, spare, { qubits, fidelity }) {
   return [name, html("span", { class: "qubits" }, cells)];
 }
 
-function order({ order: name, terms, committed = 0, chance, remaining_ms }) {
+// A measured order makes up for the pairs that either end has lost, so they do not count.
+function usable({ terms, committed = 0, settled = 0, settled_lost = 0, lost = [], void: voided = [] }) {
+  if (terms.mode !== "measure") return committed;
+  let [count, reached] = [committed - settled_lost, settled];
+  for (const run of [...lost, ...voided].sort((one, other) => one.position - other.position)) {
+    const end = Math.max(reached, run.position + run.count);
+    count -= end - Math.max(reached, run.position);
+    reached = end;
+  }
+  return count;
+}
+
+function order(status) {
+  const { order: name, terms, chance, remaining_ms } = status;
+  const made = usable(status);
   const kind = terms.mode === "measure" ? "measured" : terms.together ? "together" : "stored";
-  const facts = `${number(committed)} of ${number(terms.pairs)} ${kind}`;
+  const facts = `${number(made)} of ${number(terms.pairs)} ${kind}`;
   return html(
     "div",
     { class: "order", title: `Admitted with a chance of ${(100 * chance).toFixed(1)}%` },
     html("code", {}, name),
     html("span", { class: "quiet" }, `${facts} · ${duration(remaining_ms)} left`),
-    html("progress", { value: committed, max: terms.pairs, class: terms.mode }),
+    html("progress", { value: made, max: terms.pairs, class: terms.mode }),
   );
 }

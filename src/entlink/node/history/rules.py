@@ -6,7 +6,7 @@ Everything here is a pure function of its arguments, and applying a fact twice c
 from msgspec.structs import replace
 
 from entlink.model.physics import Basis
-from entlink.model.runs import count_between, reaching, union
+from entlink.model.runs import count_between, is_long, reaching, room_in, union
 from entlink.wire.records import (
     RECEIVER,
     Accepted,
@@ -90,14 +90,36 @@ def missing(record: Record) -> int:
     return record.ticket.terms.pairs - record.committed + _lost_before(record, record.committed)
 
 
-def settlement(record: Record, acked: Acked) -> Settled | None:
-    """How far the order can be settled with this acknowledgement, if that is any further."""
+def has_lost_too_much(record: Record) -> bool:
+    """A stored order may lose nothing. A measured one has no limit, if it can be settled."""
+    requester, receiver = record.cursors
+    longest = max(requester.lost, receiver.lost, key=len)
+    if not longest or record.ticket.terms.mode == "keep":
+        return bool(longest)
+    cannot_settle = any(cursor.told_at < cursor.through for cursor in record.cursors)
+    return room_in(longest) < 0 or (cannot_settle and is_long(longest))
+
+
+def told(far: Cursor, through: int, void_saved: int) -> int:
+    """The position before which an application needs to hear nothing more of the other's losses."""
+    return min(through, far.through, *(run.position for run in far.lost if run.end > void_saved))
+
+
+def settling(record: Record, acked: Acked) -> Acked:
+    """The same acknowledgement, with a settlement if a list is long and that is any further."""
+    if not acked.cursor.lost and not _has_long_list(record):
+        return acked
     record = replace(record)
     apply(record, acked)
     position = min(cursor.told for cursor in record.cursors)
-    if position <= record.settled.position:
-        return None
-    return Settled(position, _lost_before(record, position), record.committed)
+    if position <= record.settled.position or not _has_long_list(record):
+        return acked
+    settled = Settled(position, _lost_before(record, position), record.committed)
+    return replace(acked, settled=settled)
+
+
+def _has_long_list(record: Record) -> bool:
+    return is_long(record.cursors[0].lost) or is_long(record.cursors[1].lost)
 
 
 def _lost_before(record: Record, position: int) -> int:
@@ -111,7 +133,7 @@ def _lost_before(record: Record, position: int) -> int:
 def _trim(record: Record) -> None:
     """Forget the commits that both applications have acknowledged, and the settled runs."""
     (requester, receiver), done = record.cursors, acknowledged(record)
-    if record.settled.position or (record.ended and (requester.told or receiver.told)):
+    if record.settled.position or (record.ended and record.ticket.terms.mode == "measure"):
         record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
     if record.commits and record.commits[0].end <= done:
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
@@ -119,14 +141,17 @@ def _trim(record: Record) -> None:
 
 def _trimmed(cursor: Cursor, record: Record) -> Cursor:
     lost = reaching(cursor.lost, record.settled.position)
-    return Cursor(cursor.through, lost, 0 if record.ended else cursor.told)
+    if record.ended:  # so that it equals the record that a lead of an earlier release files
+        return Cursor(cursor.through, lost)
+    return replace(cursor, lost=lost)
 
 
 def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
     lost = one.lost + other.lost
     if lost:
         lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each
-    return Cursor(max(one.through, other.through), lost, max(one.told, other.told))
+    through, told_at = max(one.through, other.through), max(one.told_at, other.told_at)
+    return Cursor(through, lost, max(one.told, other.told), told_at)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -16,7 +16,6 @@ from entlink.node.lead.queue import Queue
 from entlink.node.lead.waste import Waste
 from entlink.node.limits import (
     LINGER_NS,
-    MAX_LOST_RUNS,
     MAX_OPEN_PER_APPLICATION,
     MAX_OPEN_PER_LINK,
     MAX_REPLACED_HOLDERS,
@@ -194,10 +193,9 @@ class Lead:
 
     def _end_if_over(self, order: Order) -> None:
         record = order.record
-        lost_runs = max(len(record.cursors[0].lost), len(record.cursors[1].lost))
         if record.verdict:
             self.epochs.end(order, record.verdict.reason or Reason.HISTORY_LOST)
-        elif lost_runs >= (1 if order.stored else MAX_LOST_RUNS):
+        elif rules.has_lost_too_much(record):
             self.epochs.end(order, Reason.HANDOVER_MISSED)
         elif record.doubted and not order.vouched:
             return  # its receiver may have heard that it failed, and says so when it returns

@@ -1,7 +1,5 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
-from msgspec.structs import replace
-
 from entlink.model.names import link_of, pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
@@ -12,7 +10,6 @@ from entlink.node.history.order import Order
 from entlink.node.limits import (
     HOUSEKEEPING_NS,
     MAX_RECORDED_LOST_RUNS,
-    SETTLE_AT_RUNS,
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
     WINDOW,
@@ -60,10 +57,9 @@ class Progress:
                 if covers(lost, commit.position):
                     end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
-        cursor = Cursor(through, lost, _told(order, through, ack))
-        acked = Acked(order.name, order.side, cursor, for_good)
-        if len(old.lost) + len(lost) >= SETTLE_AT_RUNS:
-            acked = replace(acked, settled=rules.settlement(record, acked))
+        acked = Acked(order.name, order.side, _cursor(order, through, lost, ack), for_good)
+        if not order.stored:
+            acked = rules.settling(record, acked)
         end.replica.publish(acked, pace)
         if for_good:
             end.memory.waive(order, acked)
@@ -208,12 +204,16 @@ class Progress:
         return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
 
 
-def _told(order: Order, through: int, ack: client.Ack | client.Resume) -> int:
-    """The position before which the application needs to hear nothing more."""
-    if order.stored or not isinstance(ack, client.Ack) or ack.void_saved is None:
-        return 0
-    far = order.far_cursor
-    return min(through, far.through, *(r.position for r in far.lost if r.end > ack.void_saved))
+def _cursor(
+    order: Order, through: int, lost: tuple[Lost, ...], ack: client.Ack | client.Resume
+) -> Cursor:
+    if order.stored:
+        return Cursor(through, lost)
+    if isinstance(ack, client.Resume):  # which says nothing of voids, or of the client's age
+        return Cursor(through, lost, 0, through)
+    if ack.void_saved is None:
+        return Cursor(through, lost)
+    return Cursor(through, lost, rules.told(order.far_cursor, through, ack.void_saved), through)
 
 
 def _omits_unknown_runs(ack: client.Ack | client.Resume, order: Order) -> bool:
