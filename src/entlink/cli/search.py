@@ -12,7 +12,7 @@ from collections import Counter
 
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.virtual.search.draw import draw_case
+from entlink.virtual.search.draw import DRAWS
 from entlink.virtual.search.sweep import shrink, sweep
 from entlink.virtual.search.trial import run_case
 from entlink.virtual.trace import Tracer
@@ -27,6 +27,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seeds", type=numbers.count, default=1000, help="how many to run (default 1000)")
     add("--first", type=int, default=0, help="the first seed (default 0)")
     add("--jobs", type=numbers.count, default=cores, help="processes (default: one a core)")
+    add(
+        "--draw",
+        choices=DRAWS,
+        default="mixed",
+        help="what a seed stands for: any faults (default), or restarts with old disks",
+    )
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(
         "--shrink",
@@ -39,18 +45,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     if args.replay is not None:
-        return _replay(args.replay, args.shrink)
+        return _replay(args.replay, args.draw, args.shrink)
     if args.shrink is not None:
         raise CommandError("--shrink needs --replay SEED")
-    return _search(range(args.first, args.first + args.seeds), args.jobs)
+    return _search(range(args.first, args.first + args.seeds), args.draw, args.jobs)
 
 
-def _search(seeds: range, jobs: int) -> int:
+def _search(seeds: range, draw: str, jobs: int) -> int:
     tally: Counter[str] = Counter()
     failing: dict[str, list[int]] = {}
     failed = 0
     started = reported = time.monotonic()
-    for done, result in enumerate(sweep(seeds, jobs), 1):
+    for done, result in enumerate(sweep(seeds, jobs, draw), 1):
         tally.update(result.tally)
         failed += bool(result.failures)
         for kind in dict.fromkeys(failure.kind for failure in result.failures):
@@ -66,12 +72,12 @@ def _search(seeds: range, jobs: int) -> int:
     for kind, culprits in failing.items():
         print(f"{len(culprits):>12,}  {kind}: {' '.join(map(str, culprits[:SEEDS_SHOWN]))}")
     if failed:
-        print("To see why: entlink search --replay SEED --shrink")
+        print(f"To see why: entlink search --draw {draw} --replay SEED --shrink")
     return int(failed > 0)
 
 
-def _replay(seed: int, shrink_to: str | None) -> int:
-    case = draw_case(seed)
+def _replay(seed: int, draw: str, shrink_to: str | None) -> int:
+    case = DRAWS[draw](seed)
     if shrink_to is not None:
         kinds = [f.kind for f in run_case(case).failures if f.kind.startswith(shrink_to)]
         if not kinds:

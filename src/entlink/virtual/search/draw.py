@@ -5,6 +5,7 @@ sooner than an even mix does (Groce et al., "Swarm Testing").
 """
 
 import math
+from collections.abc import Callable
 from random import Random
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from entlink.virtual.search.strikes import (
     log_uniform,
     some_of,
 )
+from entlink.virtual.search.turmoil import draw_turmoil
 from entlink.virtual.search.twists import TWISTS
 from entlink.virtual.timing import Span, Timing
 
@@ -41,6 +43,7 @@ MAX_DRIFT_PPM = 200
 SHORT_RETENTION_S = 0.2
 AMNESIA_CHANCE = 0.2
 TWIST_CHANCE = 0.1
+BOTH_AT_ONCE_CHANCE = 0.35
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
 
@@ -52,8 +55,41 @@ def draw_case(seed: int) -> Case:
     rng = Random(f"amnesia/{seed}")
     if rng.random() < AMNESIA_CHANCE:
         case = _with_amnesia(case, rng)
-    least_retention_s = _least_retention_s([strike.fault for strike in case.strikes])
-    return replace(case, retention_s=max(case.retention_s, least_retention_s))
+    return _with_enough_retention(case)
+
+
+def draw_turmoil_case(seed: int) -> Case:
+    """A plain case's network, with the storms of `turmoil` on its first link."""
+    case, rng = _draw_plain_case(seed), Random(f"turmoil/{seed}")
+    link, both_at_once = case.links[0], rng.random() < BOTH_AT_ONCE_CHANCE
+    apps = sorted({who.partition("/")[2] for who in case.habits})
+    victims = [f"{node}/{app}" for node in (link.a, link.b) for app in apps]
+    if both_at_once:  # as the one contradiction needs the loss of both of an order's applications
+        victims = [f"{rng.choice((link.a, link.b))}/{app}" for app in apps]
+    strikes, times = draw_turmoil(rng, link, victims, both_at_once=both_at_once)
+    healed_s = max(strike.fault.until_s for strike in strikes)
+    shapes, meddlesome = some_of(rng, SHAPES), rng.choice((0, 0.3, 0.8))
+    requests = []
+    for number, at_s in enumerate(times):
+        shape, (node, peer) = rng.choice(shapes), rng.sample((link.a, link.b), 2)
+        terms = _draw_terms(rng, link, shape, max(healed_s - at_s, 0) + PATIENCE_S)
+        if shape != "patient" and rng.random() < 0.5:  # so that it spans several storms
+            terms = replace(terms, deadline_ms=round(terms.deadline_ms + rng.uniform(0, 10_000)))
+        within_s = max(healed_s - at_s, 0) + rng.choice((0.1, 5))
+        meddling = tuple(
+            replace(_draw_meddling(rng), after_s=round(rng.uniform(0, within_s), 5))
+            for _ in range(3)
+            if rng.random() < meddlesome
+        )
+        app, patient = rng.choice(apps), shape == "patient"
+        requests.append(Request(at_s, str(number), app, node, peer, terms, patient, meddling))
+    retries = not both_disks_lost(strikes, link.name)
+    habits = {who: replace(each, retries=retries) for who, each in case.habits.items()}
+    case = replace(case, habits=habits, requests=tuple(requests), strikes=strikes)
+    return _with_enough_retention(case)
+
+
+DRAWS: dict[str, Callable[[int], Case]] = {"mixed": draw_case, "turmoil": draw_turmoil_case}
 
 
 def _draw_plain_case(seed: int) -> Case:
@@ -118,6 +154,11 @@ def _with_amnesia(case: Case, rng: Random) -> Case:
         requests=(*case.requests, replace(request, meddling=meddling)),
         strikes=strikes,
     )
+
+
+def _with_enough_retention(case: Case) -> Case:
+    least_retention_s = _least_retention_s([strike.fault for strike in case.strikes])
+    return replace(case, retention_s=max(case.retention_s, least_retention_s))
 
 
 def _least_retention_s(faults: list[Fault]) -> float:

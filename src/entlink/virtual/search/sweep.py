@@ -3,30 +3,32 @@
 import multiprocessing
 import signal
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
 from entlink.virtual.player import Habits
 from entlink.virtual.search.case import Case
-from entlink.virtual.search.draw import draw_case
+from entlink.virtual.search.draw import DRAWS
 from entlink.virtual.search.trial import Result, run_case
 from entlink.virtual.timing import Timing
 
 SEEDS_PER_TASK = 5
 
 
-def run_seed(seed: int) -> Result:
-    return run_case(draw_case(seed))
+def run_seed(seed: int, draw: str = "mixed") -> Result:
+    return run_case(DRAWS[draw](seed))
 
 
-def sweep(seeds: Sequence[int], jobs: int) -> Iterator[Result]:
+def sweep(seeds: Sequence[int], jobs: int, draw: str = "mixed") -> Iterator[Result]:
     """Each seed's result, in the order of the seeds."""
+    run = partial(run_seed, draw=draw)
     if jobs == 1:
-        yield from map(run_seed, seeds)
+        yield from map(run, seeds)
         return
     ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
     with multiprocessing.Pool(jobs, signal.signal, ignore_interrupt) as pool:
-        yield from pool.imap(run_seed, seeds, SEEDS_PER_TASK)
+        yield from pool.imap(run, seeds, SEEDS_PER_TASK)
 
 
 def shrink(case: Case, kind: str) -> Case:
