@@ -74,3 +74,63 @@ client waited on it, and none failed once that was mended (`tests/virtual/test_r
 
 A measured order still fails after 128 separate lost runs. That is a bound on its record, not an
 impossibility. Lifting it needs each application to confirm the voids that it has heard of.
+
+## An order on one disk only
+
+Seed 17023977: an order reached the lead's disk alone, which was then lost. Its client was told
+`node_unreachable`, and the link went on. That disk later came back while the follower restarted too. The
+order was merged, doubted, and in the end `unconfirmed`.
+
+| Option | What it leaves |
+|---|---|
+| In a merge of two restarted ends, drop all orders of the end that is behind | It erases measurement outcomes after a plain double crash. |
+| Ask the holder again | A client that has passed on its verdict may exit. Kept, for when both disks are lost. |
+| Forget an unknown order that was admitted before this end's last epoch | An epoch that reached one disk only can then erase an order that was acknowledged afterwards. |
+| **Forget the unknown orders of a restarted end whose epoch is earlier, in a history that this end descends from** | A disk from over 32 cold epochs ago, and nodes of earlier releases. Those merge as before. |
+
+The rule needs three things, and each has a test that fails without it.
+
+- An epoch opens only when both disks have all that came before it. So `Merged` waits for a sync, and new
+  hardware waits for the peer's. Otherwise the order's only copy can show as late an epoch as the link.
+- Epochs' numbers repeat once both disks are lost, so a disk lists its ancestry. A restarted end no longer takes the
+  lineage of another restarted one, which could put it behind a history that had been abandoned.
+- A running end takes a higher number from its peer's `Summary` at once, before that disk can take its lineage.
+
+The extra sync mostly falls within the 200 ms for which a starting node leaves its memory alone. These are medians
+of 20 virtual runs, in ms until both ends serve, at 0308052 and with the rule.
+
+| A sync takes | The lead restarts | The follower | Both | Only the session |
+|---|---|---|---|---|
+| 0.5 ms | 201.5, 201.6 | 201.7, 201.7 | 201.7, 201.6 | 2.9, 3.4 |
+| 8 ms | 216.5, 216.5 | 216.8, 216.8 | 216.6, 216.6 | 17.8, 25.8 |
+| 40 ms | 393, 401 | 361, 401 | 373, 401 | 102, 142 |
+
+## `unconfirmed` before the deadline
+
+The [independent check](independent-check.md#the-third-release-check) saw it for a doubted order that the lead had
+failed early. The nodes cannot call such an order `failed`, since old disks may have lost its fulfilment, and said
+`unconfirmed` once its holder seemed lost. They now wait for the deadline too, and the audit checks that.
+
+A cancelled key order could then stay `running` for days. So a holder that resumes it and lacks pairs ends the doubt, and the
+wait is left only where no holder has been back since both ends restarted. Taking the *receiver's* word as well was written and
+dropped. A new receiving client with no cursor is told that its predecessor's pairs are lost, so it lacks pairs of a fulfilled order.
+
+## The turmoil
+
+The mixed draw met 17023977 once in 200,000 seeds, so `--draw turmoil` restarts one link's ends again and again, with disks
+from any time. With the first mends in place, about 1 of its seeds in 2,000 still failed.
+
+| Seed | Fault | Cure |
+|---|---|---|
+| 20234288 | Orders from before and after the loss of both disks had the same stamp, which names a measured stream. Both got its pairs. | An epoch's count has a random start. |
+| 20209692 | A commit and a failure from two pasts had the same stamp. Each end kept its own, and one never closed the order. | The same. A tie-break in the merge came first, and cured only this seed. |
+| 20211683 | A follower that had just started on a slow disk knew the link's clock badly, and recorded a deadline 30 ms early. `unconfirmed` came 4 ms before the true one. | It waits a second more. A restarted node cannot know that error, so this is an allowance and no bound. |
+| 20206423 | A false alarm. A new holder was told that its order had failed, and the audit took the time until the deadline for a standstill. | That answer ends the order for the audit. |
+| 20205372 | Both disks lost a refusal, and the order became `unconfirmed`. | None: a client keeps no refused orders. It is a stated limit, and `holder_not_heard` passes over them. |
+
+Three tests changed.
+
+- An abandoned order that is cancelled after both ends restart was `unconfirmed`. Its holder had been back, so it is now `failed`.
+- The test of orphaned halves needed a set of 12 within 0.45 s, and passed with 17 of 30 seeds at 0308052. It now keeps the node
+  down for 1 s, asks for all 12 halves rather than 4, and passes with all 30 before and after.
+- Two books that have caught up are compared after the cold epoch that follows, as their lineages differ until then.

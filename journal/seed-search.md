@@ -231,4 +231,4 @@ The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-
 |---|---|---|
 | 61d849f, 16,000,000 | 16015391, 16042805, 16086756 | `chances_overstated`. A first burst meets messages or applications that take up to 2 ms a hop. Each order takes longer than forecast, and the back of the queue fails together. |
 | 2fb5641, 17,000,000 | 17097111 | `chances_overstated`, in a burst of short measured orders. Not traced. |
-| | 17023977 | `needless_unconfirmed`. After two rollbacks of one end and two restarts of the other, a disk seems to bring back an order that had been failed as `node_unreachable`. Dropping such orders would also erase outcomes after a plain double crash, so it needs more thought. |
+| | 17023977 | `needless_unconfirmed`. After two rollbacks of one end and two restarts of the other, a disk brought back an order that had been failed as `node_unreachable`. [Since mended](old-disks.md#an-order-on-one-disk-only). |

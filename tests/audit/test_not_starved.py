@@ -87,6 +87,17 @@ def test_a_measured_order_on_an_idle_link(run, gap_s, found):
     assert run.found() == found
 
 
+@pytest.mark.parametrize(("state", "found"), [("failed", set()), ("running", {"standstill"})])
+def test_an_order_that_had_failed_before_its_take_over_does_not_stand_still(run, state, found):
+    name = run.submit(SECOND, KEY)
+    run.history += [
+        r.Killed(2 * SECOND, "a", "x"),
+        r.Resumed(5 * SECOND, "a", "x", name, 0),
+        r.LookedUp(5 * SECOND, "a", "x", name, 5 * SECOND, state, "cancelled"),
+    ]
+    assert run.found() - {"no_outcome", "receiver_not_told"} == found
+
+
 def test_a_slow_link_may_be_silent_for_longer(run):
     run.links["a:b"] = structs.replace(LINK, success_prob=1e-6)
     key_order_with_a_gap(run, 40)

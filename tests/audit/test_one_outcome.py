@@ -140,6 +140,13 @@ def test_unconfirmed_follows_the_loss_of_the_requesting_client(run):
     assert run.found() == set()
 
 
+def test_but_not_before_the_deadline(run):
+    run.sensing_order()
+    run.swap(run.find(r.Outcome, "a"), r.Killed(SECOND + 51 * MS, "a", "x"))
+    run.change(r.Outcome, "b", t=SECOND + 150 * MS, state="unconfirmed")
+    assert run.found() == {"needless_unconfirmed"}
+
+
 def test_fulfilled_with_too_few_pairs(run):
     name = run.submit(SECOND, KEY)
     run.measure(2 * SECOND, name, 39)

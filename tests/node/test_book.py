@@ -9,7 +9,7 @@ from entlink.model.time import SECOND
 from entlink.node.history.catch_up import CatchUp
 from entlink.storage.memory import MemoryDisk
 from entlink.wire.peer_messages import PeerMessage
-from entlink.wire.records import Entry, Marks
+from entlink.wire.records import Entry, Epoch, Marks
 from tests.support.books import RETENTION_S, contents, copy, link_history, open_book
 
 LENGTH = 400
@@ -57,6 +57,7 @@ def catch_up(*writers):
             while wire.messages:
                 end.receive(wire.messages.pop(0))
                 end.send_more()
+                end.synced()
     assert all(end.done for end in ends)
 
 
@@ -104,9 +105,11 @@ def test_a_snapshot_alone_rebuilds_the_open_orders(seed):
 @pytest.mark.parametrize("empty", [False, True])
 def test_an_old_or_empty_book_catches_up_and_teaches_nothing(seed, empty):
     writer, old = current_and_old(seed)
-    behind, expected = Writer() if empty else old, replicated(writer.restarted())
+    behind, untaught = Writer() if empty else old, writer.restarted()
     catch_up(*Random(seed).sample([writer, behind], 2))
-    assert replicated(writer) == replicated(behind) == expected
+    for each in (writer, behind, untaught):
+        each.save(Epoch(each.book.epoch + 1, LENGTH + 1, cold=True))  # as follows such a merge
+    assert replicated(writer) == replicated(behind) == replicated(untaught)
 
 
 @seeds
@@ -132,3 +135,36 @@ def test_marks_never_go_back():
     writer.save(Marks(3, 20, 10))
     writer.save(Marks(1, 30, 0))
     assert writer.book.marks == Marks(3, 30, 10)
+
+
+def descended(*epochs):
+    """A book that has had these epochs, each as its number and, if it is cold, its nonce."""
+    writer = Writer()
+    for number, nonce in epochs:
+        writer.save(Epoch(number, nonce, cold=bool(nonce)))
+    return writer
+
+
+def test_a_long_ancestry_keeps_its_newest_lineages_whichever_end_is_behind():
+    current, old = (descended(*((n, n) for n in range(1, last + 1))) for last in (80, 40))
+    catch_up(current, old)
+    assert current.book.marks.ancestry == old.book.marks.ancestry == tuple(range(80, 48, -1))
+
+
+def test_merging_another_history_does_not_put_a_book_behind_it():
+    current, other = descended((1, 7), (2, 0)), descended((1, 8), (49, 0))
+    catch_up(current, other)
+    assert not descended((1, 8), (50, 0)).book.is_ahead_of(current.book.marks)
+
+
+def test_a_disk_that_takes_a_running_ends_lineage_does_not_get_ahead_of_it():
+    running, other = descended((1, 7), (2, 0)), descended((1, 8), (50, 0))
+    there, back = Wire(), Wire()
+    sender = CatchUp(running.book, there, running.save, restarted=False)
+    taker = CatchUp(other.book, back, other.save, restarted=True)
+    sender.receive(back.messages[0])  # and the session ends before it hears any more
+    sender.send_more()
+    for message in there.messages:
+        taker.receive(message)
+    assert other.book.marks.lineage == 7
+    assert not other.book.is_ahead_of(running.book.marks)

@@ -58,10 +58,10 @@ def test_halves_orphaned_by_a_restart_are_dropped_and_never_delivered(victim):
     cluster = Cluster([link(decay_ms=60_000, success_prob=2e-5)], seed=2)
     order = cluster.app("a").order("b", Terms("keep", 12, 0.9, 10_000, together=True))
     cluster.run(0.15)
-    cluster.inject("kill", victim, for_s=0.3)
-    cluster.run(0.3)
+    cluster.inject("kill", victim, for_s=1)
+    cluster.run(1)  # the station has gathered the whole set
     orphans = {born.t for born in cluster.truth if isinstance(born, records.Born)}
-    assert min(occupied(cluster)) >= 4, "the halves outlive the process"
+    assert min(occupied(cluster)) >= 12, "the halves outlive the process"
 
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)

@@ -7,9 +7,9 @@ from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
+from tests.support.disks import ENDS, acknowledged, copy_disks, look_up, restart
 from tests.support.virtual import delivered, key, link, recorded, run_to_end
 
-ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
 STORED = Terms("keep", 1, 0.9, 60_000)
 SLOW_SET = Terms("keep", 8, 0.9, 60_000, together=True)
 """Unlike a single pair, it is never complete by the time that it is acknowledged."""
@@ -20,37 +20,10 @@ def cluster():
     return Cluster([link()], warm_up_ns=10**9)
 
 
-def acknowledged(cluster, requester, receiver, terms):
-    order = cluster.app(requester).order(receiver, terms)
-    cluster.run_until(lambda: order.chance)
-    return order
-
-
-def copy_disks(cluster):
-    return {name: node.disk.snapshot() for name, node in cluster.nodes.items()}
-
-
-def restart(cluster, disks):
-    """Each of these nodes comes back with that disk, or for None an empty one."""
-    for name in disks:
-        cluster.inject("kill", name, for_s=0.1)
-    cluster.run(0.001)
-    for name, copy in disks.items():
-        disk = cluster.nodes[name].disk
-        disk.restore(copy) if copy else disk.wipe()
-
-
 def cut_off(cluster, node, for_s):
     """Its application reads nothing more from this connection, and its node sees that."""
     cluster.inject("pause_app", node, for_s=for_s)
     cluster.inject("disconnect", node, for_s=0)
-
-
-def look_up(cluster, name):
-    for node in "ab":
-        operator = cluster.operator(node)
-        operator.post(lambda operator=operator: operator.player.look_up(name))
-    cluster.run(0.05)
 
 
 def reports(cluster, order):
@@ -257,11 +230,10 @@ def test_an_abandoned_order_can_be_ended_after_both_ends_restart(requester, rece
     cluster.app(receiver).ask(wire.Cancel, order=order.name)
     cluster.run(3.1)
     (told,) = recorded(cluster, records.Outcome, receiver, order)
-    assert told.state == "unconfirmed"
-    for _ in range(10):  # past the retention time, but its holder has a day to return
+    assert (told.state, told.reason) == ("failed", "cancelled")
+    for _ in range(10):
         run_to_end(cluster, cluster.app(receiver).order(requester, STORED))
         cluster.run(4)
-    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "unconfirmed"
 
 
 @ENDS
@@ -327,3 +299,33 @@ def test_a_stored_order_goes_on_only_with_the_client_that_knows_its_past(
     outcome = "failed: handover_missed" if receiver_restarts else "fulfilled"
     assert run_to_end(cluster, order) == [outcome]
     assert len(delivered(cluster, receiver)) == 4
+
+
+def test_orders_of_two_histories_do_not_share_pairs(cluster):
+    """Seed 20234288 of the turmoil: each was its history's first, and had the same stamp."""
+    first = acknowledged(cluster, "a", "b", key(20))
+    with_first = copy_disks(cluster)["b"]
+    assert run_to_end(cluster, first) == ["fulfilled"]
+    cluster.run(5)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    second = acknowledged(cluster, "a", "b", key(20))
+    restart(cluster, {"a": copy_disks(cluster)["a"], "b": with_first})
+    assert run_to_end(cluster, second) == ["fulfilled"]
+    assert [len(delivered(cluster, "b", order)) for order in (first, second)] == [20, 20]
+
+
+def test_both_ends_choose_the_same_of_two_pasts(cluster):
+    """Seed 20209692 of the turmoil: a commit and a failure had the same stamp."""
+    acknowledged(cluster, "a", "b", key(2000))
+    cluster.inject("kill", "b", for_s=0)
+    cluster.run(0.15)
+    before_any = copy_disks(cluster)
+    cluster.run_until(lambda: delivered(cluster, "a") and delivered(cluster, "b"))
+    with_commit = copy_disks(cluster)["b"]
+    cluster.inject("kill_app", "b", for_s=3)
+    restart(cluster, before_any)
+    cluster.run(1)
+    restart(cluster, {"a": copy_disks(cluster)["a"], "b": with_commit})
+    cluster.run(130)
+    assert [cluster.inspect(node).links[0].open_orders for node in "ab"] == [0, 0]

@@ -14,14 +14,16 @@ from entlink.virtual.search.trial import run_case
 from entlink.wire import clock
 
 SEEDS = 300
+TURMOIL_SEEDS = 60
 SHARES = 6
 
 
 @pytest.mark.parametrize("share", range(SHARES))
-def test_no_seed_breaks_a_promise(share):
+@pytest.mark.parametrize(("draw", "seeds"), [("mixed", SEEDS), ("turmoil", TURMOIL_SEEDS)])
+def test_no_seed_breaks_a_promise(draw, seeds, share):
     failures = {
-        f"entlink search --replay {result.seed} --shrink": result.failures
-        for result in sweep(range(share, SEEDS, SHARES), jobs=1)
+        f"entlink search --draw {draw} --replay {result.seed} --shrink": result.failures
+        for result in sweep(range(share, seeds, SHARES), jobs=1, draw=draw)
         if result.failures
     }
     assert failures == {}

@@ -14,6 +14,9 @@ ANSWER_PATIENCE_NS = SECOND
 VERDICT_GRACE_NS = 3 * SECOND
 """Past its deadline, an order whose holder hung up this long ago is `unconfirmed`."""
 
+DEADLINE_SLACK_NS = SECOND
+"""`unconfirmed` comes this long after a recorded deadline, which can be a round trip early."""
+
 SILENT_HOLDER_NS = 60 * SECOND
 """So is one whose holder, which may only be paused, has said nothing for this long since."""
 

@@ -59,7 +59,7 @@ class Link:
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
         self.placing = Placing(end, self.readers, self.tally)
-        self.progress = Progress(end, self.readers, self.tally)
+        self.progress = Progress(end, self.readers, self.tally, clients)
         self.receiving = Receiving(end, self.readers, clients)
         self.intake = Intake(
             end, self.lead, self.readiness, self.placing, self.receiving, self.tally
@@ -89,6 +89,8 @@ class Link:
             readiness.follow_sessions(now)
         if not replica.in_step and replica.catch_up:
             replica.catch_up.send_more()
+        if lead and lead.queue is None:
+            lead.reconsider_epoch()  # it may have been waiting for a sync
         if replica.touched or end.to_lead:
             self._review_touched(now)
         if now >= self._alarm_at:
@@ -154,6 +156,7 @@ class Link:
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
         self.receiving.adopt_orphans(left_before=now - RECONNECT_GRACE_NS)
+        self.progress.recall_verdicts(now)
         self.progress.note_missing_verdicts(now)
         if self.lead:
             self.lead.file_lingering(retention_ns, now)

@@ -207,6 +207,8 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     forgotten_through: int
     lineage: int = 0
     """The nonce of the last cold epoch, from which the link's history descends."""
+    ancestry: tuple[int, ...] = ()
+    """The last few lineages that this end has had, or has merged."""
 
 
 Entry = Fact | Forgotten | Outcomes | Marks

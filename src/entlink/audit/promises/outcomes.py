@@ -114,6 +114,15 @@ def _check_single(
         ):
             detail = "reported unconfirmed, though the requesting client was not lost"
             findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
+        elif told.state == "unconfirmed" and _is_hasty(story, told, disruptions):
+            detail = "reported unconfirmed before its deadline"
+            findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
+
+
+def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
+    """A receiver's client need not wait once it is told that its order is unknown."""
+    is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < 0
+    return is_early and told.reason != "history_lost"
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:

@@ -68,6 +68,8 @@ class ProgressChecker:
         assert story.acknowledged_at is not None
         clocks, disruptions = self._clocks, self._disruptions
         over = [story.open_until, *filter(None, [story.cancelled_at])]
+        if story.verdict is None:  # a new client that comes too late to take it over
+            over += (each.answer.at for each in story.lookups if each.answer.state == "failed")
         last = min(disruptions.ended, *map(clocks.earliest, over))
         if last - clocks.latest(story.acknowledged_at) <= BATCH_GAP_NS:
             return

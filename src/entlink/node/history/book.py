@@ -22,6 +22,8 @@ from entlink.wire.records import (
     Record,
 )
 
+_MAX_ANCESTRY = 32
+
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Record).decode
 
@@ -42,11 +44,19 @@ class Book:
         self._filed_through = 0
         self._forgotten_through = 0
         self._lineage = 0
+        self._ancestry: tuple[int, ...] = ()
 
     @property
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
-        return Marks(self.epoch, self._filed_through, forgotten, self._lineage)
+        return Marks(self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry)
+
+    def is_ahead_of(self, other: Marks) -> bool:
+        """If so, it has every order of the other's that ever reached both disks.
+
+        Epochs' numbers alone do not tell, as they repeat once both ends have lost their disks.
+        """
+        return other.epoch < self.epoch and other.lineage in self._ancestry
 
     def find(self, name: str) -> Order | None:
         """An open order, or a copy of a filed one."""
@@ -83,12 +93,14 @@ class Book:
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 if cold:
-                    self._lineage = nonce
+                    self._descend(nonce, self._ancestry)
                     for order in self.open.values():
                         record = order.record
                         record.doubted |= not (record.failure and record.verdict)
-            case Marks(epoch, filed_through, forgotten_through, lineage):
-                self._lineage = lineage or self._lineage
+            case Marks(epoch, filed_through, forgotten_through, lineage, ancestry):
+                mine = self._ancestry
+                newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry
+                self._descend(lineage, newest_first)
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)
                 self._forgotten_through = max(self._forgotten_through, forgotten_through)
@@ -107,6 +119,10 @@ class Book:
             heir = self._open(order.record)
             heir.outcomes, heir.cancelled = order.outcomes, order.cancelled
             heir.holder_left, heir.left_at = order.holder_left, order.left_at
+
+    def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
+        known = dict.fromkeys(filter(None, (lineage, *ancestry)))
+        self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]
 
     def _change(self, change: Change) -> Order | None:
         if order := self.open.get(change.name):

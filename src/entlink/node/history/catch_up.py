@@ -2,7 +2,7 @@
 
     Summary   how far my history reaches
     Backlog   the archive entries that you lack, then all my open orders
-    Merged    I have all of yours, and these of them are finished
+    Merged    my disk has all of yours, and these of them are finished
 
 Each end runs the same steps, and answers even while it is catching up itself.
 """
@@ -40,8 +40,9 @@ class CatchUp:
         self._channel = channel
         self._save = save
         self._theirs: Marks | None = None
-        self._they_restarted = False
+        self._they_restarted = self._they_are_behind = False
         self._sent_through = 0
+        self._corrections: list[Filed | Forgotten] | None = None  # until the merge is on disk
         self._merged_here = self._merged_there = False
         channel.send(Summary(book.marks, restarted, since_cold_ns))
 
@@ -54,8 +55,11 @@ class CatchUp:
             case Summary(marks, restarted):
                 self._theirs, self._sent_through = marks, marks.filed_through
                 self._they_restarted = restarted
+                self._they_are_behind = restarted and self._book.is_ahead_of(marks)
                 if self.cold and not restarted:
                     self._drop_orders_unless_descended(marks.lineage)
+                elif not self.cold and marks.epoch > self._book.epoch:
+                    self._save(Marks(marks.epoch, 0, 0))  # or their disk could later seem ahead
                 self.cold &= restarted
             case Backlog(filed, known):
                 for entry in filed:
@@ -78,6 +82,11 @@ class CatchUp:
                 self._channel.send(Backlog(filed, known))
                 self.sent_all = True
 
+    def synced(self) -> None:
+        if self._corrections is not None:
+            self._channel.send(Merged(self._corrections))
+            self._corrections, self._merged_here = None, True
+
     def _drop_orders_unless_descended(self, lineage: int) -> None:
         """A disk from before both ends last restarted may have a past that they have left."""
         if lineage and self._book.marks.lineage not in (0, lineage):
@@ -92,15 +101,14 @@ class CatchUp:
         forgotten_through = book.marks.forgotten_through if stale else 0
         for entry in known:
             name = entry.record.ticket.name
-            if entry.record.opened <= forgotten_through and book.find(name) is None:
+            # It has been pruned from the archive, or the link went on without its only copy.
+            is_over = entry.record.opened <= forgotten_through or self._they_are_behind
+            if is_over and book.find(name) is None:
                 corrections.append(Forgotten(name))
                 continue
             if name not in book.open and (filed := book.filed(name)):
                 corrections.append(filed)  # whatever its position, they may lack it
             self._save(entry)
-        # Their archive is all here now, or else forgotten. A running end keeps its own lineage.
-        theirs = self._theirs
-        is_behind = theirs.epoch > book.epoch if self.cold else not self._they_restarted
-        self._save(theirs if is_behind else replace(theirs, lineage=0))
-        self._merged_here = True
-        self._channel.send(Merged(corrections))
+        # Their archive is all here now, or else forgotten. Only a running end's lineage is sure.
+        self._save(replace(self._theirs, lineage=0) if self._they_restarted else self._theirs)
+        self._corrections = corrections

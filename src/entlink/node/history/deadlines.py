@@ -64,10 +64,11 @@ def remaining_ns(order: Order, now: int) -> int:
 
 
 def passed_at(order: Order) -> int:
-    """When the deadline has surely passed, unless it is a guess."""
+    """When the deadline has surely passed."""
     if order.expires is None:
         return NEVER
-    return order.expires + order.record.ticket.terms.verdict_margin_ns + _drift_ns(order)
+    margin_ns = order.record.ticket.terms.verdict_margin_ns
+    return order.expires + order.doubt_ns + margin_ns + _drift_ns(order)
 
 
 def _latest(order: Order, now: int) -> int:

@@ -21,6 +21,7 @@ class Order:
         "outcomes",
         "quiet_since",
         "record",
+        "seen_unfulfilled",
         "side",
         "stored",
         "timed_for",
@@ -55,6 +56,8 @@ class Order:
         """Whether this process has had a sign, other than silence, that the holder is gone."""
         self.vouched = False
         """Whether this process knows that a client of the receiver has gone on with the order."""
+        self.seen_unfulfilled = False
+        """At the requester's end: a client that lacked pairs has resumed it from this process."""
         self.left_at = 0
         """When a client of this end last stopped reading the order."""
         self.miss_noted = False
@@ -75,6 +78,12 @@ class Order:
         """How this end measures."""
         record = self.record
         return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
+
+    @property
+    def only_holder_knows(self) -> bool:
+        """Of an ended order: it is sealed, or two old disks may have lost its fulfilment."""
+        record = self.record
+        return record.failure is None or (record.doubted and not self.seen_unfulfilled)
 
     def erase_acknowledged_outcomes(self) -> None:
         through = self.cursor.through

@@ -26,6 +26,7 @@ from entlink.wire.records import (
     Filed,
     Held,
     Known,
+    Marks,
     Retimed,
 )
 
@@ -129,6 +130,8 @@ class Replica:
             own.here, received.here = own.count, received.count
             pace = Pace.TWICE if awaited else Pace.LATER
             self._channel.send(Synced(own.here, received.here), pace)
+        if self.catch_up and not self.in_step:
+            self.catch_up.synced()
         self.unsynced = False
 
     def synced_there(self, synced: Synced) -> None:
@@ -157,7 +160,9 @@ class Replica:
         """The lead files only what is safe. The order's reader must hear that before it closes."""
         if isinstance(entry, Filed):
             self.safe_stamp = max(self.safe_stamp, entry.record.revision)
-        self.save(entry)
+        elif isinstance(entry, Marks):  # they end a merge, which both disks sync at once
+            self.unsynced = self.send_before_sync = True
+        self.save(entry, urgent=isinstance(entry, Marks))
 
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1

@@ -2,6 +2,9 @@
 
 Every new session, with the follower or between either end and the hardware, starts an epoch. So
 within one, the station's numbering is unbroken and neither end has reset its memory.
+
+An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
+epoch than its peer's, and yet lack an order that was acknowledged.
 """
 
 from collections.abc import Callable
@@ -12,6 +15,8 @@ from entlink.node.history.order import Order
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Ended, Epoch
 
+_FIRST_COUNTS = 1 << (STAMP_BITS - 2)
+"""An epoch counts from a random one, as its number repeats once both ends have lost their disks."""
 _LAST_COUNT = 1 << (STAMP_BITS - 1)
 
 
@@ -40,12 +45,12 @@ class Epochs:
         if self._current is not None:
             renewed = hardware != self._hardware and all(hardware)
             used_up = self._stamp - (self._current.number << STAMP_BITS) > _LAST_COUNT
-            if not (self.active and (renewed or used_up)):
+            if not (self.active and (renewed or used_up)) or end.replica.awaits_peer:
                 return False
         cold = catch_up.cold and not end.replica.in_step
         self._current = Epoch(end.book.epoch + 1, int.from_bytes(self._random_bytes(8)), cold)
-        self._hardware, self._stamp = hardware, self._current.number << STAMP_BITS
-        self.active = False
+        self._stamp = (self._current.number << STAMP_BITS) + self._current.nonce % _FIRST_COUNTS
+        self._hardware, self.active = hardware, False
         end.replica.publish(self._current)
         return True
 

@@ -205,7 +205,7 @@ class Lead:
     def _file(self, order: Order, now: int) -> None:
         end, record = self._end, order.record
         undecided = record.verdict is None or record.verdict.state == "unconfirmed"
-        if undecided and now < deadlines.passed_at(order) + order.doubt_ns:
+        if undecided and now < deadlines.passed_at(order):
             return  # its holder may yet return
         if order.name in end.replica.unsafe_verdicts:
             return  # filing starts the retention time, which the follower's absence could outlast

@@ -79,6 +79,9 @@ class Clients:
     def is_operator(self, connection: Connection) -> bool:
         return self.config.applications[connection.app].operator
 
+    def find(self, app: str, client: str) -> Connection | None:
+        return self._by_app.get(app, {}).get(client)
+
     def accepting(self, app: str, flow: str) -> list[Connection]:
         return [
             connection

@@ -8,12 +8,14 @@ from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
 from entlink.node.limits import (
+    DEADLINE_SLACK_NS,
     HOUSEKEEPING_NS,
     MAX_RECORDED_LOST_RUNS,
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
     WINDOW,
 )
+from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
@@ -27,7 +29,7 @@ _MAX_PAIR_ID_LENGTH = 200
 
 
 class Progress:
-    def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
+    def __init__(self, end: End, readers: Readers, tally: Tally, clients: Clients) -> None:
         self.listening_since = 0
         """When this end caught up, or was last unable to hear its clients."""
         self.claims: dict[str, tuple[Connection, client.Resume]] = {}
@@ -35,6 +37,7 @@ class Progress:
         self._end = end
         self._readers = readers
         self._tally = tally
+        self._clients = clients
         self._unrecorded: dict[str, tuple[Connection, Decided]] = {}  # verdicts not yet safe
 
     def connections(self) -> list[Connection]:
@@ -80,7 +83,9 @@ class Progress:
             return
         self.acknowledge(order, connection.client, request)
         order = self._end.book.open.get(order.name, order)
-        if stranger and _may_have_been_fulfilled(order):
+        if not _may_have_been_fulfilled(order):
+            order.seen_unfulfilled = True
+        elif stranger:
             connection.send(status(self._end, order, now))
             return
         self.claims[order.name] = (connection, request)
@@ -100,7 +105,7 @@ class Progress:
                 return
             if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
-            if not holding and record.failure and not (record.verdict or record.doubted):
+            if not (holding or record.verdict or order.only_holder_knows):
                 self._speak_for_holder(order)
         del self.claims[order.name]
         if not connection.closed:
@@ -152,6 +157,19 @@ class Progress:
             for _, decided in self._unrecorded.values():
                 end.replica.publish(decided)
 
+    def recall_verdicts(self, now: int) -> None:
+        """A holder repeats a verdict that two old disks have lost, when told that its order runs.
+
+        Before its deadline, one that is still placing the order could take that for its answer.
+        """
+        for order in self._end.book.open.values():
+            record = order.record
+            if order.side != REQUESTER or record.verdict or not record.doubted:
+                continue
+            holder = self._clients.find(order.app, record.holder)
+            if holder and not self._readers.has_holder(order) and now >= deadlines.passed_at(order):
+                holder.send(status(self._end, order, now, holding=True))
+
     def note_missing_verdicts(self, now: int) -> None:
         for order in list(self._end.book.open.values()):
             self.await_verdict(order, now)
@@ -162,13 +180,11 @@ class Progress:
         if order.side != REQUESTER or record.verdict or not record.ended:
             return
         deadline = deadlines.passed_at(order)
-        if record.failure is None:
-            due = self._holder_lost_at(order, deadline + order.doubt_ns, not_before=deadline)
+        if order.only_holder_knows:
+            due = max(self._holder_lost_at(order, deadline), deadline + DEADLINE_SLACK_NS)
         elif end.replica.is_safe(order) and order.name in end.book.open:
             told_at = (order.quiet_since or now) if order in self._readers else order.left_at
-            due = self._holder_lost_at(order, told_at)
-            if not record.doubted:
-                due = min(due, deadline + order.doubt_ns)
+            due = min(self._holder_lost_at(order, told_at), deadline)
         else:
             return
         if due <= now:
@@ -179,16 +195,16 @@ class Progress:
 
     def _speak_for_holder(self, order: Order) -> None:
         """Where only the holder could know the outcome, say that nobody does."""
-        record, verdict = order.record, Verdict("unconfirmed")
-        if record.failure and not record.doubted:
-            verdict = Verdict("failed", record.failure)
+        verdict = Verdict("unconfirmed")
+        if not order.only_holder_knows:
+            verdict = Verdict("failed", order.record.failure)
             self._tally.decided(verdict, None)
         self._end.replica.publish(Decided(order.name, verdict))
 
-    def _holder_lost_at(self, order: Order, silent_since: int, not_before: int = 0) -> int:
+    def _holder_lost_at(self, order: Order, silent_since: int) -> int:
         """A holder that this process has not seen hang up may only be paused, so it gets longer."""
         if order.holder_left and not self._readers.has_holder(order):
-            return max(not_before, max(order.left_at, self.listening_since) + VERDICT_GRACE_NS)
+            return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
         return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
 
     def _pace(self, order: Order, through: int) -> Pace:

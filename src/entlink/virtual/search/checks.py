@@ -7,7 +7,7 @@ from msgspec import Struct
 from entlink.audit import records
 from entlink.audit.report import Report
 from entlink.client.order import Order
-from entlink.model.names import link_name, link_of, order_name, pair_id
+from entlink.model.names import flow_of, link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
@@ -102,6 +102,16 @@ def _is_booked_up(case: Case, report: Report, name: str) -> bool:
     link = next(link for link in case.links if link.name == name)
     pairs = sum(o.pairs for o in report.orders if o.link == name and o.terms.mode == "measure")
     return pairs / (link.emitters * link.calibration.emitter_rate) > BOOKED_UP * PATIENCE_S
+
+
+def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    """The audit lets the loss of both disks excuse `unconfirmed`, but the holder still knows."""
+    struck = {strike.fault.target for strike in case.strikes}
+    refused = {r.order for r in cluster.history if isinstance(r, records.Refused)}
+    answers = (r for r in cluster.history if isinstance(r, records.LookedUp))
+    for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
+        if flow_of(name) not in struck:
+            yield Failure("holder_not_heard", f"{name} is unconfirmed")
 
 
 def operations_done_once(cluster: Cluster) -> Iterator[Failure]:

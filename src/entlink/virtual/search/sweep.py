@@ -54,8 +54,9 @@ def _simplifications(case: Case) -> Iterator[Case]:
         yield replace(case, strikes=())
     if len(requests) > 2:
         yield from (replace(case, requests=(request,)) for request in requests)
-    for i in range(len(requests)):
-        yield replace(case, requests=requests[:i] + requests[i + 1 :])
+    for size in (size for size in (16, 8, 4, 2, 1) if size <= len(requests)):
+        for i in range(0, len(requests), size):
+            yield replace(case, requests=requests[:i] + requests[i + size :])
     for i in range(len(strikes)):
         yield replace(case, strikes=strikes[:i] + strikes[i + 1 :])
     for i, request in enumerate(requests):

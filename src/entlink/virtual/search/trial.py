@@ -52,6 +52,7 @@ def run_case(case: Case, trace: Trace | None = None) -> Result:
             report = cluster.audit()
             failures += (Failure(v.kind.value, str(v)) for v in report.violations)
             failures += checks.patient_orders_fulfilled(case, report)
+            failures += checks.living_holders_heard(case, cluster)
             failures += checks.operations_done_once(cluster)
             tally = _tally(cluster, report)
         except Exception as error:  # whatever the product raises is a finding
