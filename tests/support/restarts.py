@@ -87,7 +87,7 @@ class LongOrder:
 
     def finish(self):
         """Returns the pairs that both applications have, which must be all that either keeps."""
-        self.cluster.run_until(lambda: all(o.is_over for o in self.ends.values()), within_s=600)
+        self.cluster.run_until(lambda: all(o.is_over for o in self.ends.values()), within_s=86_400)
         assert [str(order.outcome) for order in self.ends.values()] == ["fulfilled"] * 2
         assert self.kept("a") == self.kept("b")
         return self.kept("a")

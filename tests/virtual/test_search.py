@@ -6,12 +6,14 @@ import pytest
 
 from entlink.cli import main
 from entlink.node.hardware.memory import Memory
+from entlink.node.history import rules
 from entlink.node.service.receiving import Receiving
 from entlink.virtual.search import trial
 from entlink.virtual.search.draw import draw_case
 from entlink.virtual.search.sweep import run_seed, shrink, sweep
 from entlink.virtual.search.trial import run_case
 from entlink.wire import clock
+from entlink.wire.records import Settled
 
 SEEDS = 300
 TURMOIL_SEEDS = 60
@@ -19,7 +21,9 @@ SHARES = 6
 
 
 @pytest.mark.parametrize("share", range(SHARES))
-@pytest.mark.parametrize(("draw", "seeds"), [("mixed", SEEDS), ("turmoil", TURMOIL_SEEDS)])
+@pytest.mark.parametrize(
+    ("draw", "seeds"), [("mixed", SEEDS), ("turmoil", TURMOIL_SEEDS), ("attrition", 24)]
+)
 def test_no_seed_breaks_a_promise(draw, seeds, share):
     failures = {
         f"entlink search --draw {draw} --replay {result.seed} --shrink": result.failures
@@ -45,6 +49,11 @@ def first_failure(kind):
         if any(failure.kind == kind for failure in run_seed(seed).failures):
             return seed
     pytest.fail(f"{SEEDS} seeds did not find {kind}")
+
+
+def test_it_finds_settled_runs_that_are_not_made_up(monkeypatch):
+    monkeypatch.setattr(rules, "Settled", lambda at, _, committed: Settled(at, 0, committed))
+    assert any(result.failures for result in sweep(range(10), jobs=1, draw="attrition"))
 
 
 def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypatch):

@@ -56,11 +56,15 @@ class Case(Struct, frozen=True):
     """Look for leaks before placing fresh orders, which could hide them."""
     workers: int = 1
     """Of each node."""
+    listed_runs: tuple[int, int] | None = None
+    """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
         if self.workers > 1:
             yield f"each node has {self.workers} workers"
+        if self.listed_runs:
+            yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
         yield from map(str, self.links)
         yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
         for r in self.requests:

@@ -20,6 +20,7 @@ from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.virtual.injector import APPLICATION_ACTIONS
 from entlink.virtual.player import Habits
 from entlink.virtual.search import amnesia
+from entlink.virtual.search.attrition import with_attrition
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
 from entlink.virtual.search.strikes import (
     LOSES_DISK,
@@ -43,11 +44,14 @@ MAX_DRIFT_PPM = 200
 SHORT_RETENTION_S = 0.2
 AMNESIA_CHANCE = 0.2
 TWIST_CHANCE = 0.1
+ATTRITION_CHANCE = 0.02
 BOTH_AT_ONCE_CHANCE = 0.35
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
 
 def draw_case(seed: int) -> Case:
+    if Random(f"kind/{seed}").random() < ATTRITION_CHANCE:
+        return draw_attrition_case(seed)
     case, rng = _draw_plain_case(seed), Random(f"twists/{seed}")
     for twist in TWISTS:
         if rng.random() < TWIST_CHANCE:
@@ -89,7 +93,16 @@ def draw_turmoil_case(seed: int) -> Case:
     return _with_enough_retention(case)
 
 
-DRAWS: dict[str, Callable[[int], Case]] = {"mixed": draw_case, "turmoil": draw_turmoil_case}
+def draw_attrition_case(seed: int) -> Case:
+    case = with_attrition(Random(f"attrition/{seed}"), _draw_plain_case(seed), PATIENCE_S)
+    return _with_enough_retention(case)
+
+
+DRAWS: dict[str, Callable[[int], Case]] = {
+    "mixed": draw_case,
+    "turmoil": draw_turmoil_case,
+    "attrition": draw_attrition_case,
+}
 
 
 def _draw_plain_case(seed: int) -> Case:

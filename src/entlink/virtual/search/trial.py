@@ -16,6 +16,7 @@ from entlink.model.names import order_name
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.search import checks
+from entlink.virtual.search.attrition import bounds_of
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request
 from entlink.virtual.search.checks import PROBE, Failure
 
@@ -40,7 +41,7 @@ class Result(Struct, frozen=True):
 def run_case(case: Case, trace: Trace | None = None) -> Result:
     failures: list[Failure] = []
     tally: Counter[str] = Counter()
-    with _alarms(failures):
+    with _alarms(failures), bounds_of(case):
         try:
             cluster = _build(case, trace)
             _play(cluster, case)
