@@ -74,6 +74,39 @@ def test_an_order_that_was_cancelled_or_disturbed_is_left_out(run, excuse):
     assert 90 < run.audit().chances_tested < 100
 
 
+def burst_fails(run, t, so_far, reason="deadline"):
+    for _ in range(9):
+        run.failed_order(t, reason=reason)
+    run.truth.append(r.Attempted(t + 190 * MS, "a:b", so_far))
+
+
+@pytest.mark.parametrize(
+    ("so_far", "reason", "found"),
+    [
+        pytest.param((20, 8), "deadline", set(), id="luck of 0.002"),
+        pytest.param((20, 11), "deadline", {"chances_overstated"}, id="commoner than their risk"),
+        pytest.param((2, 1), "deadline", {"chances_overstated"}, id="the link hardly attempted"),
+        pytest.param((20, 0), "deadline", {"chances_overstated"}, id="too bad to be luck"),
+        pytest.param((20, 8), "handover_missed", {"chances_overstated"}, id="no lack of pairs"),
+    ],
+)
+def test_orders_that_one_drought_fails_together_are_one_event(run, so_far, reason, found):
+    burst_fails(run, SECOND, so_far, reason)
+    assert run.found() == found
+
+
+def test_only_one_drought_a_link_is_allowed_for(run):
+    burst_fails(run, SECOND, (20, 8))
+    burst_fails(run, 2 * SECOND, (40, 16))
+    assert run.found() == {"chances_overstated"}
+
+
+def test_a_drought_does_not_explain_failures_after_it(run):
+    run.truth.append(r.Attempted(SECOND // 2, "a:b", (20, 8)))
+    burst_fails(run, SECOND, (40, 28))
+    assert run.found() == {"chances_overstated"}
+
+
 def key_order_with_a_gap(run, gap_s):
     name = run.submit(SECOND, KEY)
     run.measure(2 * SECOND, name, 20)

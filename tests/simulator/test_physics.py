@@ -7,8 +7,9 @@ from statistics import correlation, fmean, pstdev
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from entlink.audit.records import Born, HalvesEnded, MeasuredBatch
+from entlink.audit.records import Attempted, Born, HalvesEnded, MeasuredBatch
 from entlink.model.names import pair_prefix
 from entlink.model.physics import Basis, Bell, X, Y, Z
 from entlink.model.time import MS, SECOND, US
@@ -226,11 +227,25 @@ def test_the_truth_names_pairs_as_heralded_and_times_them_on_the_hosts_clock():
     rig.measure(stream(1, until=20, batch_ns=SECOND), keep_until=2, bases=((Z, X), (Z, X, Y)))
     rig.run(SECOND)
     prefix, offset = pair_prefix("a:b", rig.epoch, rig.nonce), rig.now - rig.link_now
-    assert rig.records(Born) == [Born(h.at + offset, prefix, h.seq, h.bell) for h in rig.heralds()]
+    births = [replace(born, so_far=None) for born in rig.records(Born)]
+    assert births == [Born(h.at + offset, prefix, h.seq, h.bell) for h in rig.heralds()]
     (batch,), (herald,) = rig.records(MeasuredBatch), rig.messages(Measured)
     assert (batch.t, batch.prefix, batch.seqs) == (herald.first_at + offset, prefix, herald.seqs)
     columns = (batch.bells, batch.bases_a, batch.bits_a, batch.bases_b, batch.bits_b)
     assert list(zip(*columns, strict=True)) == rig.readings()
+
+
+def test_the_truth_expects_successes_only_of_attempts_that_were_made():
+    rig = Rig()
+    rig.run(SECOND)
+    rig.fill(2)
+    rig.run(SECOND)
+    rig.measure(stream(1), for_ns=10 * SECOND)
+    rig.run(20 * SECOND)
+    assert [born.so_far[1] for born in rig.records(Born)] == [1, 2]
+    expected, successes = rig.records(Attempted)[-1].so_far
+    assert successes == 2 + len(rig.seqs(1)) > 1000
+    assert abs(successes - expected) < 4 * math.sqrt(expected)
 
 
 @pytest.mark.parametrize(

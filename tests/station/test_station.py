@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from entlink.audit.records import MeasuredBatch
 from entlink.model.physics import Z
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.device_messages import Begin, Outcomes, Release, SetBases
@@ -81,7 +82,7 @@ def test_an_expired_plan_stops_the_attempts():
     plan = rig.measure(stream(1), for_ns=100 * MS)
     rig.run(SECOND)
     assert rig.seqs(1)
-    assert rig.truth[-1].until - rig.now + rig.link_now < plan.expires
+    assert rig.records(MeasuredBatch)[-1].until - rig.now + rig.link_now < plan.expires
 
 
 def test_the_lead_hears_of_the_light_at_each_session_and_change():

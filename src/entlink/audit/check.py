@@ -74,7 +74,7 @@ def audit(
         last_order_at = disruptions.started + last_order_ns
     heralds = 0
     for name, link in nature.links.items():
-        check_chances(name, admitted[name], disruptions, findings)
+        check_chances(link, admitted[name], disruptions, findings)
         ProgressChecker(link.physics, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks

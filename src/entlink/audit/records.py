@@ -234,6 +234,11 @@ HistoryRecord = (
 # truth.jsonl
 
 
+Yield = tuple[float, int]
+"""Since the simulator started: the successes that a link's attempts give on average, and those
+that they gave. Attempts under a cut-off timer are left out."""
+
+
 class Born(_Record):
     """A stored pair was heralded. `t`, its true attempt time, names its halves on the link."""
 
@@ -245,6 +250,15 @@ class Born(_Record):
     """How long after it was due the simulator got round to it."""
     timed_ns: Nanoseconds = 0
     """How long it lay under a cut-off timer, until a plan had it heralded."""
+    so_far: Yield | None = None
+
+
+class Attempted(_Record):
+    """The yield at `t`, where no birth tells of it."""
+
+    t: Nanoseconds
+    link: str
+    so_far: Yield
 
 
 class HalvesEnded(_Record):
@@ -288,4 +302,4 @@ class Closed(_Record):
     link: str
 
 
-TruthRecord = Header | Born | HalvesEnded | MeasuredBatch | Down | Closed
+TruthRecord = Header | Born | Attempted | HalvesEnded | MeasuredBatch | Down | Closed

@@ -37,8 +37,15 @@ class Arrivals:
         self._origin = 0
         self._spent = 0  # the sum of the gaps that are used up
         self._last = 0  # the last success or change of rate
+        self._rate_since = 0
+        self._expected = 0.0  # successes, until then
+        self._successes = 0
         self.next_at = NEVER
         """When the next success comes, if the rate does not change."""
+
+    def so_far(self) -> tuple[int, tuple[float, int]]:
+        """The last success or change of rate, with the successes expected and taken by then."""
+        return self._last, (round(self._expected_by(self._last), 2), self._successes)
 
     def set_rate(self, rate: float, now: int) -> None:
         """Successes a second from `now` on. Those up to `now` that were not taken are dropped."""
@@ -63,6 +70,7 @@ class Arrivals:
         ]
         self._origin = floors[-1]
         self._spent, self._last = sums[count - 1], times[-1]
+        self._successes += count
         del sums[:count]
         self._draw(1)
         self.next_at = self._time(0)
@@ -74,6 +82,7 @@ class Arrivals:
         if at > until or not self._rate:
             return NEVER
         self._spent = self._sums.pop(0)
+        self._successes += 1
         self._restart(then_rate, at)
         return at
 
@@ -97,7 +106,12 @@ class Arrivals:
             at += MIN_GAP_NS + int((sums[index] - sums[index - 1]) * _stretch(rate))
         return at if at <= until else NEVER
 
+    def _expected_by(self, at: int) -> float:
+        return self._expected + self._rate * (at - self._rate_since) / SECOND
+
     def _restart(self, rate: float, now: int) -> None:
+        # A success that was not taken shows that attempts had ended before it.
+        self._expected, self._rate_since = self._expected_by(min(now, self.next_at)), now
         self._rate = rate
         self._origin = self._last = now
         self._base = self._spent

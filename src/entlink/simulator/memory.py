@@ -6,6 +6,7 @@ from random import Random
 
 from msgspec import Struct
 
+from entlink.audit.records import Yield
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.simulator import werner
 from entlink.simulator.truth import Truth
@@ -46,10 +47,10 @@ class Memory:
     def halves(self, end: int) -> list[int]:
         return [at for at, pair in self._pairs.items() if pair.halves[end].ended_at is None]
 
-    def store(self, at: int, prefix: str, seq: int, now: int) -> int:
+    def store(self, at: int, prefix: str, seq: int, now: int, so_far: Yield | None = None) -> int:
         """Take in the pair of that attempt time, and return its Bell label."""
         bell = self._random.getrandbits(2)
-        born = self._truth.born(at, prefix, seq, bell, now)
+        born = self._truth.born(at, prefix, seq, bell, now, so_far)
         self._pairs[at] = Pair(born, bell, (Half(), Half()))
         self.occupied[0] += 1
         self.occupied[1] += 1

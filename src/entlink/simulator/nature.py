@@ -36,6 +36,7 @@ class Nature:
         ]
         self._timed = TimedHalves(self._rates, seed_for("timed") - now)
         self._attempting = False
+        self._born_at = 0
         self._nonces: list[int | None] = [None, None]
         self._statistics: dict[int, StreamStatistics] = {}
         self.read_out: list[tuple[int, int, Readings]] = []
@@ -57,12 +58,17 @@ class Nature:
         return stream in self.bases[0] and stream in self.bases[1]
 
     def set_attempting(self, attempting: bool, now: int) -> None:
-        self._attempting = attempting
+        stops, self._attempting = self._attempting and not attempting, attempting
         self._arrivals.set_rate(self._rates[self.memory.free] if attempting else 0.0, now)
+        if stops and now > self._born_at:
+            self._truth.attempted(*self._arrivals.so_far())
 
     def store(self, until: int, prefix: str, seq: int) -> tuple[int, int] | None:
         at = self._arrivals.take_one(until, self._rates[self.memory.free - 1])
-        return None if at == NEVER else (at, self.memory.store(at, prefix, seq, at))
+        if at == NEVER:
+            return None
+        self._born_at = at
+        return at, self.memory.store(at, prefix, seq, at, self._arrivals.so_far()[1])
 
     def set_cutoff(self, cutoff_ns: int, now: int) -> None:
         self._timed.change(cutoff_ns, self.memory.free, now)
@@ -84,6 +90,7 @@ class Nature:
         # A generator for each batch, since a late wake-up closes them in a different order.
         readings = self._statistics[stream].draw(len(times), Random(self._batch_seed + times[0]))
         self._truth.measured(times[0], times[-1], prefix, seqs, readings)
+        self._truth.attempted(*self._arrivals.so_far())
         heapq.heappush(self.read_out, (now + self.delay_ns, times[0], readings))
         return readings.bells
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from entlink.audit import records
-from entlink.audit.records import TruthRecord
+from entlink.audit.records import TruthRecord, Yield
 from entlink.model.config import StationConfig
 from entlink.simulator.clock import Host, LinkClock
 from entlink.simulator.werner import Readings
@@ -27,12 +27,19 @@ class Truth:
         self.late_ns = 0
         """How late the simulator woke for the events that it is now working through."""
 
-    def born(self, at: int, prefix: str, seq: int, bell: int, now: int) -> int:
+    def born(
+        self, at: int, prefix: str, seq: int, bell: int, now: int, so_far: Yield | None
+    ) -> int:
         """Returns the pair's name in the record."""
         born = self._host_time(at)
         if self._write:
-            self._unwritten.append(records.Born(born, prefix, seq, bell, self.late_ns, now - at))
+            record = records.Born(born, prefix, seq, bell, self.late_ns, now - at, so_far)
+            self._unwritten.append(record)
         return born
+
+    def attempted(self, at: int, so_far: Yield) -> None:
+        if self._write:
+            self._unwritten.append(records.Attempted(self._host_time(at), self._link, so_far))
 
     def halves_ended(self, end: int, born: list[int], by_application: bool, now: int) -> None:
         if self._write:

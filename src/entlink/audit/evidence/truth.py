@@ -1,12 +1,21 @@
-"""The simulator's record, packed into columns: under 50 bytes a pair."""
+"""The simulator's record, packed into columns: under 75 bytes a pair."""
 
 from array import array
 from collections.abc import Iterable, Mapping
 
 from entlink.audit.evidence.clocks import FOREVER, Clocks
 from entlink.audit.evidence.links import LinkPhysics
+from entlink.audit.evidence.luck import Luck
 from entlink.audit.evidence.spells import Interval
-from entlink.audit.records import Born, Down, HalvesEnded, Header, MeasuredBatch, TruthRecord
+from entlink.audit.records import (
+    Attempted,
+    Born,
+    Down,
+    HalvesEnded,
+    Header,
+    MeasuredBatch,
+    TruthRecord,
+)
 from entlink.audit.report import Findings, Kind, RecordError
 
 UNKNOWN, STORED, MEASURED = 0, 1, 2
@@ -73,6 +82,7 @@ class LinkTruth:
         self.batches: list[tuple[int, int, int]] = []
         """The first stamp, last stamp and size of each measured batch."""
         self.in_memory: dict[int, tuple[Epoch, int]] = {}
+        self.luck = Luck()
 
     def pair_id(self, key: int) -> str:
         epoch = self.epochs[key >> SEQ_BITS]
@@ -103,6 +113,9 @@ class Truth:
                 link, until = self._add_stored(record), record.t
             elif isinstance(record, MeasuredBatch):
                 link, until = self._add_measured(record), record.until
+            elif isinstance(record, Attempted):
+                self._link(record.link).luck.add(self._origin, record.t, record.so_far)
+                continue
             elif isinstance(record, Header):
                 self._origin = self._clocks.origin(record)
                 continue
@@ -149,6 +162,8 @@ class Truth:
         if self._origin not in link.births:
             link.births[self._origin] = array("q")
         link.births[self._origin].append(record.t + record.timed_ns)
+        if record.so_far:
+            link.luck.add(self._origin, record.t, record.so_far)
         self.late_ns.append(record.late_ns)
         return link
 
