@@ -17,6 +17,7 @@ from typing import NamedTuple
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Calibration, idle_cutoff_ns
 from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.node.turns import patience_ns
 from entlink.planner.interface import Decision, Job, Policy, Unheralded, View
 
 
@@ -109,6 +110,7 @@ class LinkModel:
         self._opened: dict[Job, int] = {}  # when each one's open batch got its first pair
         # The lead.
         self._requests: dict[Job, Request] = {}
+        self._put_off: dict[Job, Request] = {}
         self._halves: list[int] = []
         self._held: list[tuple[int, int]] = []
         self._heard = self._heard_until = self._unheralded_since = 0
@@ -252,20 +254,29 @@ class LinkModel:
             return None
         return Unheralded(self._unheralded_since, self._plan.cutoff_ns, self._plan.gather)
 
-    def _arrive(self, request: Request) -> None:
+    def _arrive(self, request: Request, patient: bool = True) -> None:
         terms = request.terms
         margin_ns = terms.verdict_margin_ns if self._delays.handover_ns else 0
         deadline = request.at + terms.deadline_ns - margin_ns
         job = Job("", request.flow, request.weight, terms, deadline, terms.pairs, terms.pairs)
-        job.stands_for = request.stands_for
+        job.stands_for, job.patience_ns = request.stands_for, patient * patience_ns(terms)
         view, started = self._view(), time.thread_time_ns()
-        request.quote = self._policy.admit(job, view)
+        answer = self._policy.admit(job, view)
         self.costs.admit_ns.append(time.thread_time_ns() - started)
+        if isinstance(answer, Job):
+            self._put_off[answer] = request
+            self._at(self._now + job.patience_ns, self._ask_again, answer)
+            return
+        request.quote = answer
         if request.admitted:
             self._requests[job], request.last_progress = request, self._now
             self._at(self._now + self._delays.ready_ns, self._ready, job)
             self._at(deadline, self._expire, job)
         self._decide()
+
+    def _ask_again(self, awaited: Job) -> None:
+        if request := self._put_off.pop(awaited, None):
+            self._arrive(request, patient=False)
 
     def _ready(self, job: Job) -> None:
         job.ready = True
@@ -280,6 +291,8 @@ class LinkModel:
         request = self._requests.pop(job)
         request.ended, request.ended_at = True, self._now
         self._policy.remove(job)
+        if job in self._put_off:
+            self._at(self._now + self._delays.ready_ns, self._ask_again, job)
 
     def _heralds(self, halves: list[int], as_of: int) -> None:
         self.costs.counts["reports"] += 1

@@ -222,21 +222,30 @@ def test_chances_never_rise_along_a_queue_with_one_deadline():
     assert max(chances[10:]) < 0.05
 
 
-def test_missed_hand_overs_lower_the_chances_for_a_while():
+@pytest.mark.parametrize("missed_by", ["b/app", "a/other{}"])
+def test_missed_hand_overs_lower_the_chances_for_a_while(missed_by):
     policy, terms = planner(hardware(12, 12, 7, 50)), replace(ONE_BY_ONE, pairs=12)
     calm = policy.quote(job(terms), view()).chance
     troubled, later = view(), view(NOW + 100_000 * MS)
     for ago_ms in range(500, 0, -100):
-        policy.missed("a/other", NOW - ago_ms * MS)
+        policy.missed(missed_by.format(ago_ms), NOW - ago_ms * MS)
     assert 1 - policy.quote(job(terms), troubled).chance > 4 * (1 - calm)
     assert policy.quote(job(terms, later.now), later).chance == pytest.approx(calm, abs=1e-4)
+
+
+def test_one_applications_misses_at_both_ends_do_not_lower_anothers_chance():
+    policy = planner(hardware(20, 20, 61))
+    calm = policy.quote(job(SENSING), view())
+    for n in range(6, 0, -1):
+        policy.missed(f"{'ab'[n % 2]}/slow", NOW - n * 100 * MS)
+    assert policy.quote(job(SENSING), view()) == calm
 
 
 def test_two_misses_that_luck_explains_do_not_close_a_link_to_tight_orders():
     policy, slow = planner(hardware(20, 20, 61)), view(handover_ms=3, slow_ms=7, crowded_ms=18)
     for _ in range(40):
         policy.remove(admitted(policy, SENSING, at=slow, flow="a/other"))
-    for ago_ms in 200, 100:
+    for ago_ms in 300, 200, 100:  # one application's are left out
         policy.missed(f"b/{ago_ms}", NOW - ago_ms * MS)
     assert policy.quote(job(SENSING), slow).reason is None
 
@@ -259,12 +268,15 @@ def test_waits_for_a_cpu_lower_a_chance_before_any_hand_over_has_been_slow():
     assert calm.chance > 0.98 > 0.9 > crowded.chance
 
 
-def test_a_crowded_link_commits_with_less_margin_where_that_raises_the_chance():
-    def chance(crowded_ms):
+@pytest.mark.parametrize("crowded_ms", [0, 25])
+def test_a_slow_link_commits_with_less_margin_where_that_raises_the_chance(crowded_ms, monkeypatch):
+    def chance():
         at = view(handover_ms=4, slow_ms=24, crowded_ms=crowded_ms)
         return planner(hardware(20, 20, 61)).quote(job(SENSING), at).chance
 
-    assert chance(crowded_ms=25) > chance(crowded_ms=0) + 0.05
+    best = chance()
+    monkeypatch.setattr("entlink.planner.admitting.admission.SET_MARGINS", (1.0,))
+    assert best > chance() + 0.05
 
 
 def test_every_impossible_order_gets_an_offer_however_short_the_memory():

@@ -60,7 +60,7 @@ class Intake:
         elif turn_at > now:
             end.alarms[partial(self._take_turn, request, session, latest)] = turn_at
         else:
-            self._proceed(request, now)
+            self._proceed(request, session, latest, now)
 
     def _screen(self, request: Request, now: int) -> Request | None:
         strain = self._end.strain
@@ -69,13 +69,18 @@ class Intake:
             return request
         return strain.screen(request, self._end.config.calibration, now)
 
-    def _proceed(self, request: Request, now: int) -> None:
+    def _proceed(self, request: Request, session: int, latest: int, now: int) -> None:
+        """The lead may put its answer off once, with the patience that a turn has left."""
+        if session != self._end.peer.session:
+            return
         if self._lead is None:
             self._forward(request)
             return
+        again = partial(self._proceed, request, session, now)
         reason = self._readiness.trouble(now) or self._receiving.objection(request)
-        quote = refusal(reason) if reason else self._lead.answer(request, now)
-        if quote.reason or request.holder is None:  # an admitted order's record is its answer
+        quote = refusal(reason) if reason else self._lead.answer(request, now, again, latest)
+        # An admitted order's record is its answer.
+        if quote and (quote.reason or request.holder is None):
             self._reply(request, quote, now)
 
     def _forward(self, message: ToLead) -> None:

@@ -32,6 +32,8 @@ class Entry:
     """How many pairs it lacked then; 0 if it had no room."""
     starved: bool = False
     """Whether that is so long ago that its next pair goes before all else."""
+    awaited: bool = False
+    """Whether another order's answer has been put off until this one leaves."""
     churns: bool = False
     """Whether halves are likely to expire before its set is complete."""
     surprise: float = 1.0

@@ -34,6 +34,8 @@ class Job:
     """The same where it is slight, and so slows the link but is no hoarding."""
     stands_for: float = 1.0
     """How many orders its flow places for each that a crowded machine lets through."""
+    patience_ns: int = 0
+    """How long its answer can be put off."""
     reach: Reach = Reach()  # noqa: RUF009 (a tuple)
     """What the way to its applications and back adds to the link's hand-over times."""
 
@@ -146,8 +148,12 @@ class Policy(Protocol):
     def quote(self, job: Job, view: View) -> Quote:
         """What `admit` would answer, changing nothing."""
 
-    def admit(self, job: Job, view: View) -> Quote:
-        """Take the job on, unless the answer has a reason."""
+    def admit(self, job: Job, view: View) -> Quote | Job:
+        """Take the job on, unless the answer has a reason.
+
+        One with patience may get a job to wait for instead. Ask again, with none, once that is
+        removed or the patience is over.
+        """
 
     def restore(self, job: Job, view: View) -> None:
         """Take on a job that was admitted before a restart."""

@@ -47,12 +47,15 @@ class Planner:
         admission = Admission(self._state, self._forecast(view))
         return self._answer(admission, job, admission.judge(job), view.now)
 
-    def admit(self, job: Job, view: View) -> Quote:
+    def admit(self, job: Job, view: View) -> Quote | Job:
         if rebuff := self._standing_rebuff(job, view.now):
             self._note(rebuff.verdict, view)
             return rebuff.quote
         admission = Admission(self._state, self._forecast(view))
         verdict = admission.judge(job)
+        if ahead := admission.worth_waiting_for(verdict):
+            ahead.awaited = True
+            return ahead.job
         self._note(verdict, view)
         if verdict.reason is None:
             assert verdict.placement is not None
@@ -83,10 +86,10 @@ class Planner:
     def missed(self, flow: str, now: int) -> None:
         """Once a flow is known to be slow, its misses say nothing more of the link."""
         known = self._state.flows.get(flow)
-        if not known or known.surprise.value(now) <= TOLERABLE_SURPRISE:
-            self._state.handovers.surprise.missed(now)
+        if not known or known.surprise.value(flow, now) <= TOLERABLE_SURPRISE:
+            self._state.handovers.surprise.missed(flow, now)
         if known:
-            known.surprise.missed(now)
+            known.surprise.missed(flow, now)
 
     def decide(self, view: View) -> Decision:
         state, now = self._state, view.now

@@ -10,6 +10,8 @@ from entlink.node.strain import Strain
 
 _TO_APPLICATION_NS = 400 * US
 """From a commit being safe until a nearby application has it."""
+_PING_WAITS = 2 / 5
+"""A ping waits for a CPU twice, and a hand-over five times."""
 _MARGIN_NS = MS
 _FAULT_NS = 15 * MS
 """A longer sample shows a fault on its link, and says nothing of the others."""
@@ -60,10 +62,11 @@ class Delays:
         return fixed_ns + usual, fixed_ns + slow + _MARGIN_NS
 
     def reach(self, app_here: str, app_there: str) -> Reach:
-        """What the further of an order's applications adds to that."""
+        """What the further of an order's applications adds to that, waits for a CPU aside."""
         here, there = self._reaches.by_app, self._epochs.follower.reaches
-        ends = zip(here.get(app_here, Reach()), there.get(app_there, Reach()), strict=True)
-        return Reach(*[max(max(times) - _TO_APPLICATION_NS, 0) for times in ends])
+        furthest = map(max, here.get(app_here, Reach()), there.get(app_there, Reach()))
+        counted = [_TO_APPLICATION_NS + int(_PING_WAITS * ns) for ns in self._strain.least_handover]
+        return Reach(*[max(ns - known, 0) for ns, known in zip(furthest, counted, strict=False)])
 
 
 def _with_syncs(overhead: tuple[int, int], sync_ns: int) -> tuple[int, int]:

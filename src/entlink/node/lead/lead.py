@@ -6,6 +6,7 @@ from random import Random
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MS
+from entlink.node.alarms import Ring
 from entlink.node.end import End
 from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import deadlines, rules
@@ -94,8 +95,8 @@ class Lead:
                 end.replica.publish(Retimed(name, self.epochs.stamp(), deadline, end.clock.name))
                 self.queue.unschedule(order)  # its review schedules it anew
 
-    def answer(self, request: Request, now: int) -> Quote:
-        """Admit an order, or quote it, or say why not."""
+    def answer(self, request: Request, now: int, again: Ring, latest: int) -> Quote | None:
+        """Admit an order, or quote it, or say why not, or put it off as `Queue.answer` does."""
         end, book, name = self._end, self._end.book, request.ticket.name
         flow = flow_of(name)
         if request.holder is not None:
@@ -108,8 +109,8 @@ class Lead:
             return refusal(Reason.LINK_DOWN)
         if wait_ns := self._waste.wait_ns(flow, now):
             return Quote(0.0, Reason.OVER_SHARE, wait_ns // MS + 1.0)
-        quote = self.queue.answer(request, now)
-        if quote.reason or request.holder is None:
+        quote = self.queue.answer(request, now, again, latest)
+        if quote and (quote.reason or request.holder is None):
             self._waste.charge(flow, now)
         return quote
 

@@ -7,6 +7,7 @@ the ends cannot file it differently, whatever is lost on the way.
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MAX_DRIFT, MS, NEVER
+from entlink.node.alarms import Ring
 from entlink.node.end import End
 from entlink.node.hardware.hardware import is_silent
 from entlink.node.history import rules
@@ -48,6 +49,7 @@ class Queue:
         self._handover_ns = 0  # as expected at the last decision
         self._running: dict[str, Order] = {}
         self._jobs: dict[str, Job] = {}  # those of the running orders that need pairs
+        self._put_off: dict[str, Ring] = {}  # by the job that each waits for
         self._newest: dict[str, int] = {}  # by order, the last stored pair's attempt time
         for hold in end.memory.holds.values():
             free_at = end.clock.at_least(hold.reclaim_at)
@@ -56,15 +58,21 @@ class Queue:
     def __contains__(self, order: Order) -> bool:
         return order.name in self._running or order.name in self._jobs
 
-    def answer(self, request: Request, now: int) -> Quote:
-        """Quote the request or, if it has a holder, try to admit it."""
+    def answer(self, request: Request, now: int, again: Ring, latest: int) -> Quote | None:
+        """Quote the request or, if it has a holder, try to admit it.
+
+        None means that it is put off, and that `again` will be rung by `latest`.
+        """
         ticket = request.ticket
         job, view = self._job(ticket, request.deadline), self._view(now)
         job.overstay_ns, job.lag_ns = self.overstays.expected_ns(job.flow, view.now)
-        job.stands_for = request.stands_for
+        job.stands_for, job.patience_ns = request.stands_for, latest - now
         if request.holder is None:
             return self._policy.quote(job, view)
         quote = self._policy.admit(job, view)
+        if isinstance(quote, Job):
+            self._put_off[quote.name], self._end.alarms[again] = again, latest
+            return None
         self.stale = True  # even a refusal says something about demand
         if quote.reason is None:
             stamp = self._epochs.stamp()
@@ -201,6 +209,8 @@ class Queue:
     def unschedule(self, order: Order) -> None:
         if job := self._jobs.pop(order.name, None):
             self._policy.remove(job)
+            if again := self._put_off.pop(job.name, None):
+                self._end.alarms.hasten(again)
             if self._foregone and self._foregone.job is job:
                 self._foregone = None
             # A decision already allows for the orders that it completes.

@@ -34,12 +34,14 @@ MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
 BOLD_MARGIN = 0.75
 """On an overloaded link, waiting for another pair costs the next order a sixth of a set or so."""
-CROWDED_MARGINS = (1.0, 0.75, 0.5)
+SET_MARGINS = (1.0, 0.75, 0.5)
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 REGULAR = 0.06
 """A flow that is owed this much of the link comes often enough to be worth more room."""
 MAX_PROBES = 3
+PROMISING = 0.5
+"""An order with less chance than this is not kept waiting for its refusal."""
 RESERVE_SLACK = 1.25
 
 
@@ -89,6 +91,21 @@ class Admission:
         if verdict.reason is Reason.OVERLOADED and self.idle_chance(terms) < terms.confidence:
             return verdict._replace(reason=Reason.HOPELESS)
         return verdict
+
+    def worth_waiting_for(self, verdict: Verdict) -> Entry | None:
+        """The entry whose luck decides a modest order's, which would have to be refused now.
+
+        If that one is quick, this one's chance will be enough, and it has lost no time.
+        """
+        entry, placement, standing = verdict.entry, verdict.placement, verdict.standing
+        if verdict.reason is not Reason.OVERLOADED or not (placement and placement.position):
+            return None
+        if not (entry.stored and standing and standing.contended) or standing.must_yield:
+            return None
+        ahead = self._state.queue[placement.position - 1]
+        wait_ns = placement.outlook.finish.mean - self._forecast.work(entry).mean
+        promising = verdict.chance > PROMISING and max(wait_ns, 0) < entry.job.patience_ns
+        return ahead if promising and not ahead.awaited else None
 
     def attempt(self, job: Job) -> Verdict:
         """The same, except that a hopeless order is called overloaded."""
@@ -199,9 +216,11 @@ class Admission:
         )
 
     def _surprise(self, job: Job) -> float:
-        crowded, flow = self._forecast.view.crowded, self._state.flows.get(job.flow)
-        of_link = self._state.handovers.surprise.value(self._now, crowded=crowded)
-        return max(of_link, flow.surprise.value(self._now, crowded=crowded)) if flow else of_link
+        surprises = [self._state.handovers.surprise]
+        if flow := self._state.flows.get(job.flow):
+            surprises.append(flow.surprise)
+        crowded = self._forecast.view.crowded
+        return max(each.value(job.flow, self._now, crowded=crowded) for each in surprises)
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""
@@ -212,10 +231,10 @@ class Admission:
         elif entry.is_set and entry.life_ns > 8 * view.slow_handover_ns:
             overloaded = self._state.warmth.demand.value(self._now) > OVERLOADED
             return BOLD_MARGIN if overloaded else margin
-        if not entry.is_set or not view.crowded:
+        if not entry.is_set:
             return margin
-        # On a crowded machine the usual margin can leave too little life to gather a set in.
-        variants = [replace(entry, margin=margin * part) for part in CROWDED_MARGINS]
+        # Where hand-overs are slow, that margin can leave too little life to gather a set in.
+        variants = [replace(entry, margin=margin * part) for part in SET_MARGINS]
         return max(variants, key=lambda each: _chance(forecast, each, forecast.alone(each))).margin
 
     def _holding_cost(self, entry: Entry) -> float:

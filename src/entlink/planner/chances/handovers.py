@@ -4,7 +4,6 @@ The lead times a hand-over only as far as the disks. It learns of slow applicati
 """
 
 import math
-from typing import NamedTuple
 
 from entlink.model.time import MS, SECOND
 from entlink.planner.fading import Fading
@@ -18,35 +17,29 @@ MEMORY_NS = 10 * SECOND
 STALL_NS = 50 * MS
 """Misses this close together have one cause, and count once."""
 _PRIOR_MISSES = 0.5
+_FORGOTTEN = 0.01
 _LUCK = 3
 """Misses within so many standard deviations of those expected may be bad luck, and count gently."""
 _CROWDED_LUCK = 8
 """On a crowded machine they come in spells, whichever application's orders are under way."""
 
 
-class Evidence(NamedTuple):
-    """How misses are weighed."""
-
-    memory_ns: int
-    most: float
-
-
-OF_LINK = Evidence(MEMORY_NS, 8.0)
-"""One stalled application must not close a link."""
-OF_FLOW = Evidence(120 * SECOND, 10_000.0)
-
-
 class Surprise:
     """How many times more hand-overs have been missed than their times alone would suggest."""
 
-    def __init__(self, evidence: Evidence) -> None:
-        self._most = evidence.most
+    def __init__(self, memory_ns: int, most: float) -> None:
+        self._most = most
         self._stall_ends = 0
-        self._missed = Fading(evidence.memory_ns)
-        self._expected = Fading(evidence.memory_ns)
+        self._missed: dict[str, Fading] = {}  # by application, which may order from both ends
+        self._expected = Fading(memory_ns)
 
-    def value(self, now: int, *, crowded: bool = False) -> float:
-        if not (missed := self._missed.value(now)):
+    def value(self, flow: str, now: int, *, crowded: bool = False) -> float:
+        """The other application that has missed most may be slow itself, and is left out."""
+        if not self._missed:
+            return 1.0
+        misses = {app: missed.value(now) for app, missed in self._missed.items()}
+        missed = misses.pop(_application(flow), 0.0) + sum(sorted(misses.values())[:-1])
+        if not missed:
             return 1.0
         expected = self._expected.value(now)
         if missed < expected + (_CROWDED_LUCK if crowded else _LUCK) * math.sqrt(expected):
@@ -59,10 +52,20 @@ class Surprise:
     def expect(self, risk: float, now: int) -> None:
         self._expected.add(risk, now)
 
-    def missed(self, now: int) -> None:
-        if now >= self._stall_ends:
-            self._missed.add(1, now)
-            self._stall_ends = now + STALL_NS
+    def missed(self, flow: str, now: int) -> None:
+        if now < self._stall_ends:
+            return
+        self._stall_ends = now + STALL_NS
+        self._missed = {app: m for app, m in self._missed.items() if m.value(now) > _FORGOTTEN}
+        self._missed.setdefault(_application(flow), Fading(self._expected.window_ns)).add(1, now)
+
+
+def flow_surprise() -> Surprise:
+    return Surprise(120 * SECOND, most=10_000.0)
+
+
+def _application(flow: str) -> str:
+    return flow.partition("/")[2]
 
 
 def beyond(slowest_ns: float, window_ns: float) -> float:
@@ -76,7 +79,7 @@ class Handovers:
         self.at_best = (usual_ns, 2 * usual_ns + MS // 2)
         """The usual and the slow time when nothing is in trouble."""
         self.slowest = Fading(MEMORY_NS)
-        self.surprise = Surprise(OF_LINK)
+        self.surprise = Surprise(MEMORY_NS, most=8.0)
 
     def observe(self, view: View) -> None:
         usual_ns, slow_ns = self.at_best

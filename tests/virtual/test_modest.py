@@ -1,0 +1,86 @@
+"""An application that asks for little, on a link that can barely take two of its orders at once."""
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.model.time import MS
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.virtual.timing import Span, Timing
+from tests.support.virtual import SENSING, audited, link, run_to_end
+
+MARGINAL = link(success_prob=1e-4, decay_ms=600, fidelity=0.97)
+"""200 pairs a second, each above fidelity 0.9 for 61 ms."""
+SLOW_DISKS = Timing(sync=Span(MS, 3 * MS))
+PEER = {"a": "b", "b": "a"}
+
+
+def flooded(for_s):
+    cluster = Cluster([MARGINAL], ("modest", "flood"), timing=SLOW_DISKS)
+    for n in range(40 * for_s):
+        cluster.at(cluster.now_s + n / 40, cluster.app("a", "flood").order, "b", SENSING)
+    cluster.run(3)
+    return cluster
+
+
+def collide(cluster, node):
+    """Returns two orders that come 10 ms apart, after a second with none."""
+    cluster.run(1)
+    first = cluster.app(node, "modest").order(PEER[node], SENSING)
+    cluster.run(0.01)
+    return first, cluster.app(node, "modest").order(PEER[node], SENSING)
+
+
+def put_off(cluster, node):
+    """Returns an order that the lead is keeping waiting."""
+    for _ in range(8):
+        _, second = collide(cluster, node)
+        cluster.run(0.015)
+        if not (second.chance or second.is_over):
+            return second
+    raise AssertionError("every order was answered at once")
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_an_order_whose_chance_hangs_on_the_one_in_front_is_answered_after_it(node):
+    cluster, seconds = flooded(for_s=25), []
+    for _ in range(20):
+        _, second = collide(cluster, node)
+        cluster.run(0.095)
+        assert second.chance or second.is_over
+        seconds.append(second)
+    assert run_to_end(cluster, *seconds).count("fulfilled") >= 10
+    audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize(
+    ("action", "target"), [("kill", "a"), ("kill", "b"), ("kill_station", "a:b"), ("cut", "a:b")]
+)
+def test_an_order_that_is_kept_waiting_through_a_fault_ends_once(node, action, target):
+    cluster = flooded(for_s=8)
+    order = put_off(cluster, node)
+    cluster.inject(action, target, for_s=0.01)
+    run_to_end(cluster, order, within_s=0.2)
+    cluster.run(1)
+    audited(cluster)
+
+
+def test_a_link_that_is_not_contended_answers_at_once():
+    cluster = Cluster([MARGINAL], ("modest",), timing=SLOW_DISKS)
+    with pytest.raises(AssertionError, match="at once"):
+        put_off(cluster, "b")
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_application_that_takes_its_pairs_too_late_does_not_shut_another_out(seed):
+    timing = Timing(sync=Span(4 * MS, 6 * MS))
+    cluster = Cluster([MARGINAL], ("modest", "late"), seed=seed, timing=timing)
+    cluster.app("a", "late").habits = Habits(dawdle=1, dawdle_ns=60_000 * MS)
+    for node in "ab":
+        late = cluster.app(node, "late").order(PEER[node], Terms("keep", 1, 0.9, 200))
+        assert run_to_end(cluster, late) == ["failed: handover_missed"]
+    cluster.run(0.5)
+    order = cluster.app("b", "modest").order("a", SENSING)
+    run_to_end(cluster, order)
+    assert order.chance
