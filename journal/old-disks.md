@@ -126,6 +126,7 @@ from any time. With the first mends in place, about 1 of its seeds in 2,000 stil
 | 20209692 | A commit and a failure from two pasts had the same stamp. Each end kept its own, and one never closed the order. | The same. A tie-break in the merge came first, and cured only this seed. |
 | 20211683 | A follower that had just started on a slow disk knew the link's clock badly, and recorded a deadline 30 ms early. `unconfirmed` came 4 ms before the true one. | It waits a second more. A restarted node cannot know that error, so this is an allowance and no bound. |
 | 20206423 | A false alarm. A new holder was told that its order had failed, and the audit took the time until the deadline for a standstill. | That answer ends the order for the audit. |
+| 20223666 | A false alarm. A receiver was paused for far longer than the retention time, which the draw is meant to rule out. It overlooked faults that start at time 0. | It counts them. |
 | 20205372 | Both disks lost a refusal, and the order became `unconfirmed`. | None: a client keeps no refused orders. It is a stated limit, and `holder_not_heard` passes over them. |
 
 Three tests changed.

@@ -178,7 +178,8 @@ def _least_retention_s(faults: list[Fault]) -> float:
     """What an application or a lost disk has missed is kept for the retention time, no longer."""
     if not any(fault.action in (*APPLICATION_ACTIONS, *LOSES_DISK) for fault in faults):
         return SHORT_RETENTION_S
-    return round(sum(fault.for_s + 0.1 for fault in faults if fault.at_s) + SHORT_RETENTION_S, 1)
+    outages = (f for f in faults if f.at_s or f.action != "loss")  # all but the background loss
+    return round(sum(fault.for_s + 0.1 for fault in outages) + SHORT_RETENTION_S, 1)
 
 
 def _draw_link(rng: Random, a: str, b: str) -> Link:
