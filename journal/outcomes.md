@@ -46,6 +46,36 @@ and later rolled back to before the wipe breaks that: it brings back a commit th
 other end, at a position that has since been used again. So the lead stamps its decisions, only in
 epochs that are on both disks, and the higher stamp wins, as with terms in Raft.
 
+## Any number of lost runs
+
+A record listed every run that an application had lost, and so did each `ack` and `void`. A request has
+64 KiB, so the lead failed an order at 128 runs, although its deadline allowed more.
+
+| Option | Verdict |
+|---|---|
+| A larger bound | Still a bound, and every `ack` grows with it. |
+| Forget a run once both applications have acknowledged past it | A void comes after its pairs have been saved, so an application that is killed then never hears of it. |
+| Forget it once its void is saved too, from the first run on | Short lists, but look-ups and clients with no cursor lose voids that they were promised. |
+| The same from 128 runs on, and fail if that comes too late (92be93f) | Changes no order that used to survive. But it still failed one whose other application was 128 runs behind. |
+| Then pause the order, or hold back the `ack`, until there is room | Can deadlock: a void is saved only with a later block, and a settlement is known safe only by a later commit. |
+| **Then extend the last run with good pairs** (e23165e) | Chosen. They are made up, so blocks and commits keep coming. It wastes pairs only while 150 runs are unsettled. |
+
+Only the two with commits were built. `order.void` still has every void unless the application takes
+them with `forget`, since programs rely on that.
+
+| Check | Result |
+|---|---|
+| Virtual, real bounds, 1,200 wipes (seed 21200000), and with 1,200 other restarts between them (21200001) | 1,200 and 1,300 runs. Fulfilled with the same pairs, and a clean audit. Lists stayed within 128 runs, and the record within 28 kB. |
+| Real processes, 135 wipes of either end | Fulfilled with the same pairs, also with a node and a client of 0308052. |
+| The same with a node or a client of a92ab27 | `handover_missed` at the 128th, with the same pairs kept. |
+
+Wrong guesses on the way:
+
+- A flag for "this client can settle", set by its first `ack`. A client whose only acknowledgement so far
+  was a `resume` looked old, in 1 of 1,500 seeds with shrunken bounds. It is now a position.
+- That a settlement needs no sync of its own. A new client with no cursor hears of it in `status`, and a
+  power cut of both nodes within 2 s then failed the order as `history_lost`.
+
 ## What we got wrong
 
 - **Deadlines on the link's clock.** It outlives both nodes, which is why we chose it. But a station's

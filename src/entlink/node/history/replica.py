@@ -17,6 +17,7 @@ from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Synced
 from entlink.wire.records import (
     STAMP_BITS,
+    Acked,
     Committed,
     Decided,
     Ended,
@@ -167,7 +168,8 @@ class Replica:
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1
         self.unsynced = True
-        awaited = False
+        # A client that skips to a settled position cannot list the runs before it again.
+        awaited = isinstance(fact, Acked) and fact.settled is not None
         if isinstance(fact, _Followed):
             facts.unsafe.append((facts.count, fact))
             awaited = not isinstance(fact, Decided) or fact.hurry
