@@ -211,3 +211,34 @@ def test_a_checkpoint_holds_one_forgotten_row_at_a_time(tmp_path):
             tracemalloc.stop()
         assert ledger.forgotten_through("a:b") == 199
     assert peak < 200_000
+
+
+def test_erasing_a_log_takes_no_memory(tmp_path):
+    with opened(tmp_path) as ledger:
+        ledger.append(b"x" * 400_000)
+        ledger.sync()
+        tracemalloc.start()
+        try:
+            ledger.checkpoint([], now=0)
+            _, peak = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert peak < 200_000
+    assert not any(b"xxxx" in data for data in contents(tmp_path).values())
+
+
+def test_a_log_of_any_length_is_erased(tmp_path):
+    with opened(tmp_path) as ledger:
+        ledger.append(b"x" * 2 * log.MAX_IDLE_BYTES)
+        ledger.sync()
+        ledger.checkpoint([], now=0)
+    assert not any(b"xxxx" in data for data in contents(tmp_path).values())
+
+
+def test_the_wal_shrinks_again_after_a_large_commit(tmp_path):
+    with opened(tmp_path) as ledger:
+        for n in range(300):
+            ledger.file(Filed(f"order{n}", "a:b", n, n, bytes(5000)))
+        ledger.checkpoint([], now=0)
+        ledger.checkpoint([], now=SECOND)
+        assert (tmp_path / "archive.db-wal").stat().st_size < 600_000

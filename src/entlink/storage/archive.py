@@ -16,11 +16,16 @@ from entlink.storage.name_filter import MAX_NAMES_AT_START, NameFilter
 MAX_EXTRA_FORGOTTEN = 256
 """A commit forgets at most this many more entries than it files, which bounds its duration."""
 
+_WAL_PAGES = 128
+_WAL_BYTES = 32 + _WAL_PAGES * (24 + 4096)
+
 # The cache is small enough to be full from the start. A commit may exceed it, and not write twice.
-_SETTINGS = """
+# A commit may overshoot the WAL's pages too, and without a limit the file keeps its record size.
+_SETTINGS = f"""
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
-    PRAGMA wal_autocheckpoint = 128;
+    PRAGMA wal_autocheckpoint = {_WAL_PAGES};
+    PRAGMA journal_size_limit = {_WAL_BYTES};
     PRAGMA cache_size = -64;
     PRAGMA cache_spill = OFF;
 """
@@ -149,14 +154,15 @@ class SqliteArchive:
         """Delete the oldest entries, and return what `forgotten_through` becomes."""
         forgotten = dict(self._forgotten)
         oldest = self._db.execute("SELECT * FROM filed ORDER BY rowid LIMIT ?", (limit,))
-        expired = []  # Names alone, or the heap would keep room for hundreds of rows.
-        for name, link, _, opened, _, filed_ns, _ in map(self._verified, oldest):
+        expired = 0  # A count, or the heap would keep room for hundreds of rows.
+        for _, link, _, opened, _, filed_ns, _ in map(self._verified, oldest):
             if filed_ns >= before_ns:
                 break
             forgotten[link] = max(forgotten.get(link, 0), opened)
-            expired.append(name)
+            expired += 1
         oldest.close()
-        self._db.executemany("DELETE FROM filed WHERE name = ?", zip(expired))
+        query = "DELETE FROM filed WHERE rowid IN (SELECT rowid FROM filed ORDER BY rowid LIMIT ?)"
+        self._db.execute(query, (expired,))
         return forgotten
 
     def _select(self, query: str, *values: object) -> list[_Row]:

@@ -51,7 +51,7 @@ class File:
         except OSError as error:
             raise _failure("read", self._path, error) from error
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | memoryview) -> None:
         try:
             written = os.pwrite(self._fd, data, offset)
             while written < len(data):

@@ -25,7 +25,7 @@ class NewerFormat(DiskError):
 class LogFile(Protocol):
     def read(self) -> bytes: ...
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | memoryview) -> None:
         """Until `flush` returns, a crash may keep any part of it."""
 
     def hasten(self, offset: int) -> None:

@@ -15,6 +15,7 @@ GROWTH_BYTES = 64 << 10
 MAX_IDLE_BYTES = 512 << 10
 """An erased file keeps this much of its space for the next generation."""
 
+_ZEROS = memoryview(bytes(MAX_IDLE_BYTES))
 _MAGIC = b"entlink log"
 _FORMAT = struct.Struct(f"!{len(_MAGIC)}sI")
 _MARK = struct.Struct("!4sQ")
@@ -118,9 +119,7 @@ class Log:
         padded_end = self._dirty_end
         if end > self._size:
             padded_end += -padded_end % GROWTH_BYTES
-        if padded_end > end:
-            data = data.ljust(padded_end - self.end, b"\0")
-        self._file.write(self.end, data)
+        self._file.write(self.end, _padded(data, padded_end - self.end))
         self._put_ends = end, padded_end
 
     def _flush(self) -> None:
@@ -149,6 +148,11 @@ class Log:
             if self._payload_at(offset) is not None:
                 return True
         return False
+
+
+def _padded(data: bytes, size: int) -> bytes | memoryview:
+    """Every checkpoint erases a log, which would otherwise be a node's largest allocation."""
+    return _ZEROS[:size] if not data and size <= len(_ZEROS) else data.ljust(size, b"\0")
 
 
 def _mark(generation: int) -> bytes:

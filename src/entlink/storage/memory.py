@@ -115,9 +115,9 @@ class _MemoryFile:
             _overwrite(contents, offset, data)
         return bytes(contents)
 
-    def write(self, offset: int, data: bytes) -> None:
+    def write(self, offset: int, data: bytes | memoryview) -> None:
         self._disk.step()
-        self._unflushed.append((offset, data))
+        self._unflushed.append((offset, bytes(data)))
 
     def hasten(self, offset: int) -> None:
         pass
