@@ -14,6 +14,7 @@ from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import NetworkError, NotReady
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
+from entlink.runtime.parts import heap
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import CHAIN, eventually
@@ -40,6 +41,11 @@ def test_a_network_serves_as_soon_as_it_is_ready(make_cluster, settings):
     pids = cluster.supervisor.pids()
     assert pids.keys() == load_network(cluster.layout).parts.keys()
     assert len(set(pids.values())) == len(pids)
+
+
+def test_parts_start_with_the_heaps_tunables(make_cluster):
+    pid = make_cluster().supervisor.pids()["a"]
+    assert heap.TUNABLES.encode() in Path(f"/proc/{pid}/environ").read_bytes()
 
 
 def test_each_host_runs_only_its_own_parts(tmp_path):

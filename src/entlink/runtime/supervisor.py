@@ -18,7 +18,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_station
 from entlink.runtime.errors import NetworkError, NotReady
 from entlink.runtime.faults import Fault
-from entlink.runtime.parts import control, locks
+from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import PartOptions, Schedule, Status
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
@@ -72,7 +72,7 @@ class Supervisor:
                 stdout=subprocess.DEVNULL,
                 pass_fds=[fd],
                 process_group=0,  # Ctrl-C is for the owner to handle.
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"} | heap.environment(),
             )
         self._connection = Connection(ours.detach())
         options = PartOptions(seed, record_truth, True, self._schedule_file)

@@ -2,28 +2,45 @@
 
 import ctypes
 import gc
+import os
 import sys
 
 from entlink.libc import libc
 
+TUNABLES = "glibc.malloc.tcache_count=0"
+"""glibc's cache of freed chunks fills for hours, and pins pages that could go back."""
+
 _SMALL_BLOCK_SIZES = range(16, 513, 16)
 _HOLE_BYTES = 32 << 10
 """Importing leaves up to about this much free, in scattered blocks of each size."""
+_MALLOC_HOLE_BYTES = 512 << 10
+"""And about this much between `malloc`'s chunks."""
+_SMALLEST_CHUNK_BYTES = 32
+
+_clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache
+
+
+def environment() -> dict[str, str]:
+    """What glibc reads only as a program starts. The operator's own settings come last, and win."""
+    own = os.environ.get("GLIBC_TUNABLES")
+    return {"GLIBC_TUNABLES": f"{TUNABLES}:{own}" if own else TUNABLES}
 
 
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
-    # To evict a name from the cache of methods is to write to it. Python 3.13 renamed this.
-    getattr(sys, "_clear_internal_caches", sys._clear_type_cache)()
+    _clear_method_cache()  # To evict a name from it is to write to that name.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
     for size in _SMALL_BLOCK_SIZES:
         for _ in range(_HOLE_BYTES // size):
             ctypes.pythonapi.PyObject_Malloc(size)
+    for _ in range(_MALLOC_HOLE_BYTES // _SMALLEST_CHUNK_BYTES):
+        libc.malloc(1)
 
 
 def give_back() -> None:
     """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
+    _clear_method_cache()  # It keeps thousands of the names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
