@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import runpy
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -126,3 +128,10 @@ def test_qlink_expires_every_pair_that_either_end_lost(cluster):
     request = qlink.ReqMeasureDirectly(**COMMON, max_time=60, number=PAIRS)
     ours, theirs = with_adapters(cluster, lambda *ends: exchange(*ends, request))
     assert usable(ours) == usable(theirs) and len(usable(ours)) == PAIRS
+
+
+def test_the_bbm92_example_counts_only_the_pairs_at_both_ends(cluster, capsys):
+    example = runpy.run_path(str(Path(__file__).parents[2] / "examples" / "bbm92.py"))
+    credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
+    asyncio.run(example["main"](*credentials, PAIRS))
+    assert f"fulfilled\n{PAIRS} pairs at both ends" in capsys.readouterr().out
