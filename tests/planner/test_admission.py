@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.model.orders import Reason, Terms
-from entlink.model.time import MS, Reach
+from entlink.model.time import MS, US, Reach
 from entlink.planner import policies
 from entlink.planner.admitting.admission import MAX_QUEUE
 from tests.support.planning import (
@@ -211,6 +211,22 @@ def test_an_application_that_is_a_little_slow_is_not_taken_for_a_hoarder(late, r
     slow = job(SENSING)
     setattr(slow, late, 3 * MS)
     assert policy.admit(slow, view()).reason is reason
+
+
+def test_doubt_about_the_delays_gives_no_hope_to_a_queue_that_has_none():
+    policy = planner(hardware(4, 4, 8, 250))
+    terms = Terms("keep", 4, 0.9, 12, together=True, hold_ms=1, confidence=0)
+    chances = [policy.admit(job(terms), view(handover_ms=3, slow_ms=5)).chance for _ in range(30)]
+    assert max(chances[3:]) < 0.01
+
+
+def test_an_order_whose_halves_are_too_old_once_heralded_is_taken_to_block_the_link():
+    policy, distant = planner(hardware(1, 1, 80, 1000)), view()
+    distant.station_rtt_ns = 600 * US
+    fleeting = job(replace(ONE_PAIR, deadline_ms=200, confidence=0))
+    fleeting.reach = Reach(0, GOOD.life_ns(0.9) - 1500 * US)
+    policy.admit(fleeting, distant)
+    assert policy.admit(job(replace(ONE_PAIR, deadline_ms=201)), distant).chance < 0.5
 
 
 def test_chances_never_rise_along_a_queue_with_one_deadline():

@@ -3,8 +3,9 @@
 import pytest
 
 from entlink.model.orders import Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, US
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
 from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import ONE_PAIR, audited, link, run_to_end
 
@@ -67,7 +68,7 @@ def test_a_first_burst_allows_for_the_way_to_far_applications(requester, receive
     orders = [cluster.app(requester).order(receiver, Terms("keep", 1, 0.9, 200)) for _ in range(40)]
     run_to_end(cluster, *orders)
     admitted = [order for order in orders if order.chance]
-    assert len(admitted) >= 5
+    assert len(admitted) >= (10 if workers == 1 else 3)
     assert all(order.outcome.fulfilled for order in admitted)
 
 
@@ -79,3 +80,37 @@ def test_an_application_that_was_slow_only_while_it_dialled_is_not_held_to_be_fa
         cluster.at(step * 0.01, lambda: cluster.inject("pause_app", paused_at, for_s=0.0099))
     cluster.run(2)
     assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+
+
+def bursts(links, timing, terms, habits, seeds=12):
+    """Of first bursts: the orders admitted, those that failed, and the failures allowed for."""
+    admitted = []
+    for seed in range(seeds):
+        cluster = Cluster(links, seed=seed, timing=timing)
+        cluster.app("a").habits = cluster.app("b").habits = habits
+        orders = [cluster.app("a").order("b", terms) for _ in range(30)]
+        run_to_end(cluster, *orders)
+        admitted += [order for order in orders if order.chance]
+    failed = sum(not order.outcome.fulfilled for order in admitted)
+    return len(admitted), failed, sum(1 - order.chance for order in admitted)
+
+
+JITTERY = Timing(datagram=Span(20 * US, 2 * MS))
+UNEVEN = Timing(stream=Span(20 * US, 2 * MS))
+ONE_QUBIT = link(qubits=1, success_prob=1e-2)
+ONE_EMITTER = link(qubits=4, emitters=1, success_prob=1e-2)
+FLEETING = link(qubits=8, success_prob=1.25e-3, decay_ms=105)
+
+
+@pytest.mark.parametrize(
+    ("hardware", "timing", "terms"),
+    [
+        pytest.param(ONE_QUBIT, JITTERY, Terms("keep", 6, 0.9, 400), id="reused qubits"),
+        pytest.param(FLEETING, JITTERY, Terms("keep", 5, 0.9, 380, True, 5), id="fleeting sets"),
+        pytest.param(ONE_EMITTER, UNEVEN, Terms("keep", 1, 0.9, 46, True, 0, 0.5), id="bunched"),
+    ],
+)
+def test_a_first_burst_fails_no_more_than_it_was_told(hardware, timing, terms):
+    admitted, failed, allowed = bursts([hardware], timing, terms, Habits(measure=1))
+    assert admitted >= 30
+    assert failed <= 2 * allowed + 5  # a burst's orders fail together

@@ -33,7 +33,7 @@ def collide(cluster, node):
 
 def put_off(cluster, node):
     """Returns an order that the lead is keeping waiting."""
-    for _ in range(8):
+    for _ in range(14):
         _, second = collide(cluster, node)
         cluster.run(0.015)
         if not (second.chance or second.is_over):
@@ -58,11 +58,11 @@ def test_an_order_whose_chance_hangs_on_the_one_in_front_is_answered_after_it(no
     ("action", "target"), [("kill", "a"), ("kill", "b"), ("kill_station", "a:b"), ("cut", "a:b")]
 )
 def test_an_order_that_is_kept_waiting_through_a_fault_ends_once(node, action, target):
-    cluster = flooded(for_s=8)
+    cluster = flooded(for_s=18)
     order = put_off(cluster, node)
     cluster.inject(action, target, for_s=0.01)
     run_to_end(cluster, order, within_s=0.2)
-    cluster.run(1)
+    cluster.run(15)  # until the flood is over
     audited(cluster)
 
 

@@ -189,7 +189,8 @@ class Link:
                         handover.permit(end, order, fact.commit)
                         self.readers.hand_over(order, now)
                 if self.lead and self.lead.queue:
-                    self.lead.queue.delays.safe_through(replica.safe_stamp, end.peer.rtt_ns, now)
+                    rtt_ns = end.peer.usual_rtt_ns
+                    self.lead.queue.delays.safe_through(replica.safe_stamp, rtt_ns, now)
 
     def _routes(self) -> dict[type, Handler]:
         end, lead = self.end, self.lead

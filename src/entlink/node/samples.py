@@ -12,6 +12,9 @@ class Samples:
         self._least = least
         self._summary: tuple[int, int] | None = None
 
+    def __len__(self) -> int:
+        return len(self._samples)
+
     def add(self, when: int, took_ns: int) -> None:
         self._samples.append((when, took_ns))
         self._summary = None

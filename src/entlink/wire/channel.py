@@ -117,6 +117,11 @@ class Channel:
         """Bytes not yet acknowledged."""
         return len(self._current.outbound.buffer) if self._current else 0
 
+    @property
+    def usual_rtt_ns(self) -> int:
+        """What to plan with, where `rtt_ns` is nearer the quickest."""
+        return self._current.usual_rtt_ns if self._current else 0
+
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name

@@ -5,6 +5,7 @@ acknowledgements, ride on the next datagram, which at the latest is a keep-alive
 """
 
 import struct
+from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
@@ -26,6 +27,8 @@ _MAX_DOUBLED_DATAGRAMS = 4
 """A longer burst is bulk, and sending it twice would only crowd the socket."""
 _MAX_SAMPLE_HOLD_NS = 100 * MS
 """Drift spoils a round-trip sample that the peer held for longer."""
+_ROUND_TRIPS = 7
+_MAX_JITTER_NS = 3 * MS
 _SEEN_BITS = 64
 _SEEN_MASK = (1 << _SEEN_BITS) - 1
 _TAG_BYTES = 16
@@ -105,10 +108,18 @@ class Session:
 
         *_, stamp, echo_stamp, echo_receipt, clock_name = agreement.greeting
         self.rtt_ns = max(0, now - echo_stamp - (stamp - echo_receipt))
+        """Near the quickest of the recent round trips."""
+        self._round_trips = deque([self.rtt_ns], maxlen=_ROUND_TRIPS)
         if clock is not None:
             clock.clear(clock_name)
             clock.sent_at(stamp, now)
             clock.received_at(echo_stamp, echo_receipt)
+
+    @property
+    def usual_rtt_ns(self) -> int:
+        """The median of the last few, without those of a slow spell that has ended."""
+        times = sorted([ns for ns in self._round_trips if ns <= self.rtt_ns + _MAX_JITTER_NS])
+        return max(times[(len(times) - 1) // 2], self.rtt_ns) if times else self.rtt_ns
 
     def send(self, message: bytes, pace: Pace) -> None:
         self.outbound.add(message)
@@ -266,6 +277,7 @@ class Session:
             sample_ns = now - sent_at - held_ns
             if not 0 <= sample_ns <= SECOND:
                 sample_ns = SECOND if sample_ns > 0 else 0
+            self._round_trips.append(sample_ns)
             # Slow to rise and quick to fall, so that a pause does not slow later retries.
             error_ns = sample_ns - self.rtt_ns
             self.rtt_ns += error_ns // 8 if error_ns > 0 else error_ns * 7 // 8

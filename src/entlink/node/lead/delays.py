@@ -16,6 +16,10 @@ _MARGIN_NS = MS
 _FAULT_NS = 15 * MS
 """A longer sample shows a fault on its link, and says nothing of the others."""
 _LEAST_OVERHEAD_NS = (700 * US, 1500 * US)
+_BURST = 3
+"""The commits of so many waiting orders queue for the disks."""
+_BUSY_SAMPLES = 16
+"""Fewer decisions than this may all have found a slow disk idle, as those of a burst will not."""
 _IN_TURN_SCALE = 0.7
 """How long two syncs at once take, as a share of two in turn."""
 
@@ -29,8 +33,11 @@ class Delays:
         self._started: deque[tuple[int, int, float]] = deque()  # (stamp, when, scale)
 
     def admitted(self, stamp: int, now: int) -> None:
-        """An admission is more work than a commit, so it counts only if there are few of those."""
-        if self._link.summary(now) is None:
+        """An admission is more work than a commit, so it counts only if there are few of those.
+
+        Those of a burst share one sync, and count once.
+        """
+        if not self._started and self._link.summary(now) is None:
             self._started.append((stamp, now, 1))
 
     def committed(self, stamp: int, now: int, *, both_at_once: bool) -> None:
@@ -45,8 +52,8 @@ class Delays:
             if extra_ns < _FAULT_NS:
                 self._strain.overhead.add(started, extra_ns)
 
-    def estimate(self, rtt_ns: int, now: int) -> tuple[int, int]:
-        """The usual hand-over time, and nearly the slowest.
+    def estimate(self, rtt_ns: int, waiting: int, now: int) -> tuple[int, int]:
+        """The usual hand-over time, and nearly the slowest, with so many orders `waiting`.
 
         A quiet link goes by the node's other links, and a quiet node by the two disks.
         """
@@ -55,6 +62,8 @@ class Delays:
             _LEAST_OVERHEAD_NS, max(far_sync_ns, strain.disk.sync_ns)
         )
         usual, slow = self._link.summary(now) or _with_syncs(node, far_sync_ns)
+        if waiting >= _BURST and len(self._link) < _BUSY_SAMPLES:
+            usual, slow = _with_syncs((usual, slow), max(far_sync_ns, strain.disk.reported_ns))
         fixed_ns = rtt_ns + _TO_APPLICATION_NS
         least_usual, least_slow, _ = strain.least_handover
         usual = max(usual, least_usual)

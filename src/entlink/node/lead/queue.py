@@ -70,7 +70,7 @@ class Queue:
         if request.holder is None:
             return self._policy.quote(job, view)
         quote = self._policy.admit(job, view)
-        if isinstance(quote, Job):
+        if not isinstance(quote, Quote):
             self._put_off[quote.name], self._end.alarms[again] = again, latest
             return None
         self.stale = True  # even a refusal says something about demand
@@ -227,7 +227,7 @@ class Queue:
         heralds = self.attempts.take(halves)
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
-        released_at = link_now + self._handover_ns + job.reach.usual_ns + terms.hold_ns
+        released_at = link_now + self._handover_ns + sum(job.reach) + terms.hold_ns
         self.overstays.committed(stamp, job.flow, released_at)
         self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns + job.lag_ns)
 
@@ -255,12 +255,12 @@ class Queue:
             list(attempts.spare),
             attempts.heard_until(link_now),
             held,
-            *self.delays.estimate(end.peer.rtt_ns, now),
+            *self.delays.estimate(end.peer.usual_rtt_ns, len(self._jobs), now),
             end.strain.ration.applies,
             self.has_cutoffs and not (end.turns.bursty or self._epochs.follower.bursty),
             attempts.unheralded(link_now),
             end.strain.least_handover.slowest_ns,
-            end.hardware.station.rtt_ns,
+            end.hardware.station.usual_rtt_ns,
         )
 
     def _job(self, ticket: Ticket, deadline: int) -> Job:

@@ -44,6 +44,8 @@ _SAFE_SIGMAS = 12
 _BODY_ERROR = 0.1
 """Three cumulants fit a queue's tail better than its body, so large risks are stated larger."""
 _NOTICEABLE_RISK = 0.003
+_AMPLE_LIFE = 4
+"""A set with so many slow hand-overs of usable life hardly feels a change in them."""
 _SELDOM_WARM = 0.9
 """A warm memory that lacks an order's pairs more often than this is taken to be empty."""
 
@@ -93,8 +95,9 @@ class _Step(NamedTuple):
     latest_due: float
     may_fail: bool
     depth: int
-    waits: float
-    """How many holds, end to end, the link has waited for."""
+    doubt_ns: float
+    """The spread of `clock` that comes of not knowing the delays. An error in those repeats in
+    every entry, so this adds up as means do."""
     next: dict[Entry, "_Step"]
 
 
@@ -119,7 +122,9 @@ class Forecast:
         self._handover = _round_up(view.handover_ns)
         self._slow = _round_up(view.slow_handover_ns)
         self._slowest = slowest_ns or self._slow
-        self._hop = self._handover // 4  # one message: a plan, a herald or a release
+        self._station_rtt = min(view.station_rtt_ns, self._handover)  # an idle link's may be stale
+        # One message: a plan, a herald or a release.
+        self._hop = max(self._handover // 4, _round_up(self._station_rtt) // 2)
         # The wait for a new plan, with the spread of all the protocol's delays.
         self._spread = spread = max(self._handover / 2, (self._slowest - self._handover) / 3)
         start = Duration(0 if storing else self._hop, spread**2, 2 * spread**3)
@@ -156,6 +161,8 @@ class Forecast:
             work, halves = self._head_work(entry, shape, halves, last.holds)
         else:
             work, halves = self._work(shape, last.holds), None
+        if last.holds and last.depth * job.remaining >= self.source.qubits > self.source.emitters:
+            work = self._steady(work, entry, last.entry)
         if not entry.stored and not job.ready:  # it is not attempted for until then
             clock = _not_before(clock, self._hop * 5)
         if last.entry and last.entry.stored != entry.stored:  # the plan must change
@@ -165,17 +172,47 @@ class Forecast:
         if last.entry and last.may_fail and due > last.outlook.due_ns + self._handover:
             finish = self._relieved(finish, work, entry, last.entry, clock)
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
-        waits = last.waits
+        doubt_ns = last.doubt_ns
         if last.holds and last.entry and last.entry.stored:
             lost_ns = work.mean - self._cold(shape, 0).mean
-            waits += min(max(lost_ns, 0) / (self.occupied_ns(last.entry) + 1), 1)
-        if doubt_ns := waits * self._spread:  # if one hold is longer than expected, so are they all
+            doubt_ns += self._hold_doubt_ns(last.entry, lost_ns, most=1)
+        if doubt_ns and committed.mean < due:  # doubt is no reason for hope
             committed = committed.then(Duration(0, doubt_ns**2, 2 * doubt_ns**3))
         outlook = Outlook(committed, due, last.entry is not None)
         may_fail = due >= last.latest_due and _may_exceed(finish, due)
+        if entry.is_set:
+            doubt_ns += self._life_doubt_ns(shape)
+        elif entry.stored and not job.terms.together:
+            lost_ns = self._cold(shape, 0).mean - job.remaining / self.source.full_rate
+            doubt_ns += self._hold_doubt_ns(entry, lost_ns, most=job.remaining)
         holds = self._holds_after(entry, work.mean, last.holds)
         latest_due, depth = max(last.latest_due, due), last.depth + 1
-        return _Step(entry, outlook, finish, holds, halves, latest_due, may_fail, depth, waits, {})
+        return _Step(
+            entry, outlook, finish, holds, halves, latest_due, may_fail, depth, doubt_ns, {}
+        )
+
+    def _steady(self, work: Duration, entry: Entry, before: Entry | None) -> Duration:
+        """A walk spaces holds evenly. Real ones bunch, and then leave an emitter with no qubit."""
+        if not (entry.stored and before and before.stored and work.mean):
+            return work
+        occupied_ns = min(self.occupied_ns(entry), self.occupied_ns(before))
+        least_ns = entry.job.remaining / self.source.throughput(self.source.qubits, occupied_ns)
+        return work.plus(max(least_ns - work.mean, 0))
+
+    def _hold_doubt_ns(self, holder: Entry, lost_ns: float, most: int) -> float:
+        """Of time lost to its holds, counted as at most so many of them, end to end."""
+        waits = min(max(lost_ns, 0) / (self.occupied_ns(holder) + 1), most)
+        return waits * self._spread
+
+    def _life_doubt_ns(self, shape: Shape) -> float:
+        """How much longer a set takes if slower hand-overs leave its halves less usable life."""
+        _, pairs, qubits, usable_ns, rough = shape
+        if not 0 < usable_ns < _AMPLE_LIFE * self._slow:
+            return 0.0
+        less_ns = max(usable_ns - _round_up(int(self._spread)), usable_ns // 2)
+        usual_ns = self._cold(shape, 0).mean
+        slower_ns = self._cold((True, pairs, qubits, less_ns, rough), 0).mean
+        return min(max(slower_ns - usual_ns, 0), usual_ns)
 
     def work(self, entry: Entry) -> Duration:
         """The link time that it needs, starting from an empty memory."""
@@ -195,8 +232,7 @@ class Forecast:
         if not entry.stored:
             return BASE_MISS
         terms = entry.job.terms
-        herald_ns = min(self.view.station_rtt_ns, self._handover)  # an idle link's may be stale
-        spent_ns = entry.linger_ns + max(self._hop, herald_ns)
+        spent_ns = entry.linger_ns + max(self._hop, self._station_rtt)
         window = max(min(entry.life_ns - spent_ns, MAX_WINDOW_NS), 1)
         tail = entry.surprise * beyond(self._slowest, window)
         miss = min(max(tail, (self._handover / window) ** 6 / 2), 1.0)
@@ -209,19 +245,22 @@ class Forecast:
         return 1 - (1 - BASE_MISS) * float((1 - miss) ** max(commits, 1))
 
     def occupied_ns(self, entry: Entry) -> int:
-        """From a commit until its qubits attempt again."""
+        """From a commit until its qubits attempt again. Operating on them takes a second trip."""
         job = entry.job
-        return self._handover + job.reach.usual_ns + job.hold_ns + job.lag_ns + 2 * self._hop
+        return self._handover + sum(job.reach) + job.hold_ns + job.lag_ns + 2 * self._hop
 
     def _finale_ns(self, entry: Entry) -> float:
         """From its last success until its requester hears that it is complete."""
-        return 1.5 * self._handover + self._slow / 4 + sum(entry.job.reach)
+        handovers = 1.5 if entry.stored else 2.25  # a measured order's end must be safe too
+        return handovers * self._handover + self._slow / 4 + sum(entry.job.reach)
 
     def _shape(self, entry: Entry, *, rough: bool = False) -> Shape:
         job, qubits = entry.job, self.source.qubits
         if not entry.stored:
             return False, job.remaining, qubits, 0, False
         usable_ns = entry.usable_ns(self._slow) - self._hop
+        if usable_ns + self._hop < self._station_rtt:  # every half is too old once heralded
+            usable_ns = 0
         if job.terms.together or usable_ns <= 0:
             return True, job.remaining, qubits, usable_ns, False
         away_ns = self.occupied_ns(entry) + entry.linger_ns * 2 // 3
