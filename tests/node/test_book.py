@@ -107,8 +107,8 @@ def test_an_old_or_empty_book_catches_up_and_teaches_nothing(seed, empty):
     writer, old = current_and_old(seed)
     behind, untaught = Writer() if empty else old, writer.restarted()
     catch_up(*Random(seed).sample([writer, behind], 2))
-    for each in (writer, behind, untaught):
-        each.save(Epoch(each.book.epoch + 1, LENGTH + 1, cold=True))  # as follows such a merge
+    assert writer.book.marks == untaught.book.marks
+    behind.save(Marks(0, 0, 0, writer.book.marks.lineage))  # which no merge of restarted ends takes
     assert replicated(writer) == replicated(behind) == replicated(untaught)
 
 

@@ -7,7 +7,7 @@ from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
-from tests.support.disks import ENDS, acknowledged, copy_disks, look_up, restart
+from tests.support.disks import ENDS, acknowledged, copy_disks, look_up, restart, states
 from tests.support.virtual import delivered, key, link, recorded, run_to_end
 
 STORED = Terms("keep", 1, 0.9, 60_000)
@@ -215,8 +215,8 @@ def test_a_verdict_that_turns_up_in_an_old_archive_reaches_both_ends(
     cluster.run(5)
     restart(cluster, {late: when_filed[late]})
     cluster.run(1)
-    states = [cluster.app(node).ask(wire.LookUp, order=order.name).state for node in "ab"]
-    assert states == ["fulfilled", "fulfilled"]
+    said = [cluster.app(node).ask(wire.LookUp, order=order.name).state for node in "ab"]
+    assert said == ["fulfilled", "fulfilled"]
 
 
 @ENDS
@@ -231,9 +231,31 @@ def test_an_abandoned_order_can_be_ended_after_both_ends_restart(requester, rece
     cluster.run(3.1)
     (told,) = recorded(cluster, records.Outcome, receiver, order)
     assert (told.state, told.reason) == ("failed", "cancelled")
-    for _ in range(10):
+
+
+@ENDS
+def test_a_short_retention_time_does_not_hasten_the_news_of_a_failure(requester, receiver):
+    cluster = Cluster([link()], retention_s=1)
+    order = acknowledged(cluster, requester, receiver, key(100_000, deadline_ms=86_400_000))
+    cluster.inject("pause_app", requester, for_s=50)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    cluster.run(40)
+    assert states(cluster, order) == {"running"}
+
+
+@ENDS
+def test_an_order_that_only_its_holder_can_end_outlasts_the_retention_time(requester, receiver):
+    cluster = Cluster([link()], retention_s=1, checkpoint_bytes=200)
+    order = acknowledged(cluster, requester, receiver, key(100_000, deadline_ms=86_400_000))
+    cluster.app(requester).habits = Habits(resumes=False)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    restart(cluster, copy_disks(cluster))
+    cluster.run(1)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    for _ in range(25):  # past the wait for a silent holder too, but it has a day to return
         run_to_end(cluster, cluster.app(receiver).order(requester, STORED))
         cluster.run(4)
+    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "running"
 
 
 @ENDS
