@@ -42,6 +42,5 @@ def give_back() -> None:
     """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
     _clear_method_cache()  # It keeps thousands of the names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
-    ctypes.PyDLL(os.path.join(os.path.dirname(__file__), "pools.so")).trim()
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
