@@ -129,6 +129,13 @@ from any time. With the first mends in place, about 1 of its seeds in 2,000 stil
 | 20223666 | A false alarm. A receiver was paused for far longer than the retention time, which the draw is meant to rule out. It overlooked faults that start at time 0. | It counts them. |
 | 20205372 | Both disks lost a refusal, and the order became `unconfirmed`. | None: a client keeps no refused orders. It is a stated limit, and `holder_not_heard` passes over them. |
 
+After these mends the turmoil ran 60,000 seeds from 20,200,000, and only 20223666 failed. The mixed draw had no failure in 40,000
+from there. At 63499fd, 40,000 fresh seeds of each draw had none (from 20,260,000 and 20,240,000).
+
+A node of 0308052 also ran against a new one on the virtual cluster, as lead, as follower, and changing release at every restart, for
+600 seeds of each draw. They always caught up. Of those 3,600 runs, 87 had one of the two faults that the older node still has: an early
+`unconfirmed`, or a holder that is not asked again.
+
 Three tests changed.
 
 - An abandoned order that is cancelled after both ends restart was `unconfirmed`. Its holder had been back, so it is now `failed`.
