@@ -1,8 +1,16 @@
-"""One short run of the black-box check in checks/independent."""
+"""One short run of the black-box check in checks/independent, and its recorder's timing."""
+
+import asyncio
+import os
+import threading
+
+import pytest
 
 from checks.independent.checker import doctor, files
 from checks.independent.checker.verdict import judge
 from checks.independent.recorder import run
+from checks.independent.recorder.raw_app import MS, RawOrder
+from checks.independent.recorder.record import Record
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
 NEED_A_QUIET_MACHINE = ("3.2 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
@@ -21,3 +29,27 @@ def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()
     assert "MISSED" not in results.values(), results
+
+
+def test_timers_run_while_a_record_is_synced(tmp_path, monkeypatch):
+    record = Record(tmp_path / "out" / "records", "app", durable=True)
+    timer_ran, waits = threading.Event(), []
+    monkeypatch.setattr(os, "fdatasync", lambda _: waits.append(timer_ran.wait(10)))
+
+    async def sync_beside_a_timer():
+        asyncio.get_running_loop().call_later(0, timer_ran.set)
+        await record.sync()
+
+    asyncio.run(sync_beside_a_timer())
+    assert waits == [True]
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "unanswered_ms", "acknowledged_ms"),
+    [(4, 2, 2), (30, 7.5, 3), (200, 20, 4), (1500, 30, 30), (60_000, 50, 50)],
+)
+def test_the_json_client_keeps_the_documented_margins(deadline_ms, unanswered_ms, acknowledged_ms):
+    order = RawOrder("a/raw/1", "b", {"deadline_ms": deadline_ms}, [], {"submitted": 0})
+    assert order.deadline - order.gives_up_at == unanswered_ms * MS
+    order.acknowledged = True
+    assert order.deadline - order.gives_up_at == acknowledged_ms * MS

@@ -29,8 +29,9 @@ def parser() -> argparse.ArgumentParser:
     apps.add_argument("--out", type=Path, required=True, help="a new folder, or its own to resume")
     whole.add_argument("--out", type=Path, required=True, help="a new folder")
 
-    for command in (whole, apps):
+    for command in (whole, apps, scripted):
         command.add_argument("--seed", type=int, default=1)
+    for command in (whole, apps):
         command.add_argument("--seconds", type=float, default=60)
 
     check = commands.add_parser("check", help="check all records and truth under these folders")
@@ -60,7 +61,7 @@ def main() -> int:
         run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":
-        drills.run(args.out, args.names)
+        drills.run(args.out, args.names, args.seed)
         findings = judge(files.read([args.out]))
     else:
         findings = judge(files.read(args.folders), args.calm)

@@ -140,6 +140,56 @@ def pairs_that_nobody_ordered(f: Forger):
     f.add(order.receiver["pairs"][0], order=f"{order.id}.stray")
 
 
+@forgery("1.10")
+def a_void_that_a_killed_application_missed(f: Forger):
+    order = next(
+        order
+        for order in f.history.orders
+        if order.terms["mode"] == "measure"
+        and (order.requester.was_killed or order.receiver.was_killed)
+        and all(
+            end["lookup"] and end["lookup"][-1]["state"] == "fulfilled" for _, end, _ in order.ends
+        )
+    )
+    position = max(pair["position"] for pair in order.requester.got.values())
+    for pair in (pair for entry in order.receiver["pairs"] for pair in entry["pairs"]):
+        pair["lost"] |= pair["position"] == position
+
+
+@forgery("1.10")
+def a_lost_pair_that_is_not_made_up(f: Forger):
+    order = f.order("measure")
+    order.receiver["pairs"][0]["pairs"][0]["lost"] = True
+    f.add(order.outcome, kind="void", void=[[0, 1]])
+
+
+@forgery("1.11")
+def a_wrong_count_of_settled_pairs(f: Forger):
+    entry = f.order("measure").receiver["lookup"][-1]
+    f.edit(entry, settled=1, settled_lost=1)
+
+
+@forgery("1.11")
+def a_run_forgotten_before_it_is_settled(f: Forger):
+    ends = (end for o in f.history.orders if o.terms["mode"] == "measure" for _, end, _ in o.ends)
+    said = (e for end in ends for e in end["lookup"] if e.get("final") and e.get("void"))
+    f.edit(next(entry for entry in said if entry["state"] == "fulfilled"), void=[])
+
+
+@forgery("1.12")
+def a_void_that_only_events_give(f: Forger):
+    order = next(o for o in f.orders("measure") if o.requester["cursor"] and o.receiver.got)
+    last = order.receiver["pairs"][-1]
+    extra = {"id": "a:b/~", "position": last["pairs"][-1]["position"] + 1, "lost": True}
+    f.add(last, pairs=[last["pairs"][-1] | extra])
+    f.add(order.outcome, kind="void", void=[[extra["position"], 1]])
+
+
+@forgery("1.13")
+def a_list_that_grows_for_ever(f: Forger):
+    f.edit(f.order("measure").receiver["lookup"][-1], lost=[[2 * n, 1] for n in range(151)])
+
+
 @forgery("2.1")
 def a_pair_delivered_too_old(f: Forger):
     f.order().requester["pairs"][0]["pairs"][0]["delivered"] += 2 * SECOND
@@ -300,6 +350,18 @@ def a_hasty_unconfirmed(f: Forger):
     f.add(order.outcome, kind="lookup", state="unconfirmed", t=order.deadline + SECOND)
 
 
+@forgery("3.12")
+def unconfirmed_just_after_the_deadline(f: Forger):
+    order = next(
+        order
+        for order in f.history.orders
+        if order.answer == "acknowledged"
+        and order.client.last_seen < order.deadline - 3 * SECOND
+        and order.receiver["lookup"]
+    )
+    f.add(order.receiver["lookup"][0], state="unconfirmed", t=order.deadline + SECOND // 2)
+
+
 @forgery("3.13")
 def a_fulfilled_pair_lost_later(f: Forger):
     block = f.order().receiver["pairs"][0]
@@ -316,6 +378,14 @@ def a_cancel_that_is_ignored(f: Forger):
     f.forget_faults()
     order = f.order()
     f.add(order.outcome, kind="cancel", t=order.outcome["t"] - 2 * SECOND)
+
+
+@forgery("3.18")
+def unanswered_orders_with_the_narrow_margin(f: Forger):
+    for order in f.orders():
+        f.edit(order.requester["answer"][0], state="unanswered")
+        failure = {"state": "failed", "reason": "node_unreachable"}
+        f.edit(order.outcome, **failure, t=order.deadline - order.margin)
 
 
 @forgery("4.1")
@@ -401,6 +471,14 @@ def stored_orders_given_up_at_once(f: Forger):
     f.forget_faults()
     for order in f.orders():
         f.edit(order.outcome, state="failed", reason="deadline", t=order.submit["t"])
+
+
+@forgery("5.19")
+def modest_orders_kept_waiting(f: Forger):
+    f.forget_faults()
+    for order in f.orders():
+        if order.client.app == MODEST_APP:
+            f.edit(order.requester["answer"][0], t=order.deadline - 50 * MS)
 
 
 @forgery("7.2")

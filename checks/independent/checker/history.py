@@ -96,6 +96,10 @@ class Order:
         return round(min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50) * MS)
 
     @property
+    def unanswered_margin(self) -> int:
+        return max(self.margin, round(min(20, self.terms["deadline_ms"] / 4) * MS))
+
+    @property
     def earliest_deadline(self) -> int:
         """As a node may see it, through clocks that could drift."""
         return self.deadline - self.margin - round(self.terms["deadline_ms"] * MS / 1000)

@@ -1,7 +1,8 @@
 """Promise 3: one outcome, by the deadline, and nothing later says otherwise."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
+from . import odds
 from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
 
@@ -16,6 +17,7 @@ REASONS = {
     *("handover_missed", "cancelled", "node_unreachable", "history_lost"),
 }
 CANCELLED_WITHIN = SECOND
+TIMER = 3 * MS
 
 
 def check(history: History, findings: Findings) -> None:
@@ -33,6 +35,7 @@ def check(history: History, findings: Findings) -> None:
             findings.expect("3.7 nothing unacknowledged", not handed, (order.id, order.answer))
         for entry in order.requester["retry"]:
             findings.expect("3.9 a retry places nothing", not entry["placed"], order.id)
+    _unanswered_in_good_time(history, findings)
     findings.figures["orders"] = dict(Counter(map(_fate, history.orders)).most_common())
 
 
@@ -64,6 +67,22 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
             findings.expect("3.2 by the deadline", late <= 0, evidence, frozen)
 
 
+def _unanswered_in_good_time(history: History, findings: Findings) -> None:
+    """A client with no node mostly gives up within 3 ms of the wider margin."""
+    late = defaultdict(list)
+    for order in history.orders:
+        alone = order.answer == "unanswered" and order.outcome
+        if alone and order.outcome["reason"] == "node_unreachable":
+            gave_up = order.outcome["t"] - (order.deadline - order.unanswered_margin)
+            # A node gives this reason too, after both have restarted.
+            if gave_up > -TIMER and order.unanswered_margin > order.margin + TIMER:
+                late[order.client.app].append(gave_up > TIMER)
+    for app, slow in late.items():
+        holds = odds.at_least(sum(slow), [0.5] * len(slow)) >= odds.SIGNIFICANCE
+        evidence = f"{app}: {sum(slow)} of {len(slow)} were given up after their margin"
+        findings.expect("3.18 unanswered in good time", holds, evidence)
+
+
 def _consistent(order: Order, history: History, findings: Findings) -> None:
     said = [e for _, end, _ in order.ends for e in end["outcome"] + end["awaited"] + end["lookup"]]
     states = {entry["state"] for entry in said}
@@ -82,10 +101,10 @@ def _consistent(order: Order, history: History, findings: Findings) -> None:
 
 
 def _waits_for_its_holder(order: Order, history: History, findings: Findings) -> None:
-    """Nobody says `unconfirmed` before the deadline, or within 3 s of the holder's last sign."""
+    """`unconfirmed` waits for 1 s after the deadline, and 3 s after the holder's last sign."""
     if order.answer != "acknowledged":
         return
-    earliest = max(order.earliest_deadline, order.client.last_seen + SILENT_HOLDER)
+    earliest = max(order.earliest_deadline + SECOND, order.client.last_seen + SILENT_HOLDER)
     for entry in (e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"]):
         if entry["state"] == "unconfirmed":
             # Others' faults may break a connection or last a minute. The conductor's do neither.

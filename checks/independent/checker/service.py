@@ -11,7 +11,8 @@ from .history import MS, SECOND, History, Order
 from .truth import Truth
 
 STANDSTILL = 7 * SECOND  # batches may be 5 s apart
-TAKE_OVER_TRIP = 20 * MS
+TRIP = 20 * MS
+WAIT_SHARE = 0.4
 LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
@@ -54,9 +55,22 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     if modest:
         risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
         _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
+        _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
         refusals = Counter(f"{a['reason']} at {a.get('chance', 0):.1f}" for a in answers)
         findings.figures["5.5 refusals, by their stated chance"] = dict(refusals.most_common())
+
+
+def _answered_promptly(modest: list[Order], findings: Findings) -> None:
+    """An order that waits for the one in front does so for at most 40% of its deadline."""
+    slow = [
+        order.id
+        for order in modest
+        for answer in order.requester["answer"]
+        if answer["t"] - answer["submitted"] > WAIT_SHARE * order.terms["deadline_ms"] * MS + TRIP
+    ]
+    holds = odds.at_least(len(slow), [0.05] * len(modest)) >= odds.SIGNIFICANCE
+    findings.expect("5.19 a wait is short", holds, (f"{len(slow)} of {len(modest)}", slow[:5]))
 
 
 def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
@@ -164,7 +178,7 @@ def _survives(order: Order, findings: Findings) -> None:
     )
     # The client gives up a margin early, and one that took over on another clock a second earlier.
     margins = 1 if order.outcome["client"].clock == order.client.clock else 2
-    near_deadline = order.outcome["t"] > order.deadline - margins * order.margin - TAKE_OVER_TRIP
+    near_deadline = order.outcome["t"] > order.deadline - margins * order.margin - TRIP
     evidence = order.id, reason
     findings.expect("5.4 measured orders survive", holds or near_deadline, evidence)
 

@@ -1,6 +1,6 @@
 """Runs every check."""
 
-from . import fidelity, outcomes, same_pair, service
+from . import fidelity, outcomes, same_pair, service, voids
 from .files import Records
 from .findings import Findings
 from .history import History
@@ -11,6 +11,7 @@ def judge(records: Records, calm: bool = False) -> Findings:
     """`calm` vouches that there was no fault, for records that have no conductor's part."""
     history, truth, findings = History(records.parts, calm), Truth(records.truth), Findings()
     same_pair.check(history, truth, findings)
+    voids.check(history, findings)
     fidelity.check(history, truth, findings)
     outcomes.check(history, findings)
     service.check(history, truth, findings)

@@ -1,6 +1,7 @@
 """One life of an application: its schedule, whichever client it speaks through."""
 
 import asyncio
+import gc
 import traceback
 from abc import ABC, abstractmethod
 from pathlib import Path
@@ -14,6 +15,7 @@ SECOND = 1_000_000_000
 TICK_NS = 2_000_000
 SETTLE_S = 5  # after the load: stored orders end, and reports cross the link
 PATIENCE_S = 20  # for the last outcomes and look-ups
+NEVER = 1 << 30
 
 
 class Application(ABC):
@@ -53,7 +55,7 @@ class Application(ABC):
 
     @abstractmethod
     async def look_up(self, name: str) -> dict | None:
-        """The state, reason and void runs, or None if the node did not answer."""
+        """The state, reason, runs and settlement, or None if the node did not answer."""
 
     @abstractmethod
     def open_orders(self) -> int: ...
@@ -64,10 +66,14 @@ class Application(ABC):
     async def live(self) -> None:
         self.spawn(self._watch_for_stalls())
         await self.start()
+        gc.set_threshold(*gc.get_threshold()[:2], NEVER)  # a full collection outlasts a margin
         await self._place_orders()
         await asyncio.sleep(1)
         self.cancel_streams()
         await asyncio.sleep(SETTLE_S - 1)
+        await self.finish()
+
+    async def finish(self) -> None:
         give_up = now() + PATIENCE_S * SECOND
         while self.open_orders() and now() < give_up:
             await asyncio.sleep(0.1)
@@ -82,15 +88,15 @@ class Application(ABC):
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    def submit(self, order_id: str, peer: str, terms: dict, bases: list) -> str:
+    async def submit(self, order_id: str, peer: str, terms: dict, bases: list) -> str:
         name = f"{self.node}/{self.app}/{order_id}"
         self.record.write("submit", order=name, peer=peer, terms=terms, bases=bases)
-        self.record.sync()
+        await self.record.sync()
         return name
 
-    def note_cancel(self, name: str) -> None:
+    async def note_cancel(self, name: str) -> None:
         self.record.write("cancel", order=name)
-        self.record.sync()
+        await self.record.sync()
 
     async def _guarded(self, coroutine) -> None:
         try:

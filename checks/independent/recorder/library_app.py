@@ -16,11 +16,14 @@ CANCELLED, READ_LATE, RETRIED, NEVER_RELEASED = 0.05, 0.03, 0.05, 0.05  # shares
 
 
 class LibraryApplication(Application):
+    whims = True  # whether it cancels and dawdles at random
+
     async def start(self) -> None:
         credential = self.layout.credential(self.node, self.app)
         self._open: set[str] = set()
         self._streams: dict[str, object] = {}
         self._written: dict[str, int] = {}  # for each order, the end of the pairs on record
+        self._takes_voids = self.life % 2  # the manual's two ways to keep them, in turn
         self._client = await _connect(credential, on_event=self._on_event)
         self._second_client = await _connect(credential)
         await self._resume_streams()
@@ -34,19 +37,20 @@ class LibraryApplication(Application):
     def cancel_streams(self) -> None:
         for name, order in list(self._streams.items()):
             if name.startswith(f"{self.node}/"):
-                self._cancel(order)
+                self.spawn(self._cancel(order))
 
     async def look_up(self, name: str) -> dict | None:
         try:
             status = await self._client.look_up(name)
         except (entlink.NodeUnreachable, entlink.NodeBusy):
             return None
-        void = [[run.position, run.count] for run in status.void]
-        return {"state": status.state, "reason": status.reason, "void": void}
+        said = {"state": status.state, "reason": status.reason}
+        said |= {"void": _spans(status.void), "lost": _spans(status.lost)}
+        return said | {"settled": status.settled, "settled_lost": status.settled_lost}
 
     async def place(self, order_id: str, peer: str, terms: dict) -> None:
         bases = load.bases(self.rng)
-        name = self.submit(order_id, peer, terms, bases)
+        name = await self.submit(order_id, peer, terms, bases)
         answer = {"order": name, "submitted": now()}
         try:
             order = await self._create(self._client, order_id, peer, terms, bases)
@@ -114,14 +118,18 @@ class LibraryApplication(Application):
 
     async def _receive(self) -> None:
         while True:
-            self.spawn(self._read(await self._client.receive()))
+            self.spawn(self._read_incoming(await self._client.receive()))
+
+    async def _read_incoming(self, order) -> None:
+        await self.record.sync()  # the order is on record before any pair is taken
+        await self._read(order)
 
     async def _read(self, order) -> None:
         self.known.append(order.name)
         self._open.add(order.name)
-        if self.app not in load.CONTESTANTS and self.rng.random() < CANCELLED:
+        if self.whims and self.app not in load.CONTESTANTS and self.rng.random() < CANCELLED:
             delay_s = self.rng.random() * min(order.terms.deadline_ms / 4000, 1)
-            asyncio.get_running_loop().call_later(delay_s, self._cancel, order)
+            self.spawn(self._cancel(order, delay_s))
         try:
             if order.terms.mode == "keep":
                 await self._read_stored(order)
@@ -129,6 +137,8 @@ class LibraryApplication(Application):
                 await self._read_stream(order)
             outcome = await order.outcome()
             self.record.write("awaited", order=order.name, state=outcome.state)
+            if order.terms.mode == "measure":
+                self._save_voids(order, order.void)
         finally:
             self._open.discard(order.name)
             self._streams.pop(order.name, None)
@@ -137,21 +147,28 @@ class LibraryApplication(Application):
         self._streams[order.name] = order
         bases = [[basis.theta, basis.phi, basis.weight] for basis in order.bases]
         self.record.write("bases", order=order.name, bases=bases)
-        slow = self.rng.random() < 0.1
+        slow = self.whims and self.rng.random() < 0.1
         if slow:
             self.record.write("dawdled", order=order.name)
-        self._save_cursor(order)
+        await self._save_cursor(order)
         async for block in order:
             while self._written.get(order.name, 0) < block.end:  # its event may come just after it
                 await asyncio.sleep(0)
-            self._save_cursor(order)
+            await self._save_cursor(order)
             if slow and now() < self.until:  # later, it must catch up before the run ends
                 await asyncio.sleep(0.1)
 
-    def _save_cursor(self, order) -> None:
+    async def _save_cursor(self, order) -> None:
+        if self._takes_voids:
+            self._save_voids(order, order.take_void(forget=True))
         cursor = msgspec.json.encode(order.cursor).decode()
-        self.record.write("cursor", order=order.name, cursor=cursor)
-        self.record.sync()  # asking for the next block acknowledges this one
+        self.record.write("cursor", order=order.name, cursor=cursor, takes=self._takes_voids)
+        await self.record.sync()  # asking for the next block acknowledges this one
+
+    def _save_voids(self, order, runs) -> None:
+        """What a program with no `on_event` would have."""
+        if runs:
+            self.record.write("saved", order=order.name, void=_spans(runs))
 
     async def _read_stored(self, order) -> None:
         if self.app == "sensor" and self.rng.random() < READ_LATE:
@@ -179,9 +196,10 @@ class LibraryApplication(Application):
             results = list(zip(block.ids, axes, bits, strict=True))
             self.record.write("qubits", order=order.name, results=results)
 
-    def _cancel(self, order) -> None:
+    async def _cancel(self, order, delay_s: float = 0) -> None:
+        await asyncio.sleep(delay_s)
         if order.name in self._open:
-            self.note_cancel(order.name)
+            await self.note_cancel(order.name)
             order.cancel()
 
     def _on_event(self, event) -> None:
@@ -189,13 +207,11 @@ class LibraryApplication(Application):
             case "OrderIncoming":
                 terms = msgspec.structs.asdict(event.order.terms)
                 self.record.write("incoming", order=event.order.name, terms=terms)
-                self.record.sync()
             case "PairsReported":
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
                 self._written[event.order.name] = event.block.end
             case "PairsVoided":
-                void = [[event.run.position, event.run.count]]
-                self.record.write("void", order=event.order.name, void=void)
+                self.record.write("void", order=event.order.name, void=_spans([event.run]))
             case "OrderEnded":
                 state, reason = event.outcome.state, event.outcome.reason
                 self.record.write("outcome", order=event.order.name, state=state, reason=reason)
@@ -213,6 +229,10 @@ def _describe(block) -> list[dict]:
             pair |= {"basis": [basis.theta, basis.phi], "bit": block.outcomes[i]}
         pairs.append(pair)
     return pairs
+
+
+def _spans(runs) -> list[list[int]]:
+    return [[run.position, run.count] for run in runs]
 
 
 def _bases(rows: list[list[float]]) -> list:

@@ -18,6 +18,10 @@ QUESTION_TIMEOUT_S = 5
 LINE_LIMIT = 1 << 24
 REVIVAL = 30 * SECOND  # for so long, the second manual had a receiver repeat a failure
 CANCELLED_AT_ONCE = 0.03
+MANUALS = (1, 2, 3, 4, 4, 4)  # the releases whose rules a life may keep; 4 is today's
+MAX_RUNS = 150
+SLICE = 100  # of a line's measured pairs, written down before timers get a turn
+ROUNDING = 2 * MS  # by which the event loop can oversleep
 
 
 @dataclass
@@ -30,7 +34,10 @@ class RawOrder:
     acknowledged: bool = False
     through: int = 0
     lost: list[dict] = field(default_factory=list)
+    settled: int = 0
+    void_saved: int = 0
     verdict: dict | None = None
+    recorded: bool = False
     ended: bool = False
     failed_at: int | None = None  # at the receiver
     reason: str | None = None
@@ -41,6 +48,18 @@ class RawOrder:
     def deadline(self) -> int:
         return self.request["submitted"] + round(self.terms["deadline_ms"] * MS)
 
+    @property
+    def gives_up_at(self) -> int:
+        deadline_ms = self.terms["deadline_ms"]
+        margin = min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50)
+        if not self.acknowledged:
+            margin = max(margin, min(20, deadline_ms / 4))
+        return self.deadline - round(margin * MS)
+
+    def settle(self, position: int) -> None:
+        self.settled = max(self.settled, position)
+        self.lost = [run for run in self.lost if run["position"] + run["count"] >= self.settled]
+
     def lose(self, position: int, pair_id: str) -> None:
         if not self.lost or self.lost[-1]["position"] + self.lost[-1]["count"] != position:
             self.lost.append({"position": position, "count": 0, "first_pair": pair_id})
@@ -48,12 +67,15 @@ class RawOrder:
 
 
 class RawApplication(Application):
+    whims = True  # whether it cancels at random, and may keep an earlier manual's rules
+
     async def start(self) -> None:
         self._orders: dict[str, RawOrder] = {}
         self._questions: dict[int, tuple[dict, asyncio.Future]] = {}
         self._refs = itertools.count(1)
         self._writer: asyncio.StreamWriter | None = None
-        self._manual = self.rng.choice([1, 2, 3, 3])  # the release whose rules it reconnects by
+        self._manual = self.rng.choice(MANUALS) if self.whims else MANUALS[-1]
+        self._settles = False
         self.spawn(self._stay_connected())
 
     def open_orders(self) -> int:
@@ -62,8 +84,11 @@ class RawApplication(Application):
     def cancel_streams(self) -> None:
         for order in self._orders.values():
             if order.request and order.terms["mode"] == "measure" and not order.ended:
-                self.note_cancel(order.name)
-                self.spawn(self._ask("cancel", order=order.name))
+                self.spawn(self._cancel(order.name))
+
+    async def _cancel(self, name: str) -> None:
+        await self.note_cancel(name)
+        await self._ask("cancel", order=name)
 
     async def look_up(self, name: str) -> dict | None:
         status = await self._ask("look_up", order=name)
@@ -71,21 +96,23 @@ class RawApplication(Application):
             "state": status["state"],
             "reason": status.get("reason"),
             "void": _spans(status.get("void", [])),
+            "lost": _spans(status.get("lost", [])),
+            "settled": status.get("settled", 0),
+            "settled_lost": status.get("settled_lost", 0),
         }
 
     async def place(self, order_id: str, peer: str, terms: dict) -> None:
         bases = load.bases(self.rng)
-        name = self.submit(order_id, peer, terms, bases)
+        name = await self.submit(order_id, peer, terms, bases)
         request = {"id": order_id, "peer": peer, "receiver": self.app, "terms": terms}
         request |= {"bases": _wire_bases(bases), "submitted": now()}
         order = self._orders[name] = RawOrder(name, peer, terms, bases, request)
         for _ in range(self.rng.choice([1, 1, 1, 2])):  # a repeat must change nothing
             self._send("order", **request)
-        if self.rng.random() < CANCELLED_AT_ONCE:  # which crosses the answer
-            self.note_cancel(name)
-            self.spawn(self._ask("cancel", order=name))
-        margin = min(max(terms["deadline_ms"] * 0.02, min(3, terms["deadline_ms"] / 2)), 50) * MS
-        await asyncio.sleep((order.deadline - margin - now()) / SECOND)
+        if self.whims and self.rng.random() < CANCELLED_AT_ONCE:  # which crosses the answer
+            self.spawn(self._cancel(name))
+        while (left := order.gives_up_at - now()) > 0:  # an answer moves it later
+            await asyncio.sleep((left - ROUNDING if left > 2 * ROUNDING else left) / SECOND)
         self._decide(order, "deadline" if self._writer else "node_unreachable")
 
     async def _stay_connected(self) -> None:
@@ -101,7 +128,7 @@ class RawApplication(Application):
                 self._carry_on()
                 self._send("accept", ref=next(self._refs), senders=[f"*/{self.app}"], bases=bases)
                 while (line := await reader.readline()).endswith(b"\n"):
-                    self._on_event(json.loads(line))
+                    await self._on_event(json.loads(line))
             if self._writer:
                 self._writer.close()
             self._writer = None
@@ -113,17 +140,19 @@ class RawApplication(Application):
             if order.failed_at and self._manual == 2 and now() < order.failed_at + REVIVAL:
                 self._question("cancel", order=order.name)
             recalled_until = (order.failed_at or 0) + order.terms["deadline_ms"] * MS
-            if order.failed_at and self._manual == 3 and now() < recalled_until:
+            if order.failed_at and self._manual >= 3 and now() < recalled_until:
                 failure = {"outcome": "failed", "reason": order.reason}
                 self._send("verdict", order=order.name, peer=order.peer, **failure)
         for order in self._orders.values():
             if order.request and not order.acknowledged and not order.ended:
                 self._send("order", **order.request)
-            elif not order.ended or order.verdict:
+            elif not order.ended or (order.verdict and not order.recorded):
                 cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
+                if order.settled:
+                    cursor["settled"] = order.settled
                 if order.request and self._manual > 1:
                     cursor["deadline"] = order.deadline
-                if order.last_seen and self._manual == 3:
+                if order.last_seen and self._manual >= 3:
                     cursor["last_seen"] = order.last_seen
                 self._send("resume", order=order.name, peer=order.peer, **cursor)
                 if order.verdict:
@@ -147,7 +176,7 @@ class RawApplication(Application):
         self._questions.pop(ref, None)
         return answer.result() if answer.done() and answer.result()["type"] != "error" else None
 
-    def _on_event(self, event: dict) -> None:
+    async def _on_event(self, event: dict) -> None:
         kind, order = event["type"], self._orders.get(event.get("order"))
         if kind == "error":
             asked = self._questions.get(event.get("ref"), [None])[0]
@@ -158,10 +187,15 @@ class RawApplication(Application):
                 question[1].set_result(event)
         elif kind == "ping":
             self._send("pong")
+        elif kind == "welcome":
+            self._settles = self._manual >= 4 and event.get("settles", False)
         elif kind == "incoming" and not order:
             self._on_incoming(event)
+            await self.record.sync()
+        elif order and kind == "measured_pairs":
+            await self._on_measured_pairs(order, event)
         elif order and kind.endswith("_pairs"):
-            self._on_pairs(order, event)
+            await self._on_pairs(order, event)
         elif order:
             self._on_news(order, event)
         if event.get("doubted") and event.get("ref") is None and event["order"] in self._orders:
@@ -172,11 +206,11 @@ class RawApplication(Application):
         terms = {"together": False, "hold_ms": 0, "confidence": 0.95} | event["terms"]
         bases = [[b.get("theta", 0), b.get("phi", 0), b.get("weight", 1)] for b in event["bases"]]
         start = {"through": event.get("position", 0), "lost": event.get("lost", [])}
+        start["settled"] = event.get("settled", 0) if self._settles else 0
         self._orders[name] = RawOrder(name, event["peer"], terms, bases, acknowledged=True, **start)
         self.known.append(name)
         self.record.write("incoming", order=name, terms=terms)
         self.record.write("bases", order=name, bases=bases)
-        self.record.sync()
 
     def _on_news(self, order: RawOrder, event: dict) -> None:
         match event:
@@ -195,12 +229,19 @@ class RawApplication(Application):
                 self._decide(order, event["quote"]["reason"])
             case {"type": "void"}:
                 self.record.write("void", order=order.name, void=_spans(event["lost"]))
+                ends = (run["position"] + run["count"] for run in event["lost"])
+                order.void_saved = max([order.void_saved, *ends])  # an `ack` follows a sync
+                if self._settles:
+                    order.settle(event.get("settled", 0))
                 if order.terms["mode"] == "keep":
                     self._decide(order, "handover_missed")
             case {"type": "complete"} if order.through >= event["through"]:
                 self._decide(order, None)
             case {"type": "recorded"}:
-                order.verdict = None
+                order.recorded = True
+            case {"type": "status", "state": "running"} if order.recorded and self._manual >= 4:
+                order.recorded = False
+                self._send("verdict", **order.verdict)
             case {"type": "ended"} | {"type": "status", "state": "failed"} if order.request:
                 self._decide(order, event.get("reason"))
             case {"type": "status", "state": "unknown"} if order.request:
@@ -241,12 +282,37 @@ class RawApplication(Application):
         }
         self._send("verdict", **order.verdict)
 
-    def _on_pairs(self, order: RawOrder, event: dict) -> None:
+    async def _on_measured_pairs(self, order: RawOrder, event: dict) -> None:
+        for end in range(SLICE, len(event["seqs"]), SLICE):
+            self._report(order, event, end)
+            await asyncio.sleep(0)
+        await self._on_pairs(order, event)
+
+    async def _on_pairs(self, order: RawOrder, event: dict) -> None:
+        pairs = self._report(order, event, len(event["seqs"]))
+        ack = {"through": order.through, "lost": order.lost}
+        if order.terms["mode"] == "measure":
+            await self.record.sync()
+            if self._settles:
+                ack |= {"settled": order.settled, "void_saved": order.void_saved}
+        self._send("ack", order=order.name, **ack)
+        if pairs and order.terms["mode"] == "keep":
+            if pairs[0]["lost"]:
+                self._decide(order, "handover_missed")
+            else:
+                ids = [pair["id"] for pair in pairs]
+                self.record.write(
+                    "returned", order=order.name, asked=pairs[0]["delivered"], ids=ids
+                )
+                self.spawn(self._measure(order, ids))
+
+    def _report(self, order: RawOrder, event: dict, end: int) -> list[dict]:
+        """Writes down those of the line's first `end` pairs that are new."""
         at, kind = now(), event["type"]
-        lost = kind == "lost_pairs" or not order.acknowledged
+        lost = kind == "lost_pairs" or not order.acknowledged or len(order.lost) >= MAX_RUNS
         lost |= kind == "stored_pairs" and (order.ended or at >= event["deliver_by"])
         pairs = []
-        for i in range(max(0, order.through - event["position"]), len(event["seqs"])):
+        for i in range(max(0, order.through - event["position"]), end):
             pair_id, position = f"{event['prefix']}{event['seqs'][i]:012x}", event["position"] + i
             pair = {"id": pair_id, "order": order.name, "position": position}
             pair |= {"bell": event["bells"][i], "lost": lost}
@@ -263,16 +329,7 @@ class RawApplication(Application):
             if order.doubted:
                 order.last_seen = [pairs[-1]["position"], pairs[-1]["id"]]
             self.record.write("pairs", order=order.name, pairs=pairs)
-            if order.terms["mode"] == "measure":
-                self.record.sync()
-        self._send("ack", order=order.name, through=order.through, lost=order.lost)
-        if pairs and order.terms["mode"] == "keep":
-            if lost:
-                self._decide(order, "handover_missed")
-            else:
-                ids = [pair["id"] for pair in pairs]
-                self.record.write("returned", order=order.name, asked=at, ids=ids)
-                self.spawn(self._measure(order, ids))
+        return pairs
 
     async def _measure(self, order: RawOrder, ids: list[str]) -> None:
         axes = [load.shared_basis(pair_id) for pair_id in ids]

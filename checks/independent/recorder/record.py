@@ -1,5 +1,6 @@
 """One process's record: JSON lines, each written through before the process acts on it."""
 
+import asyncio
 import json
 import os
 import time
@@ -27,7 +28,7 @@ class Record:
         self._fd = os.open(folder / f"{name}.jsonl", flags, 0o600)
         self.write("header", version=VERSION, clock=clock_name(), name=name, **header)
         if durable:
-            self.sync()
+            os.fdatasync(self._fd)
             for parent in folder.parents[1], folder.parent, folder:
                 fd = os.open(parent, os.O_RDONLY)
                 os.fsync(fd)
@@ -37,10 +38,13 @@ class Record:
         line = json.dumps({"kind": kind, "t": now(), **fields}, separators=(",", ":"))
         os.write(self._fd, line.encode() + b"\n")
 
-    def sync(self) -> None:
-        """Before an act that a later life, or the other end, could show to be missing here."""
+    async def sync(self) -> None:
+        """Before an act that a later life, or the other end, could show to be missing here.
+
+        A thread waits for the disk, so that the client's timers keep running.
+        """
         if self._durable:
-            os.fdatasync(self._fd)
+            await asyncio.to_thread(os.fdatasync, self._fd)
 
     def observe(self, check: str, holds: bool, detail: object) -> None:
         """For what can be judged on the spot."""

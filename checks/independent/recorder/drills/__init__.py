@@ -10,43 +10,44 @@ from pathlib import Path
 from threading import Semaphore
 
 from ..record import Record
-from . import bad_disks, changes, client_rules, sharing, waits
+from . import attrition, bad_disks, changes, client_rules, rollbacks, sharing, waits
 from .stage import Stage
 
-TIMEOUT_S = 180
+TIMEOUT_S = 900
 Job = tuple[str, int, Callable[[Stage], None]]  # with the number of workers at the node b
 
 
-def run(out: Path, prefixes: list[str]) -> None:
+def run(out: Path, prefixes: list[str], seed: int) -> None:
     """Most drills run with b as one process, and again as a front and two workers.
 
     Those that put a link under load come afterwards, and get two CPUs each.
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS
+    light |= rollbacks.DRILLS
     light_jobs = [(f"{name}.{n}", n, drill) for name, drill in light.items() for n in (1, 2)]
-    loaded_jobs = [(name, 1, drill) for name, drill in sharing.DRILLS.items()]
+    loaded_jobs = [(name, 1, drill) for name, drill in (attrition.DRILLS | sharing.DRILLS).items()]
     cpus = len(os.sched_getaffinity(0))
     for jobs, at_once in (light_jobs, len(light_jobs)), (loaded_jobs, max(1, cpus // 2)):
         chosen = [job for job in jobs if job[0].startswith(tuple(prefixes) or "")]
-        _side_by_side(out.resolve(), chosen, at_once)
+        _side_by_side(out.resolve(), seed, chosen, at_once)
 
 
-def _side_by_side(out: Path, jobs: list[Job], at_once: int) -> None:
+def _side_by_side(out: Path, seed: int, jobs: list[Job], at_once: int) -> None:
     free, results = Semaphore(at_once), []
     with ProcessPoolExecutor(at_once) as pool:
         for name, workers, drill in jobs:
             free.acquire()
             Stage.create(out / name, workers)
-            results.append(pool.submit(_perform, out, name, drill))
+            results.append(pool.submit(_perform, out, seed, name, drill))
             results[-1].add_done_callback(lambda _: free.release())
             time.sleep(0.5)  # until it has taken its ports
         for result in results:
             result.result()
 
 
-def _perform(out: Path, name: str, drill: Callable[[Stage], None]) -> None:
+def _perform(out: Path, seed: int, name: str, drill: Callable[[Stage], None]) -> None:
     record = Record(out / "records", name, role="drill")
-    stage = Stage(out / name, record)
+    stage = Stage(out / name, record, seed)
     signal.signal(signal.SIGALRM, _time_out)
     signal.alarm(TIMEOUT_S)
     try:

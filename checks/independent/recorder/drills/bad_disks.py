@@ -4,7 +4,6 @@ import contextlib
 import shutil
 import time
 from functools import partial
-from pathlib import Path
 
 import entlink
 
@@ -101,10 +100,10 @@ def both_disks_old(stage: Stage) -> None:
     """An order is cancelled while its holder is briefly away. A new receiver then serves it."""
     holder = Holder(stage, REVIVABLE)
     holder.line.close()
-    old = _copy_both(stage)
+    old = stage.copy_both()
     holder.receiver.ask("cancel", order=holder.name)
     time.sleep(1)
-    said = _states(stage, holder.name)
+    said = stage.states(holder.name)
     stage.replace_disks(old)
     receiver = stage.connect(stage.a, client="successor")
     receiver.ask("accept", senders=["*/probe"])
@@ -119,7 +118,7 @@ def failure_recalled(stage: Stage) -> None:
         holder = Holder(stage, REVIVABLE)
         holder.receiver.close()
         holder.line.close()
-        gone, old = now(), _copy_both(stage)
+        gone, old = now(), stage.copy_both()
         receiver.accept("*/probe")
         incoming = receiver.receive()
         incoming.cancel()
@@ -132,18 +131,6 @@ def failure_recalled(stage: Stage) -> None:
         stage.replace_disks(old)
         event = _read_to_its_end(holder)
         stage.record.observe(BOTH_OLD, event["type"] != "complete", f"then the holder got {event}")
-
-
-def _copy_both(stage: Stage) -> dict[str, Path]:
-    copies = {node: stage.logs.with_name(f"old-{node}") for node in (stage.a, stage.b)}
-    for node, copy in copies.items():
-        disks.copy(stage.parts[node], stage.disk(node), copy)
-    return copies
-
-
-def _states(stage: Stage, name: str) -> set[str]:
-    operators = (stage.connect(node, "operator") for node in (stage.a, stage.b))
-    return {line.ask("look_up", order=name)["state"] for line in operators}
 
 
 def _read_to_its_end(holder: Holder, *others: Line) -> dict:

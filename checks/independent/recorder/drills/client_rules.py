@@ -2,14 +2,17 @@
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from statistics import median
 
 import entlink
 
 from ...checker import odds
+from ...checker.outcomes import TIMER
 from ...checker.service import NOT_NOW
 from ..load import X, Y, Z
 from ..probes import ONE_PAIR, STREAM
-from .stage import Stage
+from ..record import now
+from .stage import MS, Stage
 
 QUEUE, FLOODED_QUEUE = 128, 48
 AXES = {"x": X, "y": Y, "z": Z}
@@ -64,4 +67,23 @@ def full_queue(stage: Stage) -> None:
     stage.expect(check, "beside a full queue", answer, "acknowledged", *NOT_NOW)
 
 
-DRILLS = {"frame": phi_plus_frame, "queue": full_queue}
+def unanswered(stage: Stage) -> None:
+    """With its node paused, an order fails at the wider margin, and never sooner."""
+    with stage.clients() as (client, _):
+        stage.parts[stage.b].pause()
+        for deadline_ms, margin_ms in (40, 10), (200, 20), (1500, 30):
+            early = []
+            for _ in range(9):
+                terms, asked = entlink.Terms(**ONE_PAIR | {"deadline_ms": deadline_ms}), now()
+                try:
+                    client.create(stage.a, "probe", terms)
+                except entlink.Unanswered:
+                    early.append(round(deadline_ms - (now() - asked) / MS, 1))
+                else:
+                    raise RuntimeError("a paused node answered")
+            holds = median(early) > margin_ms - TIMER / MS and max(early) <= margin_ms
+            stage.record.observe("3.18 unanswered in good time", holds, f"ms early: {early}")
+        stage.parts[stage.b].resume()
+
+
+DRILLS = {"frame": phi_plus_frame, "queue": full_queue, "unanswered": unanswered}

@@ -13,6 +13,7 @@ from ...checker.service import MODEST_SHARE_FULFILLED, STANDSTILL
 from ..load import SENSING
 from ..probes import ONE_PAIR, STREAM
 from ..record import now
+from .relay import Relay
 from .stage import SECOND, Holder, Stage
 from .traffic import Fate, Flow, chances_hold, side_by_side
 
@@ -20,6 +21,7 @@ PAIRS_PER_S = 200  # on a:b, while its memory is empty
 SENSING = SENSING | {"hold_ms": 5}
 BULK = {"mode": "measure", "pairs": 10, "min_fidelity": 0.9, "deadline_ms": 500}
 TRICKLE = SENSING | {"together": False, "deadline_ms": 400, "hold_ms": 0}
+TIGHT = {"min_fidelity": 0.9, "deadline_ms": 200}
 NEAR_CAPACITY = 0.8
 TOO_CAUTIOUS = 0.15
 READ_AHEAD = 65_536
@@ -44,9 +46,10 @@ def full_machine(stage: Stage) -> None:
     stage.record.observe(check, all(f.chance for f in patient), f"patient: {_states(patient)}")
 
 
-def modest_beside(stage: Stage, rival: dict, per_s: float) -> None:
-    """The rival is at the other end, and asks for far more than its share."""
-    flows = [Flow("probe", "a", "b", SENSING, 2), Flow("stranger", "b", "a", rival, per_s)]
+def modest_beside(stage: Stage, rival: dict, per_s: float, dawdle_s: float = 0) -> None:
+    """The rival is at the other end, and asks for far more than its share or reads too late."""
+    rivalry = Flow("stranger", "b", "a", rival, per_s, dawdle_s=dawdle_s)
+    flows = [Flow("probe", "a", "b", SENSING, 2), rivalry]
     modest, _ = side_by_side(stage.layout, flows, seconds=50, skip_s=12)
     missed = len(modest) - _states(modest)["fulfilled"]
     risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
@@ -96,6 +99,18 @@ def true_chance(stage: Stage, terms: dict, **calibration) -> None:
     stage.record.observe("5.16 a refusal's chance is true", holds, summary)
 
 
+def distant_application(stage: Stage, node: str) -> None:
+    """Its way takes a third of a pair's life. Its chances allow for that from the first order."""
+    check, terms = "5.20 a distant application", SENSING | {"confidence": 0.01}
+    Relay(stage.layout, node, "probe", delay_s=0.01)
+    flows = [Flow(app, "a", "b", terms, 3, even=True) for app in ("stranger", "probe")]
+    near, far = (side_by_side(stage.layout, [flow], seconds=15, skip_s=0)[0] for flow in flows)
+    holds = far[0].chance and 1 - far[0].chance > 2 * (1 - near[0].chance)
+    summary = f"first chances at {node}: {near[0].chance:.3f} near, {far[0].chance:.3f} far"
+    stage.record.observe(check, holds, summary)
+    stage.record.observe(check, *chances_hold(far))
+
+
 def literal_reading(stage: Stage) -> None:
     """With one emitter, the brief's sensing order is refused at once, with its Poisson tail."""
     stage.recalibrate(emitters=1)
@@ -141,6 +156,9 @@ DRILLS = {
     "rival-singles": partial(modest_beside, rival=ONE_PAIR | {"hold_ms": 10_000}, per_s=10),
     "rival-bookings": partial(modest_beside, rival=BOOKING, per_s=2),
     "rival-patient": partial(modest_beside, rival=SENSING | {"deadline_ms": 5000}, per_s=50),
+    "rival-dawdler": partial(modest_beside, rival=ONE_PAIR | TIGHT, per_s=2, dawdle_s=0.3),
+    "distant-lead": partial(distant_application, node="a"),
+    "distant-follower": partial(distant_application, node="b"),
     "chance-reuse": partial(
         true_chance, terms=TRICKLE | {"pairs": 24, "deadline_ms": 200, "hold_ms": 100}
     ),

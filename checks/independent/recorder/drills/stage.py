@@ -7,27 +7,30 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
+from random import Random
 
 import entlink
 
 from .. import network, skewed
+from ..disks import copy as copy_files
 from ..network import Layout
 from ..probes import APPS, Line, Probes
 from ..processes import Process
-from ..record import Record
+from ..record import Record, now
 
 MS = 1_000_000
 SECOND = 1000 * MS
 
 
 class Stage(Probes):
-    def __init__(self, folder: Path, record: Record):
+    def __init__(self, folder: Path, record: Record, seed: int):
         layout = Layout(folder / "network")
         super().__init__(layout, record)
         self.layout, self.record, self.logs = layout, record, folder / "logs"
-        self.parts = network.service_processes(layout, 1, self.logs)
+        self.name, self.seed, self.rng = folder.name, seed, Random(f"{seed}/{folder.name}")
+        self.parts = network.service_processes(layout, seed, self.logs)
 
     @staticmethod
     def create(folder: Path, workers: int) -> None:
@@ -53,15 +56,31 @@ class Stage(Probes):
     def disk(self, node: str) -> Path:
         return self.layout.folder / "data" / node
 
-    def replace_disks(self, disks: dict[str, Path | None]) -> None:
-        """These nodes restart together, each with that disk or an empty one."""
-        for node in disks:
+    def copy_disk(self, node: str) -> Path:
+        copy = self.logs.with_name(f"old-{node}-{now()}")
+        copy_files(self.parts[node], self.disk(node), copy)
+        return copy
+
+    def copy_both(self) -> dict[str, Path]:
+        return {node: self.copy_disk(node) for node in (self.a, self.b)}
+
+    def states(self, name: str) -> set[str]:
+        """What the two ends of a:b say of an order. The operator is not its holder."""
+        said = set()
+        for node in (self.a, self.b):
+            with closing(Line(self.layout, node, "operator")) as line:
+                said.add(line.ask("look_up", order=name)["state"])
+        return said
+
+    def replace_disks(self, disks: dict[str, Path | None], *others: str) -> None:
+        """These nodes restart together, each with that disk or an empty one. Others keep theirs."""
+        for node in (*disks, *others):
             self.parts[node].kill()
         for node, disk in disks.items():
             shutil.rmtree(self.disk(node))
             if disk:
                 shutil.move(disk, self.disk(node))
-        self.start(*disks)
+        self.start(*disks, *others)
 
     def change(self, *command: str) -> None:
         """Runs a command that edits the files, if one is given, and has every part reload them."""
@@ -90,8 +109,12 @@ class Stage(Probes):
         self.parts[name] = Process(command, self.logs / f"{name}.log")
         self.start(name, *nodes)
 
-    def close(self) -> None:
+    def hang_up(self) -> None:
+        """Closes every line."""
         super().close()
+
+    def close(self) -> None:
+        self.hang_up()
         for name, process in self.parts.items():
             self.record.observe("0.2 nothing crashes", process.is_running(), name)
             self.record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")

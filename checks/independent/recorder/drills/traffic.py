@@ -27,6 +27,7 @@ class Flow:
     terms: dict
     per_s: float
     even: bool = False  # otherwise the gaps are random
+    dawdle_s: float = 0  # before the requester reads
 
     async def run(self, layout: Layout, seconds: float, skip_s: float = 0) -> list[Fate]:
         """Those of the orders placed after `skip_s`."""
@@ -59,6 +60,7 @@ class Flow:
             return Fate(str(error.reason))
         if self.terms["deadline_ms"] > 60_000:
             asyncio.get_running_loop().call_later((until - now()) / SECOND, order.cancel)
+        await asyncio.sleep(self.dawdle_s)
         return Fate(await _read(client, order), order.chance)
 
 

@@ -19,7 +19,7 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
     holder = Holder(stage, ONE_PAIR | {"deadline_ms": deadline_ms})
     holder.take_its_pair()
     if how == "hangs up":
-        earliest = latest = max(now() + BROKEN, holder.deadline)
+        earliest = latest = max(now() + BROKEN, holder.deadline + SECOND)
         holder.line.close()
     elif how == "is silent":
         earliest = latest = holder.deadline + SILENT
