@@ -257,6 +257,23 @@ def test_one_applications_misses_at_both_ends_do_not_lower_anothers_chance():
     assert policy.quote(job(SENSING), view()) == calm
 
 
+def test_a_stall_is_forgotten_as_soon_as_a_slow_spell_is():
+    policy, at = planner(hardware(20, 20, 61)), view(NOW + 8000 * MS, slow_ms=10)
+    calm = policy.quote(job(SENSING, at.now), at)
+    policy = planner(hardware(20, 20, 61))
+    policy.decide(view(slow_ms=2000))
+    policy.decide(view(NOW + 750 * MS, slow_ms=10))
+    assert policy.quote(job(SENSING, at.now), at) == calm
+
+
+def test_one_miss_on_a_crowded_machine_hardly_lowers_a_tight_orders_chance():
+    policy, slow = planner(hardware(20, 20, 61)), view(slow_ms=18, crowded_ms=24)
+    policy.remove(admitted(policy, SENSING, at=slow))
+    before = policy.quote(job(SENSING), slow).chance
+    policy.missed("a/app", NOW)
+    assert before > policy.quote(job(SENSING), slow).chance > before - 0.004
+
+
 def test_two_misses_that_luck_explains_do_not_close_a_link_to_tight_orders():
     policy, slow = planner(hardware(20, 20, 61)), view(handover_ms=3, slow_ms=7, crowded_ms=18)
     for _ in range(40):

@@ -21,5 +21,8 @@ class Fading:
             self.add(lacking, now)
         return lacking > 0
 
+    def clamp(self, least: float, most: float, now: int) -> None:
+        self._value, self._as_of = min(max(self.value(now), least), most), now
+
     def add(self, amount: float, now: int) -> None:
         self._value, self._as_of = self.value(now) + amount, now

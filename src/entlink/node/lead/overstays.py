@@ -1,11 +1,14 @@
 """Which flows keep qubits for longer than their terms say, by taking their pairs late."""
 
 from entlink.model.time import MS, SECOND
+from entlink.node.limits import HANDOVER_LIMIT_NS
 from entlink.node.recent import Recent
 from entlink.node.samples import Samples
 
 OVERSTAY_NS = 20 * MS
 """Less than this is an ordinary delay, and counts only if it is usual."""
+_FAULT_NS = HANDOVER_LIMIT_NS + 2 * OVERSTAY_NS
+"""A running node has reclaimed them by then, so this is no application's doing."""
 _LAG_NS = 3 * MS // 2
 """An application that is usually later than this is far from its node."""
 _SAMPLES = 16
@@ -27,6 +30,10 @@ class Overstays:
         self._late.forget_before(now - _MEMORY_NS)
         if commit := self._commits.get(stamp):
             flow, due_at = commit
+            if now - due_at > OVERSTAY_NS:
+                self._commits.forget(stamp)  # or the other end's would make a habit of it
+            if now - due_at > _FAULT_NS:
+                return
             samples = self._late.get(flow)
             if samples or now - due_at > _LAG_NS:
                 samples = samples or Samples(_SAMPLES, _MEMORY_NS, least=2)

@@ -100,7 +100,7 @@ class Admission:
         entry, placement, standing = verdict.entry, verdict.placement, verdict.standing
         if verdict.reason is not Reason.OVERLOADED or not (placement and placement.position):
             return None
-        if not (entry.stored and standing and standing.contended) or standing.must_yield:
+        if not (entry.stored and standing and standing.contended and standing.modest):
             return None
         ahead = self._state.queue[placement.position - 1]
         wait_ns = placement.outlook.finish.mean - self._forecast.work(entry).mean

@@ -16,12 +16,13 @@ SLOWER_SHARE = 0.004
 MEMORY_NS = 10 * SECOND
 STALL_NS = 50 * MS
 """Misses this close together have one cause, and count once."""
-_PRIOR_MISSES = 0.5
 _FORGOTTEN = 0.01
 _LUCK = 3
 """Misses within so many standard deviations of those expected may be bad luck, and count gently."""
 _CROWDED_LUCK = 8
 """On a crowded machine they come in spells, whichever application's orders are under way."""
+_PRIOR, _CROWDED_PRIOR = 1.0, 4.0
+"""The times count as much as so many misses seen. Waits for a CPU also show slow applications."""
 
 
 class Surprise:
@@ -42,12 +43,10 @@ class Surprise:
         if not missed:
             return 1.0
         expected = self._expected.value(now)
-        if missed < expected + (_CROWDED_LUCK if crowded else _LUCK) * math.sqrt(expected):
-            ratio = (missed + 1) / (expected + 1)
-        else:
-            prior = _PRIOR_MISSES / max(missed, 1.0) ** 4  # one proves little, but several do
-            ratio = (missed + _PRIOR_MISSES) / (expected + prior)
-        return min(max(ratio, 1.0), self._most)
+        luck, prior = (_CROWDED_LUCK, _CROWDED_PRIOR) if crowded else (_LUCK, _PRIOR)
+        if missed > expected + luck * math.sqrt(expected):
+            prior /= max(missed, 1.0) ** 5  # one proves little, but several do
+        return min(max((missed + prior) / (expected + prior), 1.0), self._most)
 
     def expect(self, risk: float, now: int) -> None:
         self._expected.add(risk, now)
@@ -84,10 +83,8 @@ class Handovers:
     def observe(self, view: View) -> None:
         usual_ns, slow_ns = self.at_best
         self.at_best = min(usual_ns, view.handover_ns), min(slow_ns, view.slow_handover_ns)
-        self.slowest.raise_to(view.slow_handover_ns, view.now)
+        # A bad spell counts for a while, but must not stop a link that has recovered.
+        self.slowest.clamp(view.slow_handover_ns, 2 * view.slow_handover_ns, view.now)
 
     def slowest_ns(self, view: View) -> float:
-        """A bad spell counts for a while, but must not stop a link that has recovered."""
-        slow_ns = view.slow_handover_ns
-        seen_ns = min(max(self.slowest.value(view.now), slow_ns), 2 * slow_ns)
-        return max(seen_ns, view.crowded_handover_ns)
+        return max(self.slowest.value(view.now), view.crowded_handover_ns)
