@@ -89,3 +89,20 @@ before it has a measurement, is the likely cause, and remains a stated limit. Wi
 A follower used to hold an admitted order for up to 40% of its deadline, after the lead had stated its chance. On a
 virtual clock, orders with almost no time to spare waited 170 ms of their second. It now works out from the link's
 physics what the stated chance can spare (74bce79).
+
+## Warm links inside a burst
+
+The hand-over p99 of `hub` rose from 6.8 ms to 17 once memories were kept warm. A process whose orders come in bursts
+should start them cold ([warm-memory.md](warm-memory.md)), but it knew a burst only by 12 ms of booked work. A worker with
+ten links never books that much. So a quarter of its orders found a set ready and handed it over inside the burst, in
+twice the usual time. An order now also counts as part of a burst if clearly more than usual came just before it.
+
+| `hub --scale 0.25`, three runs each | Orders ready within 12 ms of their answer | Hand-over p99, ms | Fulfilled |
+|---|---|---|---|
+| 4 shared cores, before | 86 to 116 | 20, 16, 21 | 69, 83, 78% |
+| Always cold | 13 to 18 | 19, 18, 11 | 82, 81, 89% |
+| **After** | 22 to 31 | 14, 15, 21 | 77, 84, 76% |
+| An 8-core machine, before | | 9.4, 14.3, 11.7 | 97, 95, 96% |
+| **After** | | 9.2, 9.1, 9.6 | 96, 98, 97% |
+
+The gain is small beside the noise of these machines, and the full scenario on 32 cores was not run again.

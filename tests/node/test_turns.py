@@ -1,5 +1,8 @@
 """Links take turns when a burst on all of them is more than one process can serve."""
 
+from itertools import accumulate
+from random import Random
+
 import pytest
 
 from entlink.audit import records
@@ -80,3 +83,24 @@ def test_an_admitted_order_waits_only_for_time_that_its_chance_did_not_count_on(
     assert len(tight) >= 16 and max(tight) < 40 * MS
     loose = burst_at_a_follower(ONE_PAIR)
     assert len(loose) == 60 and max(loose) > 150 * MS
+
+
+def is_bursty(times_s, links=8):
+    """The process is quick: an order costs it 1 ms."""
+    process = Process()
+    for _ in range(3):
+        process.burst(8, ran_ms=1)
+    for n, at_s in enumerate(times_s):
+        now = process.now + int((60 + at_s) * SECOND)
+        process.turns.book_turn(str(n % links), now, now)
+    return process.turns.bursty
+
+
+def test_bursts_are_known_for_what_they_are_though_the_process_keeps_up():
+    assert is_bursty([burst / 2 + n * 0.002 for burst in range(6) for n in range(8)])
+
+
+@pytest.mark.parametrize("per_s", [5, 40, 150])
+def test_orders_that_come_at_random_are_no_bursts(per_s):
+    gaps = Random(1)
+    assert not is_bursty(accumulate(gaps.expovariate(per_s) for _ in range(10 * per_s)), links=99)

@@ -12,6 +12,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.samples import Samples
 from entlink.node.strain import CpuUse
 from entlink.planner.chances.physics import Source
+from entlink.planner.fading import Fading
 
 _PATIENCE = 0.4
 _HANDOVER_NS = 5 * MS
@@ -32,6 +33,8 @@ _ORDER_LASTS_NS = 120 * MS
 _LONGEST_RUSH_NS = SECOND // 2
 _BURST_NS = 12 * MS
 """An order that finds this much work booked has come in a burst."""
+_CLUMP_NS, _USUAL_NS = 25 * MS, 2 * SECOND
+"""So has one that follows clearly more than usual. A process that keeps up books little."""
 _BURSTY = (0.2, 0.4)
 """Shares of about the last 16 orders: from the second until the first, bursts are the rule."""
 
@@ -59,6 +62,7 @@ class Turns:
         self.bursty = False
         """Its links should then start cold. Warm ones would all hand over inside the burst."""
         self._in_bursts = 0.0
+        self._clump, self._usual = Fading(_CLUMP_NS), Fading(_USUAL_NS)  # orders in `_CLUMP_NS`
         self._cpu_use = cpu_use
         self._costs = Samples(3, 3600 * SECOND, least=1)
         self._begun: dict[str, int] = {}  # when each link's latest turn did
@@ -99,13 +103,20 @@ class Turns:
     def _queue(self, earliest: int, latest: int, now: int) -> int | None:
         at = max(now, earliest, self._booked_until - _AT_ONCE_NS)
         self._note_rush(min(at, latest), now)
-        self._in_bursts += ((self._booked_until - now > _BURST_NS) - self._in_bursts) / 16
-        self.bursty = self._in_bursts > _BURSTY[0 if self.bursty else 1]
+        self._note_burst(now)
         if at > latest:
             return None
         turn_ns, _ = self._costs.summary(now) or (_FIRST_GUESS_NS, 0)
         self._booked_until = max(self._booked_until, now) + turn_ns
         return at
+
+    def _note_burst(self, now: int) -> None:
+        clumped = self._clump.value(now) > 1 + 1.5 * self._usual.value(now)
+        self._clump.add(1, now)
+        self._usual.add(_CLUMP_NS / _USUAL_NS, now)
+        in_burst = clumped or self._booked_until - now > _BURST_NS
+        self._in_bursts += (in_burst - self._in_bursts) / 16
+        self.bursty = self._in_bursts > _BURSTY[0 if self.bursty else 1]
 
     def _note_rush(self, at: int, now: int) -> None:
         if self._booked_until <= now and self._asked < _RUSH_LINKS:
