@@ -63,3 +63,16 @@ def test_pongs_that_were_not_asked_for_are_not_timed():
     for _ in range(20):
         client.reaches.answered(client.connection, client.now)
     assert client.answer(3 * MS, MS) == before
+
+
+def test_a_crowd_of_slow_connections_is_not_gone_through_at_each_ones_timer():
+    reaches, turns = Reaches(), 0
+    for number in range(2000):
+        connection = Connection(number, {}, None, 0)
+        reaches.begin(connection, now := number * 50 * US)
+        for _ in range(7):
+            reaches.answered(connection, now := now + 3 * MS)
+    while reaches.wake_at < NEVER:
+        reaches.advance(reaches.wake_at)
+        turns += 1
+    assert turns < 20

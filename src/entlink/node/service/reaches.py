@@ -20,6 +20,8 @@ _FIRST_PAUSE_NS = 100 * MS
 _LONGEST_PAUSE_NS = 10 * SECOND
 _PUBLISHING_NS = MS // 4
 """The wait after a change, for each slow application, as every lead is told of them all."""
+_WALKING_NS = 20 * US
+"""The same for each slow connection, as each turn goes through them all."""
 _UNTIMED = Reach(NEVER, NEVER)
 
 
@@ -85,7 +87,9 @@ class Reaches:
             self.wake_at = min(self.wake_at, timing.next_at)
             if timing.reach > self.by_app.get(connection.app, Reach()):
                 self.by_app[connection.app] = timing.reach
-        self._may_publish_at = now + _PUBLISHING_NS * len(self.by_app)
+        self._may_publish_at = (
+            now + _PUBLISHING_NS * len(self.by_app) + _WALKING_NS * len(self._timings)
+        )
         return self.by_app != before
 
     def _ping(self, connection: Connection, now: int) -> None:
