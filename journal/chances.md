@@ -190,3 +190,19 @@ queue, 0.1 is enough. What caution is left there is mostly reserves that nobody 
 `patchwork` did not move: 0.800, 0.734 and 0.845 on three seeds, from 0.799, 0.740 and 0.840, against 0.842,
 0.839 and 0.910 with no delay. Pairs that live under 5 ms are 76 to 87% of that gap. On one seed I checked those orders: their quotes on an
 idle link are within 0.05 of what they achieve, or both are far below their confidence.
+
+## True chances that fail together
+
+With true chances, the audit still raised an alarm in 3 of 8,800 fault-free bursts. In one, 13 single pairs had 726 ms
+on a link of 20 pairs a second, and 3 came. That happens about once in 2,000 tries, but ten independent failures had p = 4e-14.
+No schedule saves those orders.
+
+| Option | Verdict |
+|---|---|
+| State risks high enough to pass | The first order of each queue would claim the risk of the last. That is no truer. Not built. |
+| Take the orders of any queue to fail together | 7 failures where 0.04 were allowed for would have p of about 0.001, and that was a real error. Not built. |
+| Infer the luck from the times at which qubits were free | A link that the service left idle would pass for unlucky. Not built. |
+| **Record what the attempts should have yielded, and allow for one drought** (8281385) | Of 14 alarms on the code of 0308052, the 11 on links of 1,000 pairs a second stay, and 3 go. On the harder draw, 54 of 56 stay. |
+
+A queue can still fail together for another cause, such as a set at its front that takes long to complete. The audit
+takes such failures to be independent.

@@ -42,14 +42,14 @@ The lead cannot time the way from a node to its application. In seed 12011384 th
 
 | Option | Verdict |
 |---|---|
-| Time each client with a ping when it connects | One sample, taken while thousands dial, would shut a quick application out. Not built. |
+| Time each client with a ping when it connects | One sample, taken while thousands dial, would shut a quick application out. Built later, with more samples (below). |
 | Assume that every application is slow | It would refuse most orders on short-lived memories, for good. |
-| **Stake few orders on a flow until it has been served** | The seed passes. `patchwork` and `bursts` fulfil exactly the same orders in the link model. |
+| Stake few orders on a flow until it has been served | The first choice, since removed. The seed passes. `patchwork` and `bursts` fulfil exactly the same orders in the link model. |
 
 Such orders fail together, so the risk of a miss grows with each one that waits. It took three tries. Tripling only its
 tail, from a flow's third order on, left seed 14005420: with 5 ms of life, the risk lies in the usual hand-over. Tripling
 all of it left 15038579 and 15067004, where both ends ordered. It now grows five times from the second order, and untried
-flows count together. The root cure would be for clients to report their round trip.
+flows count together.
 
 ## More from the search
 
@@ -59,3 +59,46 @@ flows count together. The root cure would be for clients to report their round t
 | 14102216 | In a queue of 40 doomed orders with one deadline, chances *rose* from 0.02 to 0.57. Each was credited with the one before giving up. | An order that is due with the one before gets no such credit. A floor under its risk, tried first, left a plateau at 0.06. |
 | 14155806 | On one qubit, each release came 3 ms late, and lateness under 20 ms counted for nothing. | A flow's usual lateness is added to its holds if it is over 1.5 ms. |
 | 14333002 | Of many tiny measured orders, all but the first two had one weight. Until each new plan arrived, they got a pair each, and none finished. | Weights fall by four along the queue, so the station itself serves them in turn. |
+
+## Measuring before admitting
+
+The search still found overstated chances in 2 or 3 seeds of 100,000, too few to work with. So I drew only its
+fault-free bursts, on links of 200 or 1,000 pairs a second with slow messages, applications or disks. Each row of
+the first table is the same 8,019 cases.
+
+| Step | Alarms |
+|---|---|
+| Nodes time their clients by rounds of pings, in place of the stake on untried flows (8de649a) | 23 |
+| The same without the lag of releases | 26 |
+| Without the station's round trip too | 33 |
+| With that, and the median round trip where the lead had used nearly the quickest | 9 |
+| A message takes at least half of the station's round trip | 6 |
+| Doubt about an order's own holds passes to those behind it; a measured order's end takes longer | 4 |
+| Doubt about the usable life of sets; a half that is too old once heralded is no use; the lag again | 1 |
+
+A wider draw then showed three more errors. The walk spaced holds evenly, where real ones bunch and leave a lone emitter
+idle: 20% of the time with 4 qubits. An application that rotates and then measures takes a second round trip. A few
+commits on an idle slow disk say little of a burst's.
+
+On 8,887 fresh cases, with the same audit:
+
+| Commit | Alarms | Failed / allowed for, at risks under 1% | From 1 to 6% | Fulfilled |
+|---|---|---|---|---|
+| 0308052 | 54 | 348 / 55 | 481 / 106 | 49,153 |
+| de5f579 | 0 | 6 / 54 | 37 / 106 | 48,101 |
+
+The cases that I tuned on still raise an alarm about once in 10,000: a set that needs every qubit and barely
+outlives a jittery hand-over. The cost falls on far applications. With 1 to 2 ms each way, one qubit and the timing alone,
+13 orders of a burst were admitted where 20 could be served, and the second round trip lowers that further.
+
+Wrong guesses:
+
+- **That the pings would replace the lag of releases.** They cannot see an application that never releases. Without the
+  lag, 469 of its 892 orders failed where 4.5 were allowed for, and with it none of 376.
+- **That they would replace the station's round trip.** That is another way, and also a measurement.
+- **That doubt is harmless.** A spread with no mean gave hopeless queues a chance of 0.6. It now only lowers a chance.
+- **Doubting the first set of a queue as well** cost one seed of `patchwork` 0.013 of its orders.
+- **Going by the disks whenever a link has few samples** refused lone sensing orders on disks of 5 ms. It now takes a queue.
+
+The lag is a median. An application that takes each pair 0 to 10 ms late on a 1-qubit link still failed 104 of 684
+orders, where 2.9 were allowed for.

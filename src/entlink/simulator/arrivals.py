@@ -45,7 +45,7 @@ class Arrivals:
 
     def so_far(self) -> tuple[int, tuple[float, int]]:
         """The last success or change of rate, with the successes expected and taken by then."""
-        return self._last, (round(self._expected_by(self._last), 2), self._successes)
+        return self._last, (int(self._expected_by(self._last) * 100) / 100, self._successes)
 
     def set_rate(self, rate: float, now: int) -> None:
         """Successes a second from `now` on. Those up to `now` that were not taken are dropped."""

@@ -5,6 +5,7 @@ acknowledgements, ride on the next datagram, which at the latest is a keep-alive
 """
 
 import struct
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
 from enum import IntEnum
@@ -110,6 +111,7 @@ class Session:
         self.rtt_ns = max(0, now - echo_stamp - (stamp - echo_receipt))
         """Near the quickest of the recent round trips."""
         self._round_trips = deque([self.rtt_ns], maxlen=_ROUND_TRIPS)
+        self._usual_rtt_ns: int | None = None
         if clock is not None:
             clock.clear(clock_name)
             clock.sent_at(stamp, now)
@@ -118,8 +120,11 @@ class Session:
     @property
     def usual_rtt_ns(self) -> int:
         """The median of the last few, without those of a slow spell that has ended."""
-        times = sorted([ns for ns in self._round_trips if ns <= self.rtt_ns + _MAX_JITTER_NS])
-        return max(times[(len(times) - 1) // 2], self.rtt_ns) if times else self.rtt_ns
+        if self._usual_rtt_ns is None:
+            times = sorted(self._round_trips)
+            count = bisect_right(times, self.rtt_ns + _MAX_JITTER_NS)
+            self._usual_rtt_ns = max(times[(count - 1) // 2] if count else 0, self.rtt_ns)
+        return self._usual_rtt_ns
 
     def send(self, message: bytes, pace: Pace) -> None:
         self.outbound.add(message)
@@ -278,6 +283,7 @@ class Session:
             if not 0 <= sample_ns <= SECOND:
                 sample_ns = SECOND if sample_ns > 0 else 0
             self._round_trips.append(sample_ns)
+            self._usual_rtt_ns = None
             # Slow to rise and quick to fall, so that a pause does not slow later retries.
             error_ns = sample_ns - self.rtt_ns
             self.rtt_ns += error_ns // 8 if error_ns > 0 else error_ns * 7 // 8

@@ -73,6 +73,8 @@ class Delays:
     def reach(self, app_here: str, app_there: str) -> Reach:
         """What the further of an order's applications adds to that, waits for a CPU aside."""
         here, there = self._reaches.by_app, self._epochs.follower.reaches
+        if app_here not in here and app_there not in there:
+            return Reach()
         furthest = map(max, here.get(app_here, Reach()), there.get(app_there, Reach()))
         counted = [_TO_APPLICATION_NS + int(_PING_WAITS * ns) for ns in self._strain.least_handover]
         return Reach(*[max(ns - known, 0) for ns, known in zip(furthest, counted, strict=False)])
