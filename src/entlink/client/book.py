@@ -39,7 +39,8 @@ class OrderBook:
     def unfulfilled(self, active_since: int) -> Iterator[Order]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
         for order in (*self.voidable.values(), *self.finished.values()):
-            if order.active_at > active_since and not (order.outcome and order.outcome.fulfilled):
+            is_recent = order.more_may_follow or order.active_at > active_since
+            if is_recent and not (order.outcome and order.outcome.fulfilled):
                 yield order
 
     def add(self, order: Order) -> None:

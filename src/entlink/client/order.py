@@ -31,8 +31,8 @@ class Order:
         "_clock", "_complete_through", "_deadline", "_ending", "_fail_at", "_known_deadline",
         "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "active_at",
         "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
-        "name", "outcome", "peer", "resuming", "scheduled_at", "stream", "submitted_ns",
-        "unrecorded", "voids",
+        "more_may_follow", "name", "outcome", "peer", "resuming", "scheduled_at", "stream",
+        "submitted_ns", "unrecorded", "voids",
     )  # fmt: skip
 
     def __init__(
@@ -58,6 +58,8 @@ class Order:
         """Whether the nodes have yet to record this client's verdict."""
         self.active_at = -NEVER
         """When it last did something that the nodes may have more to say about."""
+        self.more_may_follow = False
+        """Whether it has failed, but its node still has it open."""
         self.scheduled_at = NEVER
         """The time of its timer in the `OrderBook`."""
         self._out = out
@@ -272,6 +274,7 @@ class Order:
                 self.end("failed", message.quote.reason, now)
             case wire.Void():
                 self.stream.settle(message.settled)
+                self._expect_more(message.more, now)
                 self._receive_void(message.lost, now)
             case wire.Status():
                 self._receive_status(message, now)
@@ -296,6 +299,11 @@ class Order:
         if self.void and self.holding and self._keeps:
             self.end("failed", Reason.HANDOVER_MISSED, now)
 
+    def _expect_more(self, more: bool, now: int) -> None:
+        if self.more_may_follow:
+            self.active_at = now  # its retention time has only just begun
+        self.more_may_follow = more
+
     def _receive_end(self, state: wire.State, reason: Reason | None, now: int) -> None:
         if state == "failed":
             self.end("failed", reason, now)
@@ -306,6 +314,7 @@ class Order:
         if status.state == "catching_up":
             return
         self.stream.doubted |= status.doubted
+        self._expect_more(False, now)  # a `void` follows if it is still open
         if self.outcome:
             self.unrecorded &= status.state != "unknown"
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):

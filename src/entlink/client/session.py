@@ -40,7 +40,7 @@ MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
 MIN_FOLLOW_NS = 30 * SECOND
-"""A finished order is resumed for this long, or for the retention time if that is longer.
+"""A closed order is resumed for this long, or for the retention time if that is longer.
 
 After that its name may be another order's.
 """

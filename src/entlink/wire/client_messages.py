@@ -283,6 +283,8 @@ class Void(_Event):
     lost: tuple[Lost, ...]
     settled: int = 0
     """The client need no longer list its own runs that end before this position."""
+    more: bool = False
+    """The order has failed, but pairs or voids may follow: resume it until told otherwise."""
 
 
 class Complete(_Event):

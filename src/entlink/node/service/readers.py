@@ -28,6 +28,7 @@ class _Reader:
     announced: bool
     void: tuple[Lost, ...] = ()
     settled: int = 0
+    more: bool = False
     concluded: bool = False
 
 
@@ -55,6 +56,8 @@ class Readers:
         self, order: Order, connection: Connection, *, resume_from: int | None = None
     ) -> None:
         """Send the order to this connection, in place of any other."""
+        if (last := self._readers.get(order.name)) and last.connection is not connection:
+            _say_whether_more_may_follow(order, last, False)
         self._unlink(order.name)
         sent = max(order.cursor.through, resume_from or 0)
         self._readers[order.name] = _Reader(connection, sent, announced=resume_from is not None)
@@ -94,7 +97,11 @@ class Readers:
                 self._send_void(order, reader)
             if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                 self._conclude(order, reader)
-        if order.name not in self._end.book.open:
+        is_open = order.name in self._end.book.open
+        if announced and record.verdict:
+            more = is_open and record.verdict.state != "fulfilled"
+            _say_whether_more_may_follow(order, reader, more)
+        if not is_open:
             if not (record.verdict or record.failure):  # the peer has forgotten how it ended
                 reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
@@ -166,7 +173,7 @@ class Readers:
         position = settled.position if reader.sent > settled.committed else reader.settled
         if void != reader.void or position != reader.settled:
             reader.void, reader.settled = void, position
-            reader.connection.send(client.Void(order.name, void, position))
+            reader.connection.send(client.Void(order.name, void, position, reader.more))
 
     def _conclude(self, order: Order, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
@@ -195,6 +202,13 @@ class Readers:
         if reader := self._readers.pop(name, None):
             reader.connection.reading.pop(name, None)
             reader.connection.incoming.discard(name)
+
+
+def _say_whether_more_may_follow(order: Order, reader: _Reader, more: bool) -> None:
+    """While a link is down, a failed order stays open for longer than a client would guess."""
+    if more != reader.more:
+        reader.more = more
+        reader.connection.send(client.Void(order.name, reader.void, reader.settled, more))
 
 
 def _reason_to_give_up(order: Order) -> Reason | None:
