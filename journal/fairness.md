@@ -169,3 +169,43 @@ rules out letting the modest order push an admitted one aside. So I varied the c
 The second row looked free at 1.5×, so I dropped the margin below 2.2× (f55ec00). Over eight seeds it gained 0.006 to
 0.010 of capacity, and the modest flows lost 0.5 to 1.8 points, to under 90% in a crowd of six. It only moves along the
 curve, and their share is a promise, so the margin stays.
+
+## Why the check's modest orders were refused
+
+Check 5.5 broke in five runs of seven. We guessed that faults poisoned the node's estimates, and logged the inputs of
+every answer to the modest application. The guess was only a small part of it.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Another application took its pairs late. Its misses set the link's surprise to 8, and so every margin to 1.5. | 28 of 41 lost orders in one run | An order leaves out the other application that has missed most. A set tries smaller margins on any machine. |
+| The order came while another was being served, often its own flow's. Its chance of 0.90 to 0.95 was true. | Two thirds of the lost orders on a quick machine | It waits for that order, and is judged again. In the link model 90.1% became 93.2%, and 82.9% became 89.3% with 2.5 ms hand-overs. |
+| A stall doubled the slowest hand-over for up to 45 s. One commit that a paused lead freed late counted twice, and added 2 s to a flow's holds. | 88% for 30 s after a pause, on a virtual clock | Both are forgotten, and it gets 99%. |
+
+Runs of 100 s on 8-core virtual machines, whose speed fell by half during the hour. Seeds are from 22,200,101.
+
+| Calm modest orders fulfilled | Before (0308052), same seed and machine | After |
+|---|---|---|
+| A fault a second | 73% | 83, 86, 87% |
+| `--fault-gap 3` | | 84, 87% |
+| With datagram faults | | 95, **56%** |
+| With disk faults too | 82% | 88, 75% |
+| `--hub --fault-gap 3` | 75, **48%** | 90, **65**, 77, 86% |
+| `--hub` | | 75, 68% |
+
+The first figures on the right are those of the seeds on the left. Bold runs broke the check. With every process slowed by a trace hook, one seed went from 67% and 41% to 88%, and on
+2 cores one went from 78% and 71% to 94%. On a slow machine with that hook as well, runs gave 36 to 65%.
+
+Chances held in all of the table's runs, but with less to spare: failures were 0.94 of those allowed for, and had been about 0.8.
+Two slow applications on one link now learn apart. In the link model they fail 283 orders where 125 were stated; it was 280 and 152.
+
+| Tried | Result |
+|---|---|
+| Any order but a yielding flood's may wait (7eaa9d9) | The answers' p99 in `overload` went from 4 ms to 40, for no more orders. |
+| Waiting longer, or with any chance over 0.1 | No gain. |
+| A flood waits for a fuller memory | Up to 1.5 points, for a fifth of the flood's orders. |
+| A wider allowance for luck, or a stronger prior on a calm machine | Chances for slow applications became less true, and their test failed. |
+| Cutting floods to about one order a second | The hub's machine was no less crowded: its load is the applications'. |
+| Counting a ping's waits for a CPU on top of the node's | At ten times the metro's load, about 15% fewer orders, and no more kept than noise explains. |
+
+What is left is a machine with slow hand-overs over 10 ms. The order's chance alone is then about 0.97. Two or three misses of
+its own multiply its risk for minutes, and refused orders bring no new evidence.
