@@ -87,6 +87,9 @@ On 8,887 fresh cases, with the same audit:
 | 0308052 | 54 | 348 / 55 | 481 / 106 | 49,153 |
 | de5f579 | 0 | 6 / 54 | 37 / 106 | 48,101 |
 
+The ordinary search then found no overstated chance in 100,000 seeds from 19,200,000, with the planner of de5f579.
+At daa9a4e it found none in the 44,534 seeds that have a burst, of the next 451,000.
+
 The cases that I tuned on still raise an alarm about once in 10,000: a set that needs every qubit and barely
 outlives a jittery hand-over. The cost falls on far applications. With 1 to 2 ms each way, one qubit and the timing alone,
 13 orders of a burst were admitted where 20 could be served, and the second round trip lowers that further.

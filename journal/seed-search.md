@@ -221,7 +221,7 @@ which no case without a burst can reach.
 | Seed | Cause |
 |---|---|
 | 15080340 | A holder died while its `resume` waited for a link to catch up. The node took it for paused, and waited 60 s, not 3. Mended. |
-| 15054234 | **A false alarm, and left as it is.** A link of 20 pairs a second made 2 in 440 ms, which happens once in 140 tries. That failed a whole burst of queued orders, each with a true chance. The audit's test takes failures to be independent. |
+| 15054234 | **A false alarm, [since mended](chances.md#true-chances-that-fail-together).** A link of 20 pairs a second made 2 in 440 ms, which happens once in 140 tries. That failed a whole burst of queued orders, each with a true chance. The audit's test took failures to be independent. |
 
 The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-application).
 
