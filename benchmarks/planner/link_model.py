@@ -17,7 +17,7 @@ from typing import NamedTuple
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Calibration, idle_cutoff_ns
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.node.turns import patience_ns
+from entlink.node.turns import PUT_OFF_NS, patience_ns
 from entlink.planner.interface import Decision, Job, Policy, Unheralded, View
 
 
@@ -259,7 +259,8 @@ class LinkModel:
         margin_ns = terms.verdict_margin_ns if self._delays.handover_ns else 0
         deadline = request.at + terms.deadline_ns - margin_ns
         job = Job("", request.flow, request.weight, terms, deadline, terms.pairs, terms.pairs)
-        job.stands_for, job.patience_ns = request.stands_for, patient * patience_ns(terms)
+        job.stands_for = request.stands_for
+        job.patience_ns = patient * min(patience_ns(terms), PUT_OFF_NS)
         view, started = self._view(), time.thread_time_ns()
         answer = self._policy.admit(job, view)
         self.costs.admit_ns.append(time.thread_time_ns() - started)

@@ -11,7 +11,7 @@ from entlink.node.refusals import refusal
 from entlink.node.service.placing import Placing
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
-from entlink.node.turns import patience_ns
+from entlink.node.turns import PUT_OFF_NS, patience_ns
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, ToLead
 
@@ -77,6 +77,7 @@ class Intake:
             self._forward(request)
             return
         again = partial(self._proceed, request, session, now)
+        latest = min(latest, now + PUT_OFF_NS)
         reason = self._readiness.trouble(now) or self._receiving.objection(request)
         quote = refusal(reason) if reason else self._lead.answer(request, now, again, latest)
         # An admitted order's record is its answer.

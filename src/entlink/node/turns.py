@@ -14,6 +14,8 @@ from entlink.node.strain import CpuUse
 from entlink.planner.chances.physics import Source
 from entlink.planner.fading import Fading
 
+PUT_OFF_NS = 80 * MS
+"""The longest that an answer waits for the order in front, whatever its deadline."""
 _PATIENCE = 0.4
 _HANDOVER_NS = 5 * MS
 _AT_ONCE_NS = 64 * MS
