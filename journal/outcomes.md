@@ -75,6 +75,8 @@ Wrong guesses on the way:
   was a `resume` looked old, in 1 of 1,500 seeds with shrunken bounds. It is now a position.
 - That a settlement needs no sync of its own. A new client with no cursor hears of it in `status`, and a
   power cut of both nodes within 2 s then failed the order as `history_lost`.
+- That this left only 1 ms in which one lost disk could do the same. A node can settle long after its peer was killed, on
+  acknowledgements that the peer had not synced. Such a client now waits until both disks have the settlement.
 
 ## What we got wrong
 

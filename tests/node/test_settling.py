@@ -12,6 +12,10 @@ from tests.support.virtual import link
 PAIRS = 50
 
 
+def lost_at(*positions):
+    return [{"position": p, "count": 1, "first_pair": "", "last_pair": ""} for p in positions]
+
+
 class Ends:
     """Raw clients that have every pair of an order. The receiver is at `loser`."""
 
@@ -28,7 +32,7 @@ class Ends:
         cluster.run(15)
 
     def lose(self, through, *positions):
-        lost = [{"position": p, "count": 1, "first_pair": "", "last_pair": ""} for p in positions]
+        lost = lost_at(*positions)
         self.receiver.send("ack", order=self.name, through=through, lost=lost, void_saved=0)
 
     def save(self, through, void_saved):
@@ -109,3 +113,66 @@ def test_runs_that_neither_a_client_nor_two_old_disks_list_fail_the_order(ends):
     assert ends.resume(through=30, settled=20)["state"] == "unknown"
     ends.cluster.run(1)
     assert ends.requester.of_type("ended")[0]["reason"] == "history_lost"
+
+
+def heir_to_an_unshared_settlement(ends, comes_by):
+    """A client with no cursor, at a node that has settled since its peer was killed."""
+    cluster, peer = ends.cluster, PEER[ends.loser]
+    cluster.inject("dark", "a:b", for_s=100)  # so that no commit brings a sync
+    ends.lose(20, 5, 10)
+    cluster.run(0.01)
+    ends.requester.send("ack", order=ends.name, through=45, lost=lost_at(40), void_saved=11)
+    cluster.run(0.01)
+    cluster.inject("kill", peer, for_s=5)
+    ends.lose(30, 5, 10, 25)
+    ends.receiver.close()
+    heir = RawClient(cluster, ends.loser, "app", "heir")
+    if comes_by == "resume":
+        heir.send("resume", order=ends.name, peer=peer, through=0)
+    else:
+        heir.send("accept", ref=1, senders=["*"])
+    cluster.run(4)
+    assert ends.record(ends.loser).settled.position == 20
+    return heir
+
+
+def cursor_of(heir):
+    for told in heir.of_type("status") + heir.of_type("incoming"):
+        through = told.get("position") or told["acknowledged"][1]
+        return {"through": through, "lost": told["lost"], "settled": told["settled"]}
+    return {"through": 0}
+
+
+@pytest.mark.parametrize("comes_by", ["resume", "accept"])
+def test_a_new_client_skips_no_run_that_one_disk_alone_has_settled(ends, comes_by):
+    cursor = cursor_of(heir_to_an_unshared_settlement(ends, comes_by))
+    ends.cluster.inject("wipe", ends.loser, for_s=0.01)
+    ends.cluster.run(3)
+    assert ends.resume(**cursor)["state"] == "running"
+
+
+@pytest.mark.parametrize("comes_by", ["resume", "accept"])
+def test_it_is_answered_once_both_disks_have_the_settlement(ends, comes_by):
+    heir = heir_to_an_unshared_settlement(ends, comes_by)
+    ends.cluster.run(2)
+    assert cursor_of(heir) == {"through": 30, "lost": lost_at(25), "settled": 20}
+    assert ends.record("a").holder == "raw", "a receiver's wait is no take-over"
+
+
+def test_a_client_that_skips_nothing_need_not_wait_for_that(ends):
+    heir_to_an_unshared_settlement(ends, "resume").close()
+    asked_at = ends.cluster.now_s
+    assert ends.resume(through=30, send_from=30, lost=lost_at(5, 10, 25))["state"] == "running"
+    assert ends.cluster.now_s - asked_at < 0.1
+
+
+def test_a_new_client_waits_through_a_cut_for_the_settlement(ends):
+    ends.cluster.inject("dark", "a:b", for_s=100)
+    ends.lose(20, 5, 10)
+    ends.cluster.run(15)
+    ends.save(40, 11)
+    ends.cluster.inject("cut", "a:b", for_s=0.5)
+    ends.lose(30, 5, 10, 25)
+    ends.cluster.run(0.01)
+    assert ends.resume(through=0)["settled"] == 20
+    assert ends.record(PEER[ends.loser]).settled.position == 20

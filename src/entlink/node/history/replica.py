@@ -33,8 +33,8 @@ from entlink.wire.records import (
 
 _Awaited = Known | Committed | Ended | Held | Retimed | Epoch
 """Someone is waiting for these to be safe, so they are synced at once."""
-_Followed = _Awaited | Decided
-"""Something happens when these become safe."""
+_Followed = _Awaited | Decided | Acked
+"""Something happens when these become safe. Of acknowledgements, only settlements count."""
 
 
 class _Facts:
@@ -80,6 +80,13 @@ class Replica:
     def is_safe(self, order: Order) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
+
+    def is_safely_settled(self, order: Order) -> bool:
+        """Whether a client may skip the order's settled runs, which it could never list again."""
+        if not order.record.settled.position or order.name not in self.book.open:
+            return True
+        unsafe = (fact for facts in (self._own, self._received) for _, fact in facts.unsafe)
+        return self.in_step and not any(type(f) is Acked and f.name == order.name for f in unsafe)
 
     def restart(self, now: int) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
@@ -151,10 +158,10 @@ class Replica:
                     self.safe_stamp = fact.record.opened
                 elif isinstance(fact, Epoch):
                     self.safe_stamp, self.caught_up = fact.number << STAMP_BITS, True
-                elif not isinstance(fact, Decided):
-                    self.safe_stamp = fact.stamp
-                else:
+                elif isinstance(fact, Decided):
                     self.unsafe_verdicts.discard(fact.name)
+                elif not isinstance(fact, Acked):
+                    self.safe_stamp = fact.stamp
                 yield fact
 
     def _merge(self, entry: Entry) -> None:
@@ -168,9 +175,8 @@ class Replica:
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1
         self.unsynced = True
-        # A client that skips to a settled position cannot list the runs before it again.
-        awaited = isinstance(fact, Acked) and fact.settled is not None
-        if isinstance(fact, _Followed):
+        awaited = False
+        if isinstance(fact, _Followed) and (not isinstance(fact, Acked) or fact.settled):
             facts.unsafe.append((facts.count, fact))
             awaited = not isinstance(fact, Decided) or fact.hurry
         if awaited:

@@ -1,6 +1,6 @@
 """What applications report about one link's orders: cursors, resumptions and verdicts."""
 
-from entlink.model.names import link_of, pair_id, pair_prefix
+from entlink.model.names import link_of, origin_of, pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
 from entlink.model.time import MS
@@ -94,11 +94,14 @@ class Progress:
         self.review(order, now)
 
     def review(self, order: Order, now: int) -> None:
-        """Answer a resumption, once it is sure who holds the order."""
+        """Answer a resumption, once it is sure who holds the order, and where it goes on."""
         if order.name not in self.claims:
             return
         connection, request = self.claims[order.name]
         record = order.record
+        skips = request.send_from < order.cursor.through
+        if skips and not self._end.replica.is_safely_settled(order):
+            return
         holding = order.side == RECEIVER or record.holder == connection.client
         if request.take_over and order.side == REQUESTER:
             if not (holding or record.ended) or not self._end.replica.is_safe(order):
@@ -151,8 +154,9 @@ class Progress:
     def ask_again(self, *, new_session: bool) -> None:
         """A new epoch is safe: repeat what the lead may have ignored, or the peer missed."""
         end = self._end
-        for name, (connection, _) in self.claims.items():
-            end.to_lead.append(TakeOver(name, connection.client))
+        for name, (connection, request) in self.claims.items():
+            if request.take_over and origin_of(name) != end.config.peer:
+                end.to_lead.append(TakeOver(name, connection.client))
         if new_session:
             for _, decided in self._unrecorded.values():
                 end.replica.publish(decided)

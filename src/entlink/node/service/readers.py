@@ -116,7 +116,7 @@ class Readers:
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
         """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection
-        if record.opened > replica.safe_stamp:
+        if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
         if record.receiver_bases is None or given_up:  # the client may have missed that refusal
