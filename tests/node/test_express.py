@@ -4,7 +4,7 @@ import pytest
 
 from entlink.node.hardware.memory import Memory
 from entlink.node.link import Link
-from entlink.node.service.progress import Progress
+from entlink.node.service.verdicts import Verdicts
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.node import NodeProcess
@@ -35,7 +35,7 @@ def steps(monkeypatch):
     note(DiskLedger, "sync", "sync")
     note(Memory, "hold", "hold")
     note(Link, "settle", "settle")
-    note(Progress, "decide", "verdict")
+    note(Verdicts, "decide", "verdict")
     cluster = Cluster([link()], seed=1)
     assert run_to_end(cluster, cluster.app("a").order("b", SENSING)) == ["fulfilled"]
     cluster.run(0.1)

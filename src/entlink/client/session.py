@@ -196,8 +196,8 @@ class Session:
         """Carry on with a measured order where an earlier client, now gone, left off."""
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
-        rest = cursor.deadline, cursor.last_seen, cursor.settled
-        check(wire.Resume(*place, cursor.through, False, *rest, now=now))
+        deadline, last_seen, settled = cursor.deadline, cursor.last_seen, cursor.settled
+        check(wire.Resume(*place, deadline=deadline, last_seen=last_seen, settled=settled, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self.name_of(""))

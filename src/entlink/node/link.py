@@ -26,6 +26,7 @@ from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
+from entlink.node.service.verdicts import Verdicts
 from entlink.node.watch import SLOW_ROUND_TRIP_NS, Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
@@ -59,7 +60,8 @@ class Link:
         self.tally = Tally()
         self.readers = Readers(end, self.tally)
         self.placing = Placing(end, self.readers, self.tally)
-        self.progress = Progress(end, self.readers, self.tally, clients)
+        self.verdicts = Verdicts(end, self.readers, self.tally, clients)
+        self.progress = Progress(end, self.readers, self.verdicts)
         self.receiving = Receiving(end, self.readers, clients)
         self.intake = Intake(
             end, self.lead, self.readiness, self.placing, self.receiving, self.tally
@@ -141,7 +143,7 @@ class Link:
     def dismiss_clients(self, *others: Connection) -> None:
         """It is being removed or replaced. Clients that it owes a word reconnect and ask again."""
         self.end.memory.fail_operations()
-        owed = (self.readers, self.placing, self.progress)
+        owed = (self.readers, self.placing, self.progress, self.verdicts)
         for connection in chain(others, *(part.connections() for part in owed)):
             connection.reject(Error("busy", f"link {self.end.link} has been changed or removed"))
 
@@ -156,8 +158,8 @@ class Link:
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
         self.receiving.adopt_orphans(left_before=now - RECONNECT_GRACE_NS)
-        self.progress.recall_verdicts(now)
-        self.progress.note_missing_verdicts(now)
+        self.verdicts.recall(now)
+        self.verdicts.note_missing(now)
         if self.lead:
             self.lead.file_lingering(retention_ns, now)
             self.lead.reconsider_epoch()
@@ -176,7 +178,7 @@ class Link:
         end, replica = self.end, self.end.replica
         for fact in replica.newly_safe():
             if isinstance(fact, records.Decided):
-                self.progress.recorded(fact)
+                self.verdicts.recorded(fact)
                 if (self.lead or fact.hurry) and (order := end.book.open.get(fact.name)):
                     replica.touched[order] = None
             elif isinstance(fact, records.Epoch):
@@ -243,11 +245,12 @@ class Link:
         end.replica.touched.update(dict.fromkeys(orders))
         end.to_lead += [peer.Cancel(o.name, o.cancelled) for o in orders if o.cancelled]
         if new_session:
-            if not self.progress.listening_since:
-                self.progress.listening_since, self.just_caught_up = now, True
+            if not self.verdicts.listening_since:
+                self.verdicts.listening_since, self.just_caught_up = now, True
             self.readers.report_attendance(orders)
             self.placing.ask_again()
-        self.progress.ask_again(new_session=new_session)
+            self.verdicts.publish_again()
+        self.progress.ask_again()
         if self.lead:
             self.lead.reconsider_epoch()
 
@@ -275,7 +278,7 @@ class Link:
         del end.replica.touched[order]
         attended = self.readers.update(order, now) and order.cancelled is None
         if record.failure:
-            self.progress.await_verdict(order, now)
+            self.verdicts.await_verdict(order, now)
         if end.memory.holds:
             end.memory.limit_holds(order, now)
         if not order.stored:

@@ -256,8 +256,8 @@ class Node:
     def _note_deafness(self, now: int) -> None:
         """Clients may have verdicts that this node could not hear, so none counts as lost yet."""
         for link in self._links:
-            if link.progress.listening_since:
-                link.progress.listening_since = now
+            if link.verdicts.listening_since:
+                link.verdicts.listening_since = now
 
     def _hang_up(self, connection: Connection, now: int) -> None:
         self._clients.forget(connection)

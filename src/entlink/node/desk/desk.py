@@ -112,7 +112,7 @@ class Desk:
             case client.Ack():
                 link.progress.acknowledge(order, connection.client, request)
             case client.Verdict():
-                link.progress.decide(order, connection, request, now)
+                link.verdicts.decide(order, connection, request, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
