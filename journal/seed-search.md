@@ -232,3 +232,38 @@ The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-
 | 61d849f, 16,000,000 | 16015391, 16042805, 16086756 | `chances_overstated`. A first burst meets messages or applications that take up to 2 ms a hop. Each order takes longer than forecast, and the back of the queue fails together. |
 | 2fb5641, 17,000,000 | 17097111 | `chances_overstated`, in a burst of short measured orders. Not traced. |
 | | 17023977 | `needless_unconfirmed`. After two rollbacks of one end and two restarts of the other, a disk brought back an order that had been failed as `node_unreachable`. [Since mended](old-disks.md#an-order-on-one-disk-only). |
+
+## Reviewing the changes since a92ab27
+
+Each change to an existing test, the audit or the search was again read by a reviewer who had not written it.
+
+| Check | Verdict |
+|---|---|
+| The orders that one drought fails count as one event (8281385) | Justified: the old test raised false alarms, as in 15054234. It catches nearly as much (below). |
+| The drawn retention time counts faults at time 0 (63499fd) | Justified, as the draw broke its own rule. Of 3,000 seeds it changes none in the mixed draw, and 183 in the turmoil. |
+| A `failed` look-up ends a standstill, if no client gave a verdict | Justified. The order is over, and a standstill before that still counts. |
+| `unconfirmed` before the deadline; `holder_not_heard` | New, so stricter. The second passes over refused orders, a stated limit. |
+| 2% of mixed seeds are attrition cases | Justified. Those lose their twists, and only the added order must outlast the faults, since it books the link. |
+| The search waits 60 s for a holder after a recalibration (c5062ab) | Justified: the node hung up first, and cannot see the death. It also covers a death that the node did see, but `test_recalibration.py` fails if that is forgotten. |
+| An abandoned order is `failed`, not `unconfirmed` | Right, but **looser**: it lost its last assertion. A lead that filed a failed order before its verdict and deadline then passed the node's tests and the scripted virtual ones. Two new tests cover that. |
+| Books that have caught up are compared after a cold epoch | **Looser**, as that epoch hides a difference in what is doubted. They are compared at once again, but for the lineage. |
+| Orphaned halves: 1 s, and all 12 | As strict. The old test failed 26 of 60 runs, all in its own precondition; the new one none. |
+| A cancelled stored order asks for a set | As strict. With one pair, 12 of 40 runs never reached the case that is tested; with a set all do. |
+| A hub must admit 3 orders of a far application's burst, not 5 (de5f579) | **Looser, and the test was not wrong.** Over 30 runs the hub had admitted and fulfilled 6, of the 8 that the link can serve, and then admitted 4 or 5. That is the [cost of the second round trip](first-chances.md#measuring-before-admitting). The floor is now 4. |
+| The planner's tests of untried flows, missed hand-overs and margins | Each follows a documented change, and has a test of the new rule in its place. |
+| More tries to get an order put off; new fields in the truth; the heap's test of copied pages | As strict. The last still fails without the code that it tests. |
+
+The test of chances was measured at b4889c2, by judging the same records with the old rule and the new. The loads were a
+burst of 40 single pairs, one of 40 small measured orders, and 3 s of sensing orders at 40 a second. Seeds were from
+31,000,000 for each load's first 300 runs of a planner, and from 31,010,000 for the runs of 1,000.
+
+| The planner | Runs | Alarms by the old rule | By the new |
+|---|---|---|---|
+| is true | 2,900 | 7 | 0 |
+| takes the link to be 1.2 times as fast (bursts only) | 2,000 | 134 | 128 |
+| 1.5 times | 900 | 714 | 714 |
+| 2 times | 900 | 883 | 883 |
+| admits down to a chance of 0.3, and states a thirtieth of the risk | 900 | 493 | 493 |
+
+Reading the code found one fault, which the search had missed: a client could skip
+runs that [one disk alone had settled](outcomes.md#any-number-of-lost-runs). It needs an acknowledgement that travels before it is synced.
