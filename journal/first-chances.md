@@ -99,6 +99,8 @@ Wrong guesses:
 - **That the pings would replace the lag of releases.** They cannot see an application that never releases. Without the
   lag, 469 of its 892 orders failed where 4.5 were allowed for, and with it none of 376.
 - **That they would replace the station's round trip.** That is another way, and also a measurement.
+- **That a slow answer means a long way.** An idle connection that was seldom read made the independent check's drills refuse
+  all of its application's orders. Going by the quickest connection hid a distant one. One that keeps a ping for 0.1 s is now left out.
 - **That doubt is harmless.** A spread with no mean gave hopeless queues a chance of 0.6. It now only lowers a chance.
 - **Doubting the first set of a queue as well** cost one seed of `patchwork` 0.013 of its orders.
 - **Going by the disks whenever a link has few samples** refused lone sensing orders on disks of 5 ms. It now takes a queue.

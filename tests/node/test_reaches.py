@@ -40,7 +40,7 @@ def test_a_far_one_counts_from_its_first_answer_and_is_timed_ever_less_often():
 
 
 def test_one_long_wait_is_believed_only_in_part():
-    assert Client().answer(SECOND, SECOND) == {"app": Reach(4 * MS, 4 * MS)}
+    assert Client().answer(50 * MS, 50 * MS) == {"app": Reach(4 * MS, 4 * MS)}
 
 
 def test_a_slow_spell_is_forgotten():
@@ -76,3 +76,15 @@ def test_a_crowd_of_slow_connections_is_not_gone_through_at_each_ones_timer():
         reaches.advance(reaches.wake_at)
         turns += 1
     assert turns < 20
+
+
+def test_a_connection_that_is_seldom_read_is_not_taken_to_be_far():
+    assert Client().answer(SECOND, 20 * SECOND) == {}
+
+
+def test_nor_is_one_that_has_stopped_answering():
+    client = Client()
+    assert client.answer(20 * MS, 60 * MS)
+    while client.reaches.wake_at < NEVER:
+        client.reaches.advance(client.reaches.wake_at)
+    assert client.reaches.by_app == {}

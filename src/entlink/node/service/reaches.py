@@ -16,6 +16,8 @@ _QUICK_PINGS = 3
 _QUICK_NS = 800 * US
 _CREDIBLE_NS = 4 * MS
 """A way is believed to be only this long for each ping that it has answered."""
+_UNREAD_NS = 100 * MS
+"""A connection that keeps a ping for longer is not far but idle, and does not count."""
 _FIRST_PAUSE_NS = 100 * MS
 _LONGEST_PAUSE_NS = 10 * SECOND
 _PUBLISHING_NS = MS // 4
@@ -56,6 +58,10 @@ class Reaches:
         timing = self._timings.get(connection)
         if timing is None or timing.pinged_at is None:
             return
+        if now - timing.pinged_at > _UNREAD_NS:
+            self._believe(timing, Reach())
+            self._ping(connection, now)
+            return
         times = timing.this_round
         times.append(now - timing.pinged_at)
         times.sort()
@@ -67,6 +73,8 @@ class Reaches:
             self._believe(timing, seen)
         if not is_over:
             self._ping(connection, now)
+            if timing.reach.usual_ns:
+                self._watch(now)
         elif seen.usual_ns <= _QUICK_NS:
             del self._timings[connection]
         else:
@@ -85,6 +93,11 @@ class Reaches:
             if now >= timing.next_at:
                 self._ping(connection, now)
             self.wake_at = min(self.wake_at, timing.next_at)
+            if timing.pinged_at is not None and timing.reach.usual_ns:
+                if now - timing.pinged_at > _UNREAD_NS:
+                    timing.reach = Reach()
+                else:
+                    self._watch(timing.pinged_at)
             if timing.reach > self.by_app.get(connection.app, Reach()):
                 self.by_app[connection.app] = timing.reach
         self._may_publish_at = (
@@ -96,6 +109,9 @@ class Reaches:
         timing = self._timings[connection]
         timing.pinged_at, timing.next_at = now, NEVER
         connection.ping()
+
+    def _watch(self, pinged_at: int) -> None:
+        self.wake_at = min(self.wake_at, pinged_at + _UNREAD_NS + 1)
 
     def _believe(self, timing: _Timing, seen: Reach) -> None:
         """It follows only large steps, as each costs a message on every link."""
