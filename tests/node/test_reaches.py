@@ -40,7 +40,7 @@ def test_a_far_one_counts_from_its_first_answer_and_is_timed_ever_less_often():
 
 
 def test_one_long_wait_is_believed_only_in_part():
-    assert Client().answer(50 * MS, 50 * MS) == {"app": Reach(4 * MS, 4 * MS)}
+    assert Client().answer(50 * MS, 50 * MS) == {"app": Reach(20 * MS, 20 * MS)}
 
 
 def test_a_slow_spell_is_forgotten():

@@ -14,7 +14,7 @@ _PINGS = 7
 _QUICK_PINGS = 3
 """A round ends after so many if all are quick."""
 _QUICK_NS = 800 * US
-_CREDIBLE_NS = 4 * MS
+_CREDIBLE_NS = 20 * MS
 """A way is believed to be only this long for each ping that it has answered."""
 _UNREAD_NS = 100 * MS
 """A connection that keeps a ping for longer is not far but idle, and does not count."""
