@@ -39,6 +39,7 @@ class RawOrder:
     verdict: dict | None = None
     recorded: bool = False
     ended: bool = False
+    fulfilled: bool = False
     failed_at: int | None = None  # at the receiver
     reason: str | None = None
     doubted: bool = False
@@ -144,9 +145,12 @@ class RawApplication(Application):
                 failure = {"outcome": "failed", "reason": order.reason}
                 self._send("verdict", order=order.name, peer=order.peer, **failure)
         for order in self._orders.values():
+            unrecorded = order.verdict and not order.recorded
+            # No run lasts for a retention time, so a `void`'s `more` adds nothing.
+            may_be_voided = self._manual >= 4 and order.through and not order.fulfilled
             if order.request and not order.acknowledged and not order.ended:
                 self._send("order", **order.request)
-            elif not order.ended or (order.verdict and not order.recorded):
+            elif not order.ended or unrecorded or may_be_voided:
                 cursor = {"through": order.through, "lost": order.lost, "send_from": order.through}
                 if order.settled:
                     cursor["settled"] = order.settled
@@ -155,7 +159,7 @@ class RawApplication(Application):
                 if order.last_seen and self._manual >= 3:
                     cursor["last_seen"] = order.last_seen
                 self._send("resume", order=order.name, peer=order.peer, **cursor)
-                if order.verdict:
+                if unrecorded:
                     self._send("verdict", **order.verdict)
         for request in unanswered:
             self._send(**request)
@@ -233,7 +237,7 @@ class RawApplication(Application):
                 order.void_saved = max([order.void_saved, *ends])  # an `ack` follows a sync
                 if self._settles:
                     order.settle(event.get("settled", 0))
-                if order.terms["mode"] == "keep":
+                if order.terms["mode"] == "keep" and event["lost"]:
                     self._decide(order, "handover_missed")
             case {"type": "complete"} if order.through >= event["through"]:
                 self._decide(order, None)
@@ -249,6 +253,7 @@ class RawApplication(Application):
             case {"type": "ended"} | {"type": "status", "state": "unknown"}:
                 order.ended = True
                 state = "unconfirmed" if event["state"] == "unknown" else event["state"]
+                order.fulfilled = state == "fulfilled"
                 order.failed_at = now() if state == "failed" else None
                 order.reason = event.get("reason")
                 self.record.write(
@@ -268,6 +273,7 @@ class RawApplication(Application):
         order.ended = True
         reason = "deadline" if now() > order.deadline else reason
         state = "failed" if reason else "fulfilled"
+        order.fulfilled = not reason
         if not order.acknowledged:
             self._answer(order, "unanswered", reason=reason)
         self.record.write("outcome", order=order.name, state=state, reason=reason)

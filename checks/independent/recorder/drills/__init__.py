@@ -20,16 +20,20 @@ Job = tuple[str, int, Callable[[Stage], None]]  # with the number of workers at 
 def run(out: Path, prefixes: list[str], seed: int) -> None:
     """Most drills run with b as one process, and again as a front and two workers.
 
-    Those that put a link under load come afterwards, and get two CPUs each.
+    The rollbacks restart nodes all the time, so they have a round of their own. Those that put a
+    link under load come last, and get two CPUs each.
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS
-    light |= rollbacks.DRILLS
-    light_jobs = [(f"{name}.{n}", n, drill) for name, drill in light.items() for n in (1, 2)]
+    rounds = [_both_ways(drills) for drills in (light, rollbacks.DRILLS)]
     loaded_jobs = [(name, 1, drill) for name, drill in (attrition.DRILLS | sharing.DRILLS).items()]
     cpus = len(os.sched_getaffinity(0))
-    for jobs, at_once in (light_jobs, len(light_jobs)), (loaded_jobs, max(1, cpus // 2)):
+    for jobs, at_once in *((jobs, len(jobs)) for jobs in rounds), (loaded_jobs, max(1, cpus // 2)):
         chosen = [job for job in jobs if job[0].startswith(tuple(prefixes) or "")]
         _side_by_side(out.resolve(), seed, chosen, at_once)
+
+
+def _both_ways(drills: dict[str, Callable[[Stage], None]]) -> list[Job]:
+    return [(f"{name}.{n}", n, drill) for name, drill in drills.items() for n in (1, 2)]
 
 
 def _side_by_side(out: Path, seed: int, jobs: list[Job], at_once: int) -> None:
