@@ -4,6 +4,36 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
+## Settled runs and rollbacks, at de5f579 and b0d8352
+
+**Promises 1 to 4 held. Drills on promise 5 broke.** These runs had 4 CPUs of a busy machine, so they cannot judge promise 5 finely.
+The promises were listed afresh, which gave 11 new checks and 9 forgeries. 3.12 and 3.14 now demand a second more.
+
+| | Result |
+|---|---|
+| Seed 23000011 at de5f579: 90 s, 77 faults | 12,966 orders and 131,364 pairs. Nothing broke, and `doctor` caught all 60 forgeries. |
+| Seed 23000013 at b0d8352: 70 s, 38 faults, with datagrams and disks | Nothing broke. |
+| 5.18, seed 23000012 | Four orders outlived 170 lost disks each. Three more lost 589 to 792 runs at each end. All were fulfilled, with the same pairs at both ends. |
+| 8.7, the same seed | All 650 pairs of look-ups were right. At a92ab27, with seed 23000004, 84 of 325 were wrong. That commit also fails the drills of 3.18, 3.19 and 8.8. |
+| **5.13**, the same seed | Of 75 modest orders, 14, 1, 70, 1 and 4 were fulfilled beside hoarded sets, hoarded qubits, bookings, a patient flood and a late reader. The last got 5 at b0d8352. |
+| **5.15** and **5.16** | Weights of 3 and 1 got 676 and 148. Orders that reuse held qubits were given 3 successes in 108, and had 77. |
+| **6.4** and **0.3** | The drills `queue` and `frame` were refused as `overloaded` while other drills started. `queue` does the same at a92ab27 on these CPUs. |
+
+### The recorder made outcomes late
+
+`apps` synced its record on the client's event loop. The JSON client placed about 950 orders of 30 ms in each trial below, with no node.
+
+| Late outcomes | This disk | 10 ms more for each sync |
+|---|---|---|
+| The 3 ms margin, and a sync on the loop | 2 | 273 |
+| The wider margin and a shorter first sleep | 0 | 116 |
+| Those, and a sync in a thread (kept) | 0 | 0 |
+
+Whatever waited for a sync still does; only the timers no longer do. The recorder also makes no full garbage collections, and the
+JSON client writes large blocks in slices. Neither was measured. 3.2 excuses no more than before.
+
+One wrong lead: an unanswered order seemed to end 1.4 s early. The drill's shell had exited, and the kernel had woken the paused node.
+
 ## The third release check, at 61d849f
 
 **Promises 1, 2 and 4 and the chances held. Three checks broke: fairness (5.5), the deadline (3.2), and the wait before
