@@ -72,6 +72,7 @@ client waited on it, and none failed once that was mended (`tests/virtual/test_r
 | 13181195 | Mended with [seed 12011384](first-chances.md#a-burst-to-a-slow-application). In a burst of single pairs, with syncs of 1 to 8 ms and a slow application, 3 of 6 orders missed their hand-over where their chances predicted 0.018. |
 | 14114699 | `void_not_told`, once in 100,000 later seeds, and no fault of the disks. A client resumed a failed order only if its last `ack` was under 30 s before it *noticed* a broken connection, and this one was paused for 66 s. A late receiver, or 256 later orders, hid a void too. It now resumes for the retention time, which `welcome` gives, and keeps such orders apart (`tests/virtual/test_late_voids.py`). Resuming for ever could acknowledge the pairs of a later order with the same ID. |
 | 19212190 | The same kind again. A cut of 67 s outlasted the retention time, which the nodes count only from when they close the order, and the client from its last `ack`. A look-up for old orders would have found this void, but not a pair that was still to be reported lost. So the node now says while a failed order is open (`more` in `void`), for two more lines a failed order. |
+| 24206037 | `void_not_told`, from another cause. A `cancel` that came in the same turn as a recalibration joined requests that were waiting for the old link, and so did every later `ack` of that order. They are now dropped with the link (`tests/virtual/test_recalibration.py`). |
 
 At this point a measured order still failed after 128 separate lost runs; [outcomes.md](outcomes.md) has the cure.
 

@@ -82,3 +82,16 @@ def test_a_cancel_and_the_loss_of_the_holder_are_remembered(cluster):
     cluster.inject("recalibrate", "b", for_s=0)
     cluster.run(4)
     assert [told.reason for told in recorded(cluster, records.Outcome, "a")] == ["cancelled"]
+
+
+def test_a_request_in_the_same_turn_does_not_wait_for_the_old_link(cluster):
+    order = cluster.app("b").order("a", key(4000))
+    operator = cluster.operator("b")
+    cluster.run(0.1)
+    cluster.inject("cut", "b>a", for_s=0.5)
+    cluster.inject("recalibrate", "b", for_s=0)
+    cluster.run(0.3)  # the holder's resumption now waits for the link
+    cluster.inject("pause", "b", for_s=0.01)
+    cluster.nodes["b"].recalibrate()
+    assert isinstance(operator.ask(wire.Cancel, order=order.name), wire.Ok)
+    assert run_to_end(cluster, order) == ["failed: cancelled"]

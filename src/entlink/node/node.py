@@ -171,7 +171,7 @@ class Node:
             if link not in kept:
                 self._unsynced.pop(link, None)
                 self._synced.pop(link, None)
-                link.dismiss_clients(*self._desk.parking.waiting_for(link))
+                link.dismiss_clients(*self._desk.parking.evict(link))
 
     def stop(self, now: int) -> None:
         """Before a planned exit: the next output asks for a last sync."""

@@ -38,8 +38,10 @@ class Parking:
                     connection.parked -= 1
                     yield connection, request
 
-    def waiting_for(self, link: Link) -> list[Connection]:
-        return [who for on, requests in self.orders.values() if on is link for who, _ in requests]
+    def evict(self, link: Link) -> list[Connection]:
+        """Drop what waits for a link that is gone, lest more join it. Returns who was waiting."""
+        names = [name for name, parked in self.orders.items() if parked.link is link]
+        return [who for name in names for who, _ in self.orders.pop(name).requests]
 
     def forget(self, connection: Connection) -> list[Order]:
         """Drop its requests. Returns the open orders that they were about."""
