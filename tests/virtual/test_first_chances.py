@@ -68,7 +68,7 @@ def test_a_first_burst_allows_for_the_way_to_far_applications(requester, receive
     orders = [cluster.app(requester).order(receiver, Terms("keep", 1, 0.9, 200)) for _ in range(40)]
     run_to_end(cluster, *orders)
     admitted = [order for order in orders if order.chance]
-    assert len(admitted) >= (10 if workers == 1 else 3)
+    assert len(admitted) >= (10 if workers == 1 else 4)
     assert all(order.outcome.fulfilled for order in admitted)
 
 
