@@ -267,3 +267,6 @@ burst of 40 single pairs, one of 40 small measured orders, and 3 s of sensing or
 
 Reading the code found one fault, which the search had missed: a client could skip
 runs that [one disk alone had settled](outcomes.md#any-number-of-lost-runs). It needs an acknowledgement that travels before it is synced.
+
+Two late seeds were traced. 19339091 is the recalibration above. In 19353853 a hub answered `drain` on its first worker's
+word, while another had just hung up on the operator and so ignored it, and went on draining. It now waits for all of them.

@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.hub.shares import worker_of
+from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
@@ -208,3 +210,19 @@ def test_a_link_goes_and_comes_back(cluster, client):
         cluster.run(3)
         assert client.answer_to(order_line(client, "1", PEERS[0]))["type"] == answer
     assert refusals(client) == ["no_such_link"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_drain_reaches_a_worker_that_has_just_hung_up_on_the_operator(seed):
+    """Seed 19353853: another worker's `ok` had told the client not to repeat it."""
+    cluster = Cluster(LINKS, workers=WORKERS, seed=seed, timing=Timing(stream=Span(0, 2 * MS)))
+    cluster.operator("a")
+    cluster.run(0.1)
+    cluster.operator(HUB).order("a", key(10_000))
+    cluster.run(0.1)
+    cluster.inject("recalibrate", HUB, for_s=0)
+    cluster.operator(HUB).ask(wire.Drain)
+    cluster.run(1)
+    orders = [cluster.app(HUB).order(peer, SENSING) for peer in PEERS]
+    run_to_end(cluster, *orders)
+    assert {order.declined and order.declined.reason for order in orders} == {"draining"}

@@ -17,7 +17,8 @@ class Poll:
     first_suffices: bool
     """All will say the same, and whatever follows from the answer reaches them after the question.
 
-    So `accept` is answered before any worker's first `incoming`.
+    So `accept` is answered before any worker's first `incoming`. A worker that has just hung up
+    ignores the question, so it must be one whose effect ends with the connection.
     """
     answers: dict[int, Answer] = field(default_factory=dict)
 

@@ -66,9 +66,9 @@ class Router:
                 guest.tell(self._worker_for(request.peer), line)
             case client.Pong():
                 guest.pong(line)
-            case client.Accept() | client.Drain():
+            case client.Accept():
                 guest.ask_all(request.ref, line, first_suffices=True)
-            case client.GetLinks() | client.Inspect():
+            case client.GetLinks() | client.Inspect() | client.Drain():
                 guest.ask_all(request.ref, line)
             case client.Hello():
                 guest.tell(0, line)  # which rejects a second one
