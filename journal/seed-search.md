@@ -251,6 +251,7 @@ Each change to an existing test, the audit or the search was again read by a rev
 | A cancelled stored order asks for a set | As strict. With one pair, 12 of 40 runs never reached the case that is tested; with a set all do. |
 | A hub must admit 3 orders of a far application's burst, not 5 (de5f579) | **Looser, and the test was not wrong.** Over 30 runs the hub had admitted and fulfilled 6, of the 8 that the link can serve, and then admitted 4 or 5. That is the [cost of the second round trip](first-chances.md#measuring-before-admitting). The floor is now 4. |
 | The planner's tests of untried flows, missed hand-overs and margins | Each follows a documented change, and has a test of the new rule in its place. |
+| A first slow answer to a ping is believed up to 20 ms, not 4, and not at all past 100 ms | The test follows the constant, and is as exact. The second rule has tests of its own. |
 | More tries to get an order put off; new fields in the truth; the heap's test of copied pages | As strict. The last still fails without the code that it tests. |
 
 The test of chances was measured at b4889c2, by judging the same records with the old rule and the new. The loads were a
