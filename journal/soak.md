@@ -10,10 +10,10 @@ entlink bench soak --out run --retention 60      # report.json has a row for eac
 `benchmarks/soak.py run` prints the table and a verdict. The first two runs predate the changes under
 [what grew](#what-grew).
 
-**Nothing leaks, and latency does not drift. But the soak's test, under 1 kB a node a minute, still fails.**
-What rises is [the allocators' high-water marks](#where-the-rest-goes). In [the release's run](#the-release-check)
-a node's memory rose by 1.6 kB a minute in minutes 21 to 30, of 9.9 MB; it was about 3. Disk levels off near
-0.88 MB a node. No run had a violation.
+**Nothing leaks, and latency does not drift. But memory is on the line of the soak's test, 1 kB a node a minute:
+of [the last two runs](#the-runs), one passed with 0.53 and one failed with 1.10.** It was about 3 at first, and 1.56 at
+the release. What still rises is [pymalloc's high-water mark](#what-is-left), in a node of 9.0 MB. Disk levels off near
+0.83 MB a node. No run had a violation.
 
 All are single runs. Times are median / p99 in ms, sizes are MB, and memory is proportional set size.
 "Fulfilled" is of all orders, hopeless ones too. Logs and the simulators' files stayed at 87 MB.
@@ -192,7 +192,7 @@ c7e6cf8, `--scale 0.03` for 65 minutes, as the mean of 12 nodes:
 | `PYTHONMALLOC=malloc`, so that all can be trimmed | 28 kB a minute against 17 in minutes 2 to 12, 0.9 MB more a node, and 5% more CPU | no |
 | Touching spare memory at the start | It would hide a leak as well | not tried |
 
-pymalloc returns only whole arenas of 1 MB, so its high-water mark stays. After minute 20, its arenas are now all of the rise.
+pymalloc returns only whole arenas of 1 MB, so its high-water mark stays. After minute 20, its arenas seemed to be all of the rise; [they were not](#two-caches-below-python).
 
 ## Thirty minutes, with the changes
 
@@ -247,3 +247,57 @@ Of 360,401 orders it fulfilled 97.1% of the possible stored ones, kept 99.68%, a
 
 Minutes 2 to 5 were slow, and the generator stalled 23,443 times in the whole run. Other runs were then busy on neighbouring
 virtual machines, which may be why. From minute 6 on, the share fulfilled and the median times are flat.
+
+## Two caches below Python
+
+These runs are `tidewater --scale 0.4 --seed 9101` on 8-core virtual machines, some two at a time. Every 30 s, another
+process counted each node's private pages. Each minute it copied those of 20 nodes, to walk `malloc`'s chunks and
+pymalloc's pools. In one run, a `perf_event` trap gave the Python stack of every page fault.
+
+In minutes 20 to 24 of 0308052, `malloc`'s heap rose by 1.7 kB a minute and pymalloc's arenas by 0.9. I had expected the
+arenas to be all of it.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| glibc's cache of freed chunks, `tcache`. It counts as in use, and `malloc_trim` cannot return the pages that it pins | 194 kB at minute 2 and 219 at 11, while resident free space went from 108 to 149 kB. With the changes below, the heap grew by 8.7 kB a minute in minutes 4 to 7; without the cache, by under 2 | The launcher and the node's systemd unit turn it off, 82743de |
+| CPython's method cache keeps each name that C code makes for one look-up: `__match_args__` in `match`, and `search` in msgspec's patterns | 46 kB of those two strings at minute 3, and 51 at 14 | Emptied each minute, 82743de |
+| Children used `malloc`'s holes in shared pages | 0.4 MB of holes at the fork, and half of the heap's late copies | Filled before forking, 82743de |
+| Erasing a log built its zeros in the heap, and forgetting listed names | Nine in ten of the faults on new heap pages; an eighth of those in the arenas | Shared zeros, and a count, 999dfc4 |
+| The WAL kept the size of its largest overshoot | 0.4 kB a minute on disk in minutes 20 to 24, of 0.7 | `journal_size_limit`, 999dfc4. A checkpoint takes up to 0.3 ms longer with short retention |
+
+Three pairs of runs with and without both commits, side by side (`--scale 0.25 --seconds 150`, seeds 9301 to 9303), used
+1.76 and 1.76 cores, and 998 and 1,054 MB. Median times were within 3%. Whichever run started first had the worse tail and
+fulfilled 3 points fewer. A node that is started by hand, with `entlink node`, keeps glibc's cache.
+
+### What is left
+
+The arenas grow by about 15 kB divided by the age in minutes, so 0.6 kB a minute at minute 25. Rare paths that first write to a shared
+page add about 0.2. Peaks are small and have no main source: about 32 kB above the level after a collection, and no line of code has
+a sixth of that. A spell of overload sets a new peak: one added 40 kB to a node in two minutes, and would fail any last third.
+
+On disk, `archive.db` and the logs keep their largest size too. Together they rise by about 0.4 kB a minute at the end.
+
+| Option | Result | |
+|---|---|---|
+| Returning pymalloc's free pools and pages as they are | Counted in the copies: survivors pin them. Of 40 kB gained in minutes 2 to 14, under 5 were in free pages | no |
+| Sorting each pool's free blocks, so that survivors drift down, and returning the pool's free end | Unproven. The arenas grew by 6 kB in minutes 4 to 16, against 20 in the draft below, but that run was overloaded from its start. It rewrites the interpreter's private structures, and needs a compiler. From Python it would race with the allocator that runs it | 8a45db7, reverted |
+| `PYTHONMALLOC=malloc`, without `tcache` | 4% more CPU in nodes, 1 MB more a node, and the same rise in minutes 4 to 6. With `tcache`, 17 kB a minute at minute 9 | no |
+| Emptying the method cache every 2 s | 35 kB less a node, and the same slope | no |
+| A collection every 5 s, with 67446e1's packing | The arenas grew by 13.7 kB in minutes 3 to 7, against 12.7 | no |
+| `PRAGMA shrink_memory` after each commit | No clear change of slope | no |
+
+### The runs
+
+The soak's own test, each on a machine with no other network on it. The minute's reading varies by about 3 kB a node,
+which is ±0.3 on a slope.
+
+| kB a node a minute, in each third | Seed | Nodes' memory | Nodes' disks | Cores, minutes 2 and 30 |
+|---|---|---|---|---|
+| 793467b, with the two commits | 9201 | 11.32, 0.70, **0.53** | 41.16, 1.87, 0.06 | 2.1, 2.2 |
+| b4889c2 | 9202 | 8.25, 0.73, **1.10** | 41.82, 1.81, 0.55 | 1.9, 1.7 |
+| A draft on 0308052: `shrink_memory`, the method cache every 2 s, and the list of names | 9101 | 7.92, 1.57, **1.29** | 43.66, 1.55, 0.33 | 1.5, 2.2 |
+| b4889c2, with the sorted pools | 9202 | 5.47, 3.14, **3.66** | 45.61, 2.24, 0.37 | 2.1, 2.3 |
+
+The last two were sampled as they ran. The draft's answers slowed from 2.4 to 3.6 ms along with its cores, which the first two runs
+do not show. The run with sorted pools fulfilled 60 to 96% of a minute's orders, and I do not know whether its machine
+or the change was the cause. A run of 0308052 that shared its machine from minute 18 was overloaded from minute 27, and gave 9.26 and 1.40.
