@@ -3,12 +3,15 @@
 import json
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+
+from tests.support.cluster import PATIENCE_S
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 ENTLINK = sys.executable, "-m", "entlink"
@@ -96,6 +99,18 @@ def test_order_prints_its_pairs_on_a_terminal_without_greek(cluster, monkeypatch
     order = *ENTLINK, "order", "--credential", cluster.credential("a", "alice"), "b/bob"
     with receiver(cluster), started(*order) as near:
         assert re.search(r"GREEK CAPITAL LETTER P[HS]I.*\n.*fulfilled", output_of(near))
+
+
+def test_receive_ends_quietly_when_nobody_reads_its_pairs(cluster, capfd):
+    receive = *ENTLINK, "receive", "--credential", cluster.credential("b", "bob")
+    order = *ENTLINK, "order", "--credential", cluster.credential("a", "alice"), "b/bob"
+    with started(*receive) as far:
+        assert "accepts" in far.stdout.readline()
+        with started(*order, "--measure", "-n", 20_000, "--deadline-ms", 600_000):
+            assert "orders" in far.stdout.readline()
+            far.stdout.close()
+            assert far.wait(PATIENCE_S) == 128 + signal.SIGPIPE
+    assert "BrokenPipeError" not in capfd.readouterr().err
 
 
 def test_a_script_that_never_closes_its_client_still_passes_on_its_verdict(cluster):

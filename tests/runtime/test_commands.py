@@ -178,6 +178,27 @@ def test_every_command_has_help(name, capsys):
         assert f"usage: entlink {name}" in capsys.readouterr().out
 
 
+@pytest.mark.parametrize("unbuffered", ["", "1"])
+@pytest.mark.parametrize("arguments", ["--help", "--version", "up --help", "init links.csv"])
+def test_output_that_nobody_reads_ends_a_command_quietly(layout, arguments, unbuffered):
+    reader, writer = os.pipe()
+    os.close(reader)
+    command = [sys.executable, "-m", "entlink", *arguments.split()]
+    environment = os.environ | {"PYTHONUNBUFFERED": unbuffered}
+    with open(writer) as pipe:
+        ended = subprocess.run(command, stdout=pipe, stderr=subprocess.PIPE, env=environment)
+    assert ended.stderr == b""
+    assert ended.returncode in (0, 128 + signal.SIGPIPE)  # argparse may ignore its own failed write
+
+
+def test_output_to_a_full_disk_gets_one_message():
+    command = [sys.executable, "-m", "entlink", "--help"]
+    environment = os.environ | {"PYTHONUNBUFFERED": ""}
+    with open("/dev/full", "w") as full:
+        ended = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, env=environment)
+    assert (ended.returncode, ended.stderr.count(b"\n")) == (2, 1)
+
+
 def test_up_stops_when_its_terminal_closes(layout):
     terminal, side = os.openpty()
     command = [sys.executable, "-m", "entlink", "up", "links.csv"]

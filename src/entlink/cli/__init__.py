@@ -62,6 +62,37 @@ def main(argv: Sequence[str] | None = None) -> int:
     name, *arguments = (sys.argv[1:] if argv is None else argv) or ["--help"]
     if name == "help" and arguments:
         name, *arguments = *arguments, "--help"
+    try:
+        try:
+            return _run(name, arguments)
+        finally:
+            _flush_output()
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    except BrokenPipeError:
+        return 128 + signal.SIGPIPE
+    except (CommandError, NetworkError, OSError) as error:
+        print(f"entlink {name}: {_in_words(error)}", file=sys.stderr)
+        return EXIT_ERROR
+
+
+def _flush_output() -> None:
+    """Fail now, and only once: at exit, the interpreter would print the error itself."""
+    try:
+        if sys.stdout:
+            sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        raise
+
+
+def _in_words(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)
+
+
+def _run(name: str, arguments: list[str]) -> int:
     if name in ("-h", "--help", "help"):
         print(_overview())
         return 0
@@ -73,26 +104,6 @@ def main(argv: Sequence[str] | None = None) -> int:
     if not any(name in group for group in COMMANDS.values()):
         print(f"entlink: no command {name!r}\n\n{_overview()}", file=sys.stderr)
         return EXIT_ERROR
-    try:
-        return _run(name, arguments)
-    except KeyboardInterrupt:
-        return 128 + signal.SIGINT
-    except BrokenPipeError:
-        # Or the interpreter would complain when it flushes at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
-        return 128 + signal.SIGPIPE
-    except (CommandError, NetworkError, OSError) as error:
-        print(f"entlink {name}: {_in_words(error)}", file=sys.stderr)
-        return EXIT_ERROR
-
-
-def _in_words(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename:
-        return f"{error.filename}: {error.strerror}"
-    return str(error)
-
-
-def _run(name: str, arguments: list[str]) -> int:
     command = importlib.import_module(f"{__name__}.{name}")
     gc.freeze()  # or exiting would spend tens of milliseconds collecting what was just imported
     parser = _Parser(

@@ -8,7 +8,7 @@ from typing import Any
 
 from entlink.cli import numbers, pairs
 from entlink.cli.printer import Printer
-from entlink.client.blocking import BlockingOrder, Client
+from entlink.client.blocking import BlockingOrder
 from entlink.client.errors import ClientClosed
 
 
@@ -29,7 +29,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     printer = Printer(as_json=args.json)
     senders = args.senders or ["*/*"]
-    with pairs.connected(args) as client:
+    failures: list[OSError] = []
+
+    def read(order: BlockingOrder[Any]) -> None:
+        try:
+            with suppress(ClientClosed):  # by Ctrl-C, or by another reader
+                printer.follow(client, order)
+        except OSError as error:  # nothing more can be printed
+            failures.append(error)
+            client.close()
+
+    with pairs.connected(args) as client, suppress(ClientClosed):
         client.accept(*senders, bases=args.bases)
         who = f"{client.credential.node}/{client.credential.app}"
         printer.say("accepting", f"{who} accepts orders from {', '.join(senders)}", senders=senders)
@@ -38,15 +48,12 @@ def run(args: argparse.Namespace) -> int:
             order = client.receive()
             text = f"{order.name} orders {order.terms}"
             printer.say("incoming", text, order=order.name, terms=order.terms)
-            reader = threading.Thread(target=_read, args=[printer, client, order], daemon=True)
+            reader = threading.Thread(target=read, args=[order], daemon=True)
             reader.start()
             readers = [*filter(threading.Thread.is_alive, readers), reader]
         client.accept()
         for reader in readers:
             reader.join()
+    if failures:
+        raise failures[0]
     return 0
-
-
-def _read(printer: Printer, client: Client, order: BlockingOrder[Any]) -> None:
-    with suppress(ClientClosed):  # by Ctrl-C
-        printer.follow(client, order)
