@@ -15,7 +15,7 @@ from entlink.node.history.log import Log
 from entlink.node.history.order import Order
 from entlink.node.intake import Intake
 from entlink.node.lead.lead import Lead
-from entlink.node.lead.overstays import OVERSTAY_NS
+from entlink.node.lead.overstays import LAG_NS, OVERSTAY_NS
 from entlink.node.limits import RECONNECT_GRACE_NS
 from entlink.node.readiness import Readiness
 from entlink.node.service import handover
@@ -293,9 +293,11 @@ class Link:
 
     def _pass_on_freed(self, now: int) -> None:
         for hold in self.end.memory.freed:
-            terms = hold.order.record.ticket.terms
+            terms, held_ns = hold.order.record.ticket.terms, now - hold.since
             if self.lead:
                 self.lead.freed(hold.stamp, now, here=True)
-            elif terms.hold_ms > _SHORT_HOLD_MS or now - hold.since > terms.hold_ns + OVERSTAY_NS:
+            elif terms.hold_ms > _SHORT_HOLD_MS or held_ns > terms.hold_ns + OVERSTAY_NS:
                 self.end.peer.send(peer.Freed(hold.stamp), Pace.TWICE)
+            elif held_ns > terms.hold_ns + LAG_NS:
+                self.end.peer.send(peer.Freed(0, (hold.stamp, held_ns)), Pace.LATER)
         self.end.memory.freed.clear()

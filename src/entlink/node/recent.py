@@ -29,9 +29,6 @@ class Recent(Generic[K, V]):
         if len(entries) > self._limit:
             del entries[next(iter(entries))]
 
-    def forget(self, key: K) -> None:
-        self._entries.pop(key, None)
-
     def forget_before(self, at: int) -> None:
         entries = self._entries
         while entries and entries[oldest := next(iter(entries))][0] < at:

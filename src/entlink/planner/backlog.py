@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from entlink.model.time import NEVER
 from entlink.planner.interface import Job
 
+_LAG_SIGMAS = 4
+
 
 @dataclass(slots=True, eq=False)
 class Entry:
@@ -50,7 +52,13 @@ class Entry:
         return terms.together and terms.pairs > 1
 
     def usable_ns(self, slow_handover_ns: int) -> int:
-        return usable_life_ns(self.life_ns, int(self.margin * slow_handover_ns))
+        """A lag may be in taking pairs, unless they would not outlive it. A set cannot spare it."""
+        margin_ns = int(self.margin * slow_handover_ns)
+        if lag_ns := self.job.lag_ns:
+            lag_ns += _LAG_SIGMAS * self.job.lag_spread_ns
+            if lag_ns < self.life_ns and not self.is_set:
+                margin_ns += lag_ns
+        return usable_life_ns(self.life_ns, margin_ns)
 
     @property
     def stalled(self) -> bool:

@@ -31,7 +31,9 @@ class Job:
     overstay_ns: int = 0
     """How much longer than their terms say its flow's orders have lately kept their qubits."""
     lag_ns: int = 0
-    """The same where it is slight, and so slows the link but is no hoarding."""
+    """The same on average, where it is slight, and so slows the link but is no hoarding."""
+    lag_spread_ns: int = 0
+    """Its standard deviation from one commit to the next."""
     stands_for: float = 1.0
     """How many orders its flow places for each that a crowded machine lets through."""
     patience_ns: int = 0

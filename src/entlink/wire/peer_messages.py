@@ -76,6 +76,9 @@ class Freed(Struct, frozen=True, array_like=True, tag=44):
     """The sender's qubits of a commit are all free again."""
 
     stamp: int
+    """0 if the news is not fresh, as older leads time it by its arrival."""
+    earlier: tuple[int, int] | None = None
+    """If so: the commit's stamp, and for how many nanoseconds the sender held its qubits."""
 
 
 class Condition(Struct, frozen=True, array_like=True, tag=45):

@@ -118,8 +118,10 @@ class Lead:
         """Between epochs the lead ignores requests, and each end then repeats its own."""
         end = self._end
         match message:
-            case Freed(stamp):
+            case Freed(stamp, None):
                 self.freed(stamp, now, here=False)
+            case Freed(_, (stamp, held_ns)) if self.queue:
+                self.queue.overstays.held(stamp, held_ns)
             case Condition():
                 self.epochs.follower = message
                 self.reconsider_epoch()

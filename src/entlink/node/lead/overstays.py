@@ -1,49 +1,116 @@
-"""Which flows keep qubits for longer than their terms say, by taking their pairs late."""
+"""Which flows keep qubits for longer than their terms say, by taking or releasing pairs late."""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from entlink.model.time import MS, SECOND
 from entlink.node.limits import HANDOVER_LIMIT_NS
 from entlink.node.recent import Recent
-from entlink.node.samples import Samples
 
 OVERSTAY_NS = 20 * MS
-"""Less than this is an ordinary delay, and counts only if it is usual."""
+"""Less than this is a lag, which slows the link but is no hoarding."""
+LAG_NS = 3 * MS // 2
+"""Less than this is an ordinary delay, which every chance allows for."""
 _FAULT_NS = HANDOVER_LIMIT_NS + 2 * OVERSTAY_NS
 """A running node has reclaimed them by then, so this is no application's doing."""
-_LAG_NS = 3 * MS // 2
-"""An application that is usually later than this is far from its node."""
-_SAMPLES = 16
+_OVERSTAY_SAMPLES, _LAG_SAMPLES = 16, 64
 _MEMORY_NS = 30 * SECOND
 _MAX_COMMITS = _MAX_FLOWS = 256
 
 
+class Lateness(NamedTuple):
+    """What to expect of a flow's next commit. The fields are those of `Job`."""
+
+    overstay_ns: int = 0
+    lag_ns: int = 0
+    lag_spread_ns: int = 0
+
+
+_PROMPT = Lateness()
+
+
+@dataclass(slots=True, eq=False)
+class _Commit:
+    flow: str
+    made_at: int
+    due_at: int
+    late_ns: int = 0
+    """At the later end, of those heard from. A qubit attempts again only when both are free."""
+    sampled: bool = False
+
+    def overlaps(self, other: "_Commit") -> bool:
+        return -other.late_ns <= other.due_at - self.due_at <= self.late_ns
+
+
+@dataclass(slots=True, eq=False)
+class _Flow:
+    commits: deque[_Commit]
+    expected: Lateness | None = None
+
+
 class Overstays:
     def __init__(self) -> None:
-        self._commits = Recent[int, tuple[str, int]](_MAX_COMMITS)  # flow, and when due free
-        self._late = Recent[str, Samples](_MAX_FLOWS)  # of the flows that have overstayed
+        self._commits = Recent[int, _Commit](_MAX_COMMITS)
+        self._flows = Recent[str, _Flow](_MAX_FLOWS)  # those that have been late
 
-    def committed(self, stamp: int, flow: str, due_at: int) -> None:
-        self._commits.put(stamp, (flow, due_at), due_at)
+    def committed(self, stamp: int, flow: str, now: int, due_at: int) -> None:
+        self._commits.put(stamp, _Commit(flow, now, due_at), due_at)
 
     def freed(self, stamp: int, now: int) -> None:
-        """One end's qubits of a commit are free."""
+        """One end's qubits of a commit have just been freed."""
         self._commits.forget_before(now - _MEMORY_NS)
-        self._late.forget_before(now - _MEMORY_NS)
+        self._flows.forget_before(now - _MEMORY_NS)
         if commit := self._commits.get(stamp):
-            flow, due_at = commit
-            if now - due_at > OVERSTAY_NS:
-                self._commits.forget(stamp)  # or the other end's would make a habit of it
-            if now - due_at > _FAULT_NS:
-                return
-            samples = self._late.get(flow)
-            if samples or now - due_at > _LAG_NS:
-                samples = samples or Samples(_SAMPLES, _MEMORY_NS, least=2)
-                samples.add(now, now - due_at)
-                self._late.put(flow, samples, now)
+            self._note(commit, now - commit.due_at)
 
-    def expected_ns(self, flow: str, now: int) -> tuple[int, int]:
-        """The overstay or else the lag of its next order. One late hand-over counts for nothing."""
-        samples = self._late.get(flow)
-        usual_ns, long_ns = (samples and samples.summary(now)) or (0, 0)
-        if long_ns > OVERSTAY_NS:
-            return long_ns, 0
-        return 0, -(-usual_ns // MS) * MS if usual_ns > _LAG_NS else 0  # coarse, to share forecasts
+    def held(self, stamp: int, held_ns: int) -> None:
+        """The same, heard of afterwards."""
+        if commit := self._commits.get(stamp):
+            self._note(commit, commit.made_at + held_ns - commit.due_at)
+
+    def expected(self, name: str, now: int) -> Lateness:
+        if (flow := self._flows.get(name)) is None:
+            return _PROMPT
+        while flow.commits and flow.commits[0].due_at < now - _MEMORY_NS:
+            flow.commits.popleft()
+            flow.expected = None
+        if flow.expected is None:
+            flow.expected = _lateness(list(flow.commits))
+        return flow.expected
+
+    def _note(self, commit: _Commit, late_ns: int) -> None:
+        flow = self._flows.get(commit.flow)
+        if late_ns > _FAULT_NS or not (flow or late_ns > LAG_NS):
+            return
+        flow = flow or _Flow(deque(maxlen=_LAG_SAMPLES))
+        if not commit.sampled:
+            flow.commits.append(commit)
+        commit.late_ns, commit.sampled, flow.expected = max(commit.late_ns, late_ns), True, None
+        self._flows.put(commit.flow, flow, commit.due_at)
+
+
+def _lateness(commits: list[_Commit]) -> Lateness:
+    """One late commit makes no overstay, and one pause no lag, however many commits it held up."""
+    late = [commit for commit in commits if commit.late_ns]
+    if len(late) < 2:
+        return _PROMPT
+    long_ns = sorted([commit.late_ns for commit in commits[-_OVERSTAY_SAMPLES:]])[-2]
+    if long_ns > OVERSTAY_NS:
+        return Lateness(overstay_ns=long_ns)
+    worst = max(late, key=lambda commit: commit.late_ns)
+    most_ns = min(max([c.late_ns for c in late if not c.overlaps(worst)], default=0), OVERSTAY_NS)
+    lags = [min(commit.late_ns, most_ns) for commit in late]
+    mean = sum(lags) / len(commits)
+    spread = math.sqrt(max(sum([lag * lag for lag in lags]) / len(commits) - mean * mean, 0))
+    if mean + spread <= LAG_NS:
+        return _PROMPT
+    mean += spread / math.sqrt(len(commits))  # its error repeats in every hold
+    return Lateness(0, _coarse(mean), _coarse(spread))
+
+
+def _coarse(ns: float) -> int:
+    """So that orders share forecasts."""
+    step = MS // 2
+    return math.ceil(ns / step) * step

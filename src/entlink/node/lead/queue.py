@@ -65,7 +65,7 @@ class Queue:
         """
         ticket = request.ticket
         job, view = self._job(ticket, request.deadline), self._view(now)
-        job.overstay_ns, job.lag_ns = self.overstays.expected_ns(job.flow, view.now)
+        job.overstay_ns, job.lag_ns, job.lag_spread_ns = self.overstays.expected(job.flow, view.now)
         job.stands_for, job.patience_ns = request.stands_for, latest - now
         if request.holder is None:
             return self._policy.quote(job, view)
@@ -228,7 +228,7 @@ class Queue:
         seqs, bells = [h.seq for h in heralds], bytes([h.bell for h in heralds])
         stamp = self._commit(order, seqs, bells, halves, limit, now)
         released_at = link_now + self._handover_ns + sum(job.reach) + terms.hold_ns
-        self.overstays.committed(stamp, job.flow, released_at)
+        self.overstays.committed(stamp, job.flow, link_now, released_at)
         self.occupancy.committed(stamp, len(halves), released_at + job.overstay_ns + job.lag_ns)
 
     def _commit(

@@ -152,6 +152,7 @@ class _Offerer:
     def _judge(self, terms: Terms) -> Verdict:
         job = self._admission.job(terms, self._job.flow, self._job.weight)
         job.reach = self._reach
+        job.lag_ns, job.lag_spread_ns = self._job.lag_ns, self._job.lag_spread_ns
         return self._admission.attempt(job)
 
     def _offer(self, terms: Terms, verdict: Verdict) -> CounterOffer | None:

@@ -27,7 +27,7 @@ from entlink.planner.chances.holds import (
     slowed,
 )
 from entlink.planner.chances.physics import Source
-from entlink.planner.interface import View
+from entlink.planner.interface import Job, View
 from entlink.planner.scheduling.cutoffs import cutoff_ns, head_start_ns, settled_wait, settling_ns
 from entlink.planner.scheduling.dispatch import earliest_completion
 from entlink.planner.scheduling.pacing import TRICKLE
@@ -163,6 +163,7 @@ class Forecast:
             work, halves = self._work(shape, last.holds), None
         if last.holds and last.depth * job.remaining >= self.source.qubits > self.source.emitters:
             work = self._steady(work, entry, last.entry)
+        work = self._uneven(work, entry, shape, (last.entry or entry) if last.holds else None)
         if not entry.stored and not job.ready:  # it is not attempted for until then
             clock = _not_before(clock, self._hop * 5)
         if last.entry and last.entry.stored != entry.stored:  # the plan must change
@@ -172,10 +173,13 @@ class Forecast:
         if last.entry and last.may_fail and due > last.outlook.due_ns + self._handover:
             finish = self._relieved(finish, work, entry, last.entry, clock)
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
+        if job.lag_ns and entry.stored and last.entry:
+            # It may take its last pairs late. A lone order is spared, to show if that has ended.
+            committed = committed.then(self._lags(job, 1)).plus(max(job.lag_ns - self._spread, 0))
         doubt_ns = last.doubt_ns
         if last.holds and last.entry and last.entry.stored:
             lost_ns = work.mean - self._cold(shape, 0).mean
-            doubt_ns += self._hold_doubt_ns(last.entry, lost_ns, most=1)
+            doubt_ns += self._waits(last.entry, lost_ns, most=1) * self._spread
         if doubt_ns and committed.mean < due:  # doubt is no reason for hope
             committed = committed.then(Duration(0, doubt_ns**2, 2 * doubt_ns**3))
         outlook = Outlook(committed, due, last.entry is not None)
@@ -183,8 +187,7 @@ class Forecast:
         if entry.is_set:
             doubt_ns += self._life_doubt_ns(shape)
         elif entry.stored and not job.terms.together:
-            lost_ns = self._cold(shape, 0).mean - job.remaining / self.source.full_rate
-            doubt_ns += self._hold_doubt_ns(entry, lost_ns, most=job.remaining)
+            doubt_ns += self._own_waits(entry, shape) * self._spread
         holds = self._holds_after(entry, work.mean, last.holds)
         latest_due, depth = max(last.latest_due, due), last.depth + 1
         return _Step(
@@ -199,10 +202,27 @@ class Forecast:
         least_ns = entry.job.remaining / self.source.throughput(self.source.qubits, occupied_ns)
         return work.plus(max(least_ns - work.mean, 0))
 
-    def _hold_doubt_ns(self, holder: Entry, lost_ns: float, most: int) -> float:
-        """Of time lost to its holds, counted as at most so many of them, end to end."""
-        waits = min(max(lost_ns, 0) / (self.occupied_ns(holder) + 1), most)
-        return waits * self._spread
+    def _uneven(self, work: Duration, entry: Entry, shape: Shape, holder: Entry | None) -> Duration:
+        """Each hold that it waits for, `holder`'s or its own, has a lag of its own."""
+        if holder and holder.job.lag_spread_ns:
+            waits = self._waits(holder, work.mean - self._cold(shape, 0).mean, most=1)
+            work = work.then(self._lags(holder.job, waits))
+        if entry.job.lag_spread_ns and entry.stored and not entry.job.terms.together:
+            work = work.then(self._lags(entry.job, self._own_waits(entry, shape)))
+        return work
+
+    def _lags(self, job: Job, count: float) -> Duration:
+        """How so many lags vary, beyond what the link's own delays explain. Each is a gamma."""
+        variance = max(job.lag_spread_ns**2 - self._spread**2, 0)
+        return Duration(0, count * variance, count * 2 * variance**2 / max(job.lag_ns, 1))
+
+    def _waits(self, holder: Entry, lost_ns: float, most: int) -> float:
+        """Time lost to its holds, counted as at most so many of them, end to end."""
+        return min(max(lost_ns, 0) / (self.occupied_ns(holder) + 1), most)
+
+    def _own_waits(self, entry: Entry, shape: Shape) -> float:
+        pairs = entry.job.remaining
+        return self._waits(entry, self._cold(shape, 0).mean - pairs / self.source.full_rate, pairs)
 
     def _life_doubt_ns(self, shape: Shape) -> float:
         """How much longer a set takes if slower hand-overs leave its halves less usable life."""
@@ -220,7 +240,8 @@ class Forecast:
 
     def alone(self, entry: Entry, taken: int = 0) -> Outlook:
         """Its prospects, were it new, on an empty link that lacks `taken` qubits."""
-        work = self._cold(self._shape(entry), taken)
+        shape = self._shape(entry)
+        work = self._uneven(self._cold(shape, taken), entry, shape, None)
         terms = entry.job.terms
         due = terms.deadline_ns - terms.verdict_margin_ns - self._hop - self._finale_ns(entry)
         return Outlook(
