@@ -105,5 +105,33 @@ Wrong guesses:
 - **Doubting the first set of a queue as well** cost one seed of `patchwork` 0.013 of its orders.
 - **Going by the disks whenever a link has few samples** refused lone sensing orders on disks of 5 ms. It now takes a queue.
 
-The lag is a median. An application that takes each pair 0 to 10 ms late on a 1-qubit link still failed 104 of 684
-orders, where 2.9 were allowed for.
+## An uneven lag
+
+The lag was a median. An application that took each pair 0 to 10 ms late on a 1-qubit link failed 104 of 684 orders,
+where 2.9 were allowed for. There were four causes:
+
+- A queue adds up means, and a median misses a second hump altogether.
+- The follower reported no release under 20 ms late, so a lag at its end was never seen. It now reports one on its next
+  datagram, with the time held. Sending at once would cost a loaded machine two datagrams for most commits.
+- Each end's release was a sample, but a qubit waits for the later of the two.
+- A warm half was committed with only a hand-over of life left, and expired before it was taken.
+
+I ran 136 cases of eight bursts, after one to learn from: five kinds of delay, 1, 2 and 4 qubits, single pairs, five one by one
+and sets, late at either end or both, in taking or in releasing. `tests/virtual/test_uneven_lag.py` keeps twelve like them.
+
+| Step | Admitted | Failed | Allowed for | Fulfilled |
+|---|---|---|---|---|
+| The median | 17,654 | 1,408 | 51 | 16,246 |
+| The mean, by commit, from both ends | 14,502 | 85 | 42 | 14,417 |
+| And its spread, in waits for holds and at an order's end | 13,402 | 72 | 48 | 13,330 |
+| **And in the life that a half must have left** | 13,408 | 26 | 48 | 13,382 |
+
+Late applications thus get 18% fewer orders fulfilled. Prompt ones got the same 1,115. `overload`, `crowded`, `tidewater`
+and `patchwork` fulfil the same shares to four digits, in small virtual runs on seeds 61 to 64.
+
+All 26 failures are of the heavy tail, a Pareto law of index 1.3 that is cut off at 75 ms. Longer runs of it alone failed 126 of 11,417,
+where 42 were allowed for. That is still wrong. Counting delays up to 60 ms, and not 20, left 91 against 46. I did not take that,
+as two pauses would then weigh on a prompt application three times as much.
+
+The lead cannot tell late taking from late releasing. So the lag is left out of the end of an order with none before it, and
+out of a set's usable life. An application that only releases late would otherwise be refused tight orders, with no commits to show better.
