@@ -22,7 +22,7 @@ def test_qubits_that_a_paused_node_did_not_reclaim_are_not_held_against_their_fl
     assert expected_ms(2000, commits=3) == 0
 
 
-def after(lates_ms, gap_ms=100, then_s=0):
+def after(lates_ms, gap_ms=100, then_s=0, jitter_ms=0):
     """This end frees each commit's qubits on time, and the other so late."""
     overstays = Overstays()
     for stamp, late_ms in enumerate(lates_ms):
@@ -30,7 +30,7 @@ def after(lates_ms, gap_ms=100, then_s=0):
         overstays.committed(stamp, "a/app", now, due_at=now + 5 * MS)
         overstays.freed(stamp, now + 5 * MS)
         overstays.held(stamp, (5 + late_ms) * MS)
-    return overstays.expected("a/app", now + then_s * SECOND)
+    return overstays.expected("a/app", now + then_s * SECOND, jitter_ms * MS)
 
 
 def test_a_lag_counts_though_most_commits_have_none():
@@ -47,3 +47,7 @@ def test_one_pause_makes_no_lag_however_many_commits_it_holds_up():
 
 def test_a_lag_is_forgotten():
     assert after([9] * 8 + [0] * 64) == after([9] * 8, then_s=31) == Lateness()
+
+
+def test_a_link_whose_own_hand_overs_vary_as_much_does_not_count_that_twice():
+    assert after([8, 0, 0, 0] * 16, jitter_ms=8) == Lateness()

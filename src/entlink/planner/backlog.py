@@ -57,7 +57,7 @@ class Entry:
         if lag_ns := self.job.lag_ns:
             lag_ns += _LAG_SIGMAS * self.job.lag_spread_ns
             if lag_ns < self.life_ns and not self.is_set:
-                margin_ns += lag_ns
+                margin_ns = max(margin_ns, slow_handover_ns // 2 + lag_ns)
         return usable_life_ns(self.life_ns, margin_ns)
 
     @property

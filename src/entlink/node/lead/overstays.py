@@ -70,7 +70,8 @@ class Overstays:
         if commit := self._commits.get(stamp):
             self._note(commit, commit.made_at + held_ns - commit.due_at)
 
-    def expected(self, name: str, now: int) -> Lateness:
+    def expected(self, name: str, now: int, jitter_ns: int = 0) -> Lateness:
+        """Less what hand-overs that vary by `jitter_ns` explain, as chances allow for those."""
         if (flow := self._flows.get(name)) is None:
             return _PROMPT
         while flow.commits and flow.commits[0].due_at < now - _MEMORY_NS:
@@ -78,7 +79,13 @@ class Overstays:
             flow.expected = None
         if flow.expected is None:
             flow.expected = _lateness(list(flow.commits))
-        return flow.expected
+        overstay_ns, mean, spread = flow.expected
+        explained = min(spread, max(jitter_ns - LAG_NS, 0))
+        mean -= explained // 2  # by about so much, jitter puts a mean above the usual time
+        spread = math.isqrt(spread**2 - explained**2)
+        if mean + spread <= LAG_NS:
+            return Lateness(overstay_ns)
+        return Lateness(0, _coarse(max(mean, 1)), _coarse(spread))
 
     def _note(self, commit: _Commit, late_ns: int) -> None:
         flow = self._flows.get(commit.flow)
@@ -104,13 +111,11 @@ def _lateness(commits: list[_Commit]) -> Lateness:
     lags = [min(commit.late_ns, most_ns) for commit in late]
     mean = sum(lags) / len(commits)
     spread = math.sqrt(max(sum([lag * lag for lag in lags]) / len(commits) - mean * mean, 0))
-    if mean + spread <= LAG_NS:
-        return _PROMPT
     mean += spread / math.sqrt(len(commits))  # its error repeats in every hold
-    return Lateness(0, _coarse(mean), _coarse(spread))
+    return Lateness(0, round(mean), round(spread))
 
 
-def _coarse(ns: float) -> int:
+def _coarse(ns: int) -> int:
     """So that orders share forecasts."""
     step = MS // 2
     return math.ceil(ns / step) * step

@@ -65,7 +65,8 @@ class Queue:
         """
         ticket = request.ticket
         job, view = self._job(ticket, request.deadline), self._view(now)
-        job.overstay_ns, job.lag_ns, job.lag_spread_ns = self.overstays.expected(job.flow, view.now)
+        late = self.overstays.expected(job.flow, view.now, view.slow_handover_ns - view.handover_ns)
+        job.overstay_ns, job.lag_ns, job.lag_spread_ns = late
         job.stands_for, job.patience_ns = request.stands_for, latest - now
         if request.holder is None:
             return self._policy.quote(job, view)

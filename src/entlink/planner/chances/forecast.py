@@ -175,7 +175,8 @@ class Forecast:
         committed = finish if job.ready else _not_before(finish, self._hop * 3)
         if job.lag_ns and entry.stored and last.entry:
             # It may take its last pairs late. A lone order is spared, to show if that has ended.
-            committed = committed.then(self._lags(job, 1)).plus(max(job.lag_ns - self._spread, 0))
+            late_ns = max(job.lag_ns - self._slow + self._handover, 0)
+            committed = committed.then(self._lags(job, 1)).plus(late_ns)
         doubt_ns = last.doubt_ns
         if last.holds and last.entry and last.entry.stored:
             lost_ns = work.mean - self._cold(shape, 0).mean
@@ -212,8 +213,8 @@ class Forecast:
         return work
 
     def _lags(self, job: Job, count: float) -> Duration:
-        """How so many lags vary, beyond what the link's own delays explain. Each is a gamma."""
-        variance = max(job.lag_spread_ns**2 - self._spread**2, 0)
+        """How the sum of so many lags varies, if each has a gamma distribution."""
+        variance = job.lag_spread_ns**2
         return Duration(0, count * variance, count * 2 * variance**2 / max(job.lag_ns, 1))
 
     def _waits(self, holder: Entry, lost_ns: float, most: int) -> float:
