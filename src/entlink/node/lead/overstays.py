@@ -16,6 +16,7 @@ LAG_NS = 3 * MS // 2
 _FAULT_NS = HANDOVER_LIMIT_NS + 2 * OVERSTAY_NS
 """A running node has reclaimed them by then, so this is no application's doing."""
 _OVERSTAY_SAMPLES, _LAG_SAMPLES = 16, 64
+_STALE = 8
 _MEMORY_NS = 30 * SECOND
 _MAX_COMMITS = _MAX_FLOWS = 256
 
@@ -47,7 +48,9 @@ class _Commit:
 @dataclass(slots=True, eq=False)
 class _Flow:
     commits: deque[_Commit]
-    expected: Lateness | None = None
+    expected: Lateness = _PROMPT
+    news: int = 0
+    """Changes since that was worked out. A few among many commits are not worth the CPU."""
 
 
 class Overstays:
@@ -76,9 +79,9 @@ class Overstays:
             return _PROMPT
         while flow.commits and flow.commits[0].due_at < now - _MEMORY_NS:
             flow.commits.popleft()
-            flow.expected = None
-        if flow.expected is None:
-            flow.expected = _lateness(list(flow.commits))
+            flow.news += 1
+        if flow.news * _STALE > len(flow.commits):
+            flow.expected, flow.news = _lateness(list(flow.commits)), 0
         overstay_ns, mean, spread = flow.expected
         explained = min(spread, max(jitter_ns - LAG_NS, 0))
         mean -= explained // 2  # by about so much, jitter puts a mean above the usual time
@@ -94,7 +97,8 @@ class Overstays:
         flow = flow or _Flow(deque(maxlen=_LAG_SAMPLES))
         if not commit.sampled:
             flow.commits.append(commit)
-        commit.late_ns, commit.sampled, flow.expected = max(commit.late_ns, late_ns), True, None
+        commit.late_ns, commit.sampled = max(commit.late_ns, late_ns), True
+        flow.news += _LAG_SAMPLES if late_ns > OVERSTAY_NS else 1
         self._flows.put(commit.flow, flow, commit.due_at)
 
 
