@@ -124,14 +124,28 @@ and sets, late at either end or both, in taking or in releasing. `tests/virtual/
 | The median | 17,654 | 1,408 | 51 | 16,246 |
 | The mean, by commit, from both ends | 14,502 | 85 | 42 | 14,417 |
 | And its spread, in waits for holds and at an order's end | 13,402 | 72 | 48 | 13,330 |
-| **And in the life that a half must have left** | 13,408 | 26 | 48 | 13,382 |
+| And in the life that a half must have left | 13,408 | 26 | 48 | 13,382 |
+| **Less the link's own jitter** | 13,401 | 27 | 48 | 13,374 |
 
 Late applications thus get 18% fewer orders fulfilled. Prompt ones got the same 1,115. `overload`, `crowded`, `tidewater`
 and `patchwork` fulfil the same shares to four digits, in small virtual runs on seeds 61 to 64.
 
-All 26 failures are of the heavy tail, a Pareto law of index 1.3 that is cut off at 75 ms. Longer runs of it alone failed 126 of 11,417,
-where 42 were allowed for. That is still wrong. Counting delays up to 60 ms, and not 20, left 91 against 46. I did not take that,
+All 27 failures are of the heavy tail, a Pareto law of index 1.3 that is cut off at 75 ms. Longer runs of it alone failed 117 of 11,318,
+where 42 were allowed for. That is still wrong. Counting delays up to 60 ms, and not 20, left 91 in place of 126 at the step before. I did not take that,
 as two pauses would then weigh on a prompt application three times as much.
 
 The lead cannot tell late taking from late releasing. So the lag is left out of the end of an order with none before it, and
 out of a set's usable life. An application that only releases late would otherwise be refused tight orders, with no commits to show better.
+
+On a full machine, prompt applications showed lags of about 4 ms with a spread of 3, while slow hand-overs took 10 ms. That was
+counted twice, hence the last step. Real processes on 4 cores, before and after it:
+
+| Run | The median | The mean and spread |
+|---|---|---|
+| Orders fulfilled in the independent check's crowd, before the step | 1,961 and 1,404 | 1,728 and 909 (traced) |
+| The same after it, in shorter runs | 761 and 713 | 700 and 628 |
+| `overload --scale 0.5`, share of capacity, after it | 0.902, 0.928, 0.922 | 0.918, 0.917, 0.932 |
+
+The crowd fills 4 cores, so its runs are noisy, but all four went the same way. A cost of about a tenth on a full machine is
+therefore possible. The lag has since been worked out less often, and the crowd was not run again. With jittery disks and
+messages in the virtual cluster, prompt applications get the same orders to within 0.3%.
