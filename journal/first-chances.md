@@ -144,8 +144,8 @@ counted twice, hence the last step. Real processes on 4 cores, before and after 
 |---|---|---|
 | Orders fulfilled in the independent check's crowd, before the step | 1,961 and 1,404 | 1,728 and 909 (traced) |
 | The same after it, in shorter runs | 761 and 713 | 700 and 628 |
-| `overload --scale 0.5`, share of capacity, after it | 0.902, 0.928, 0.922 | 0.918, 0.917, 0.932 |
+| The same, with the lag worked out less often (98a1365) | 697 and 927 | 743 and 984 |
+| `overload --scale 0.5`, share of capacity, at 98a1365 | 0.902, 0.928, 0.922 | 0.918, 0.917, 0.932 |
 
-The crowd fills 4 cores, so its runs are noisy, but all four went the same way. A cost of about a tenth on a full machine is
-therefore possible. The lag has since been worked out less often, and the crowd was not run again. With jittery disks and
+The crowd fills 4 cores, so its runs are too noisy to show a cost of under about a tenth. With jittery disks and
 messages in the virtual cluster, prompt applications get the same orders to within 0.3%.
