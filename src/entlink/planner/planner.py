@@ -86,10 +86,10 @@ class Planner:
     def missed(self, flow: str, now: int) -> None:
         """Once a flow is known to be slow, its misses say nothing more of the link."""
         known = self._state.flows.get(flow)
-        if not known or known.surprise.value(flow, now) <= TOLERABLE_SURPRISE:
+        if not known or known.surprise.value(now) <= TOLERABLE_SURPRISE:
             self._state.handovers.surprise.missed(flow, now)
         if known:
-            known.surprise.missed(flow, now)
+            known.surprise.missed(now)
 
     def decide(self, view: View) -> Decision:
         state, now = self._state, view.now

@@ -216,11 +216,11 @@ class Admission:
         )
 
     def _surprise(self, job: Job) -> float:
-        surprises = [self._state.handovers.surprise]
-        if flow := self._state.flows.get(job.flow):
-            surprises.append(flow.surprise)
         crowded = self._forecast.view.crowded
-        return max(each.value(job.flow, self._now, crowded=crowded) for each in surprises)
+        surprise = self._state.handovers.surprise.value(job.flow, self._now, crowded=crowded)
+        if flow := self._state.flows.get(job.flow):
+            return max(surprise, flow.surprise.value(self._now, crowded=crowded))
+        return surprise
 
     def _margin(self, entry: Entry) -> float:
         """Weighs a late hand-over against the wait for another pair."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER, SECOND
-from entlink.planner.chances.handovers import Surprise, flow_surprise
+from entlink.planner.chances.surprise import FlowSurprise
 from entlink.planner.fading import Fading
 from entlink.planner.interface import Job
 
@@ -45,7 +45,7 @@ class Flow:
     demand_ns: float = 0.0
     usage_ns: float = 0.0
     longest_pause_ns: int = 0
-    surprise: Surprise = field(default_factory=flow_surprise)
+    surprise: FlowSurprise = field(default_factory=FlowSurprise)
 
     def is_awaited(self, now: int) -> bool:
         return now - self.last_seen < min(AWAITED_NS + 3 * self.longest_pause_ns, FORGET_AFTER_NS)
