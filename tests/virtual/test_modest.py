@@ -94,3 +94,20 @@ def test_an_order_with_a_long_deadline_is_answered_as_promptly():
         order = cluster.app("b", app).order("a", Terms("keep", pairs, 0.8, 1000))
         cluster.run(0.095)
         assert order.chance or order.is_over
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_application_that_was_slow_for_a_moment_is_soon_admitted_again(seed):
+    cluster = Cluster([MARGINAL], ("modest",), seed=seed, timing=SLOW_DISKS)
+
+    def orders(for_s, habits):
+        cluster.app("a", "modest").habits, placed = habits, []
+        for _ in range(4 * for_s):
+            placed.append(cluster.app("b", "modest").order("a", SENSING))
+            cluster.run(0.25)
+        return run_to_end(cluster, *placed)
+
+    assert any("overloaded" in end for end in orders(3, Habits(dawdle=1, dawdle_ns=1000 * MS)))
+    orders(10, Habits())
+    assert orders(5, Habits()).count("fulfilled") >= 18
+    audited(cluster)

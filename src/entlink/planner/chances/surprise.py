@@ -9,8 +9,8 @@ _STALL_NS = 50 * MS
 """Misses this close together have one cause, and count once."""
 _FORGOTTEN = 0.01
 _LUCK = 3
-"""Misses no rarer than so many standard deviations may be bad luck, and count gently."""
-_CROWDED_LUCK = 4
+"""Misses within so many standard deviations of those expected may be bad luck, and count gently."""
+_CROWDED_LUCK = 8
 """On a crowded machine they come in spells, whichever application's orders are under way."""
 _PRIOR, _CROWDED_PRIOR = 1.0, 4.0
 """The times count as much as so many misses seen. Waits for a CPU also show slow applications."""
@@ -19,8 +19,8 @@ _FLOW_MEMORY_NS = 120 * SECOND
 _LEAST_SPELL_NS = 2 * SECOND
 _BACK_OFF = 3
 """A spell of misses is expected to go on for so many times as long as it has lasted."""
-_CLEAN_ORDERS = 5
-"""So many orders admitted without a miss show that it is over."""
+_SPELL_GAP = 2
+"""Misses are of one spell if at most so many orders were admitted from one to the next."""
 
 
 class LinkSurprise:
@@ -49,7 +49,7 @@ class LinkSurprise:
 
 
 class FlowSurprise:
-    """A paused application misses like a slow one, and once refused cannot show that it is back.
+    """An application that was slow for a moment cannot, once refused, show that it has recovered.
 
     So a spell of misses soon counts as one. If the flow then misses again, the spell goes on, and
     counts in full for longer.
@@ -57,47 +57,43 @@ class FlowSurprise:
 
     def __init__(self) -> None:
         self._expected = Fading(_FLOW_MEMORY_NS)
-        self._spells = Fading(_FLOW_MEMORY_NS)
-        self._repeats = Fading(_FLOW_MEMORY_NS)  # the latest spell's misses after its first
+        self._earlier = Fading(_FLOW_MEMORY_NS)  # misses up to the latest spell's first
+        self._repeats = Fading(_FLOW_MEMORY_NS)  # and those after it
         self._spell_began = self._spell_ends = self._stall_ends = 0
-        self._clean = _CLEAN_ORDERS
+        self._admitted = 0  # since the last miss
 
     def value(self, now: int, *, crowded: bool = False) -> float:
         if not self._spell_ends:
             return 1.0
-        missed = self._spells.value(now)
-        if now < self._spell_ends:
-            missed += self._repeats.value(now)
+        missed = self._earlier.value(now) + self._counted_repeats(now)
         return min(_ratio(missed, self._expected.value(now), crowded), _MOST_FOR_FLOW)
 
     def expect(self, risk: float, now: int) -> None:
         self._expected.add(risk, now)
-        self._clean += 1
+        self._admitted += 1
 
     def missed(self, now: int) -> None:
         if now < self._stall_ends:
             return
-        if now < self._spell_ends or self._clean < _CLEAN_ORDERS:
+        if self._spell_ends and self._admitted <= _SPELL_GAP:
             self._repeats.add(1, now)
         else:
-            self._spells.add(1, now)
+            self._earlier.add(1 + self._counted_repeats(now), now)
             self._spell_began, self._repeats = now, Fading(_FLOW_MEMORY_NS)
         self._spell_ends = now + max(_BACK_OFF * (now - self._spell_began), _LEAST_SPELL_NS)
-        self._stall_ends, self._clean = now + _STALL_NS, 0
+        self._stall_ends, self._admitted = now + _STALL_NS, 0
+
+    def _counted_repeats(self, now: int) -> float:
+        return self._repeats.value(now) if now < self._spell_ends else 0.0
 
 
 def _ratio(missed: float, expected: float, crowded: bool) -> float:
     if missed <= expected:
         return 1.0
     luck, prior = (_CROWDED_LUCK, _CROWDED_PRIOR) if crowded else (_LUCK, _PRIOR)
-    if missed > 1 and _deviance(missed, expected) > luck**2:
-        prior /= missed**5  # one proves little, but several do
+    if missed > expected + luck * math.sqrt(expected):
+        prior /= max(missed, 1.0) ** 5  # one proves little, but several do
     return (missed + prior) / (expected + prior)
-
-
-def _deviance(count: float, mean: float) -> float:
-    """How rare a Poisson count is, in squared standard deviations. It holds for small means too."""
-    return 2 * (count * math.log(count / mean) - count + mean) if mean else math.inf
 
 
 def _application(flow: str) -> str:
