@@ -18,7 +18,7 @@ from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Calibration, idle_cutoff_ns
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.turns import PUT_OFF_NS, patience_ns
-from entlink.planner.interface import Decision, Job, Policy, Unheralded, View
+from entlink.planner.interface import GLANCE_NS, Decision, Job, Policy, Unheralded, View
 
 
 @dataclass(frozen=True)
@@ -110,7 +110,7 @@ class LinkModel:
         self._opened: dict[Job, int] = {}  # when each one's open batch got its first pair
         # The lead.
         self._requests: dict[Job, Request] = {}
-        self._put_off: dict[Job, Request] = {}
+        self._put_off: dict[Job, tuple[Request, int]] = {}
         self._halves: list[int] = []
         self._held: list[tuple[int, int]] = []
         self._heard = self._heard_until = self._unheralded_since = 0
@@ -254,19 +254,22 @@ class LinkModel:
             return None
         return Unheralded(self._unheralded_since, self._plan.cutoff_ns, self._plan.gather)
 
-    def _arrive(self, request: Request, patient: bool = True) -> None:
+    def _arrive(self, request: Request, latest: int | None = None) -> None:
         terms = request.terms
         margin_ns = terms.verdict_margin_ns if self._delays.handover_ns else 0
         deadline = request.at + terms.deadline_ns - margin_ns
         job = Job("", request.flow, request.weight, terms, deadline, terms.pairs, terms.pairs)
         job.stands_for = request.stands_for
-        job.patience_ns = patient * min(patience_ns(terms), PUT_OFF_NS)
+        latest = latest or self._now + min(patience_ns(terms), PUT_OFF_NS)
+        job.patience_ns = latest - self._now
         view, started = self._view(), time.thread_time_ns()
         answer = self._policy.admit(job, view)
         self.costs.admit_ns.append(time.thread_time_ns() - started)
         if isinstance(answer, Job):
-            self._put_off[answer] = request
-            self._at(self._now + job.patience_ns, self._ask_again, answer)
+            self._put_off[answer] = request, latest
+            again_at = min(latest, self._now + GLANCE_NS) if answer is job else latest
+            self._at(again_at, self._ask_again, answer)
+            self._decide()
             return
         request.quote = answer
         if request.admitted:
@@ -276,8 +279,8 @@ class LinkModel:
         self._decide()
 
     def _ask_again(self, awaited: Job) -> None:
-        if request := self._put_off.pop(awaited, None):
-            self._arrive(request, patient=False)
+        if waiting := self._put_off.pop(awaited, None):
+            self._arrive(waiting[0], latest=waiting[1])
 
     def _ready(self, job: Job) -> None:
         job.ready = True

@@ -324,3 +324,18 @@ def test_every_impossible_order_gets_an_offer_however_short_the_memory():
             pairs, deadline_ms = rng.choice((1, 2, 8)), rng.choice((10, 200, 1500))
             terms = Terms("keep", pairs, 0.98, deadline_ms, hold_ms=5, confidence=0.9)
             assert policy.admit(job(terms, now), at).counter_offers, seed
+
+
+def test_a_strained_node_keeps_its_memory_warm_only_while_a_modest_order_waits_for_pairs():
+    policy, at = planner(hardware(20, 20, 61)), view()
+    at.held, at.strained = [(NOW + 70 * MS, 16)], True
+    for _ in range(200):
+        assert policy.admit(job(SENSING, flow="a/flood"), at).reason
+    assert not policy.decide(at).stock
+    first, second = (job(SENSING, NOW + n, "b/modest") for n in range(2))
+    first.patience_ns = second.patience_ns = 80 * MS
+    assert policy.admit(first, at) is first
+    assert policy.decide(at).stock
+    assert policy.admit(second, at).reason is Reason.OVERLOADED
+    at.now = at.heard_until = NOW + 30 * MS
+    assert not policy.decide(at).stock

@@ -1,6 +1,7 @@
 """An application that asks for little, on a link that can barely take two of its orders at once."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.model.orders import Terms
 from entlink.model.time import MS
@@ -15,10 +16,10 @@ SLOW_DISKS = Timing(sync=Span(MS, 3 * MS))
 PEER = {"a": "b", "b": "a"}
 
 
-def flooded(for_s):
+def flooded(for_s, terms=SENSING):
     cluster = Cluster([MARGINAL], ("modest", "flood"), timing=SLOW_DISKS)
     for n in range(40 * for_s):
-        cluster.at(cluster.now_s + n / 40, cluster.app("a", "flood").order, "b", SENSING)
+        cluster.at(cluster.now_s + n / 40, cluster.app("a", "flood").order, "b", terms)
     cluster.run(3)
     return cluster
 
@@ -63,6 +64,19 @@ def test_an_order_that_is_kept_waiting_through_a_fault_ends_once(node, action, t
     cluster.inject(action, target, for_s=0.01)
     run_to_end(cluster, order, within_s=0.2)
     cluster.run(15)  # until the flood is over
+    audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_an_order_that_an_empty_memory_cannot_promise_is_answered_once_pairs_have_gathered(node):
+    terms = replace(SENSING, confidence=0.99)
+    cluster, orders = flooded(for_s=24, terms=terms), []
+    for _ in range(40):
+        orders.append(cluster.app(node, "modest").order(PEER[node], terms))
+        cluster.run(0.095)
+        assert orders[-1].chance or orders[-1].is_over
+        cluster.run(0.405)
+    assert run_to_end(cluster, *orders).count("fulfilled") >= 5
     audited(cluster)
 
 

@@ -70,14 +70,14 @@ class Intake:
         return strain.screen(request, self._end.config.calibration, now)
 
     def _proceed(self, request: Request, session: int, latest: int, now: int) -> None:
-        """The lead may put its answer off once, with the patience that a turn has left."""
+        """The lead may put its answer off, with the patience that a turn has left."""
         if session != self._end.peer.session:
             return
         if self._lead is None:
             self._forward(request)
             return
-        again = partial(self._proceed, request, session, now)
         latest = min(latest, now + PUT_OFF_NS)
+        again = partial(self._proceed, request, session, latest)
         reason = self._readiness.trouble(now) or self._receiving.objection(request)
         quote = refusal(reason) if reason else self._lead.answer(request, now, again, latest)
         # An admitted order's record is its answer.

@@ -6,7 +6,10 @@ from typing import NamedTuple, Protocol
 
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import idle_cutoff_ns
-from entlink.model.time import NEVER, Reach
+from entlink.model.time import MS, NEVER, Reach
+
+GLANCE_NS = 10 * MS
+"""How often an order that waits for pairs is judged again."""
 
 
 @dataclass(slots=True, eq=False)
@@ -153,8 +156,8 @@ class Policy(Protocol):
     def admit(self, job: Job, view: View) -> Quote | Job:
         """Take the job on, unless the answer has a reason.
 
-        One with patience may get a job to wait for instead. Ask again, with none, once that is
-        removed or the patience is over.
+        One with patience may get a job to wait for instead. Ask again once that is removed
+        or the patience is over. If it is the job itself, ask again after `GLANCE_NS`.
         """
 
     def restore(self, job: Job, view: View) -> None:

@@ -18,11 +18,11 @@ from entlink.planner.admitting.placement import Placer, charge
 from entlink.planner.backlog import Entry
 from entlink.planner.chances.duration import stages
 from entlink.planner.chances.forecast import Forecast, Outlook, Storing
-from entlink.planner.interface import Decision, Job, View
+from entlink.planner.interface import GLANCE_NS, Decision, Job, View
 from entlink.planner.scheduling.dispatch import Dispatcher, earliest_completion
 from entlink.planner.scheduling.pacing import batch_ns
 from entlink.planner.scheduling.trickle import mark_starved
-from entlink.planner.state import SHAPES_KEPT_NS, LinkState
+from entlink.planner.state import SHAPES_KEPT_NS, Gathering, LinkState
 
 DOOMED_CHANCE = 0.005
 """Half of the 1% below which an order may be failed early."""
@@ -56,6 +56,9 @@ class Planner:
         if ahead := admission.worth_waiting_for(verdict):
             ahead.awaited = True
             return ahead.job
+        if admission.worth_gathering_for(verdict):
+            self._state.gathering = Gathering(job.deadline, view.now + 2 * GLANCE_NS)
+            return job
         self._note(verdict, view)
         if verdict.reason is None:
             assert verdict.placement is not None
@@ -94,7 +97,8 @@ class Planner:
     def decide(self, view: View) -> Decision:
         state, now = self._state, view.now
         state.handovers.observe(view)
-        warm = None if view.strained else state.warmth.warm(now)
+        awaited = now < state.gathering.until
+        warm = None if view.strained and not awaited else state.warmth.warm(now)
         if not (state.queue or warm or self._pacing):
             self._storing = None
             return Decision(drop=view.halves, cutoff_ns=state.warmth.cutoff_ns(now))
@@ -108,7 +112,7 @@ class Planner:
         dispatcher = Dispatcher(state.source, view, unheard_ns)
         dispatcher.serve(active)
         head = dispatcher.head
-        if warm and measuring and not state.pacer.spares_gaps(active, now):
+        if warm and measuring and not (awaited or state.pacer.spares_gaps(active, now)):
             warm = None
         decision = dispatcher.finish(state.warmth.patience_ns(stored, now), warm)
         if doomed:

@@ -1,5 +1,7 @@
 """Everything that the planner knows about one link, apart from the lead's view of it."""
 
+from typing import NamedTuple
+
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
 from entlink.planner.admitting.fairness import Flows
@@ -13,6 +15,14 @@ from entlink.planner.scheduling.pacing import Pacer
 from entlink.planner.scheduling.warmth import Warmth
 
 SHAPES_KEPT_NS = 30 * SECOND
+
+
+class Gathering(NamedTuple):
+    """The one order whose answer is put off while the warm memory gathers pairs."""
+
+    deadline: int = 0
+    """It tells that order from others."""
+    until: int = 0
 
 
 class LinkState:
@@ -30,3 +40,4 @@ class LinkState:
         self.wanted_allowance = Fading(10 * SECOND)
         """The risk that urgent orders have lately needed to add to those admitted before them."""
         self.wanting_deadline_ns = 0
+        self.gathering = Gathering()

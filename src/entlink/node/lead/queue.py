@@ -18,7 +18,7 @@ from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
 from entlink.node.lead.overstays import Overstays
 from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
-from entlink.planner.interface import Decision, Foregone, Job, Policy, View
+from entlink.planner.interface import GLANCE_NS, Decision, Foregone, Job, Policy, View
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Drop, Request
 from entlink.wire.records import STAMP_BITS, Commit, Committed, Epoch, Known, Record, Ticket
@@ -71,10 +71,13 @@ class Queue:
         if request.holder is None:
             return self._policy.quote(job, view)
         quote = self._policy.admit(job, view)
-        if not isinstance(quote, Quote):
-            self._put_off[quote.name], self._end.alarms[again] = again, latest
-            return None
         self.stale = True  # even a refusal says something about demand
+        if not isinstance(quote, Quote):
+            if quote is job:
+                self._end.alarms[again] = min(now + GLANCE_NS, latest)
+            else:
+                self._put_off[quote.name], self._end.alarms[again] = again, latest
+            return None
         if quote.reason is None:
             stamp = self._epochs.stamp()
             record = Record(ticket, quote.chance, stamp, stamp, request.deadline, request.holder)

@@ -61,6 +61,14 @@ def _chance(forecast: Forecast, entry: Entry, outlook: Outlook) -> float:
     return _combined(outlook.risk(), forecast.miss_risk(entry) + MIN_ALLOWANCE)
 
 
+def _is_promising(verdict: Verdict) -> bool:
+    """Whether it refuses a modest order on a contended link, which could wait for better luck."""
+    entry, standing = verdict.entry, verdict.standing
+    if verdict.reason is not Reason.OVERLOADED or not (entry.stored and entry.job.patience_ns > 0):
+        return False
+    return bool(standing and standing.contended and standing.modest) and verdict.chance > PROMISING
+
+
 def _combined(late_risk: float, miss_risk: float) -> float:
     return min((1 - late_risk) * max(1 - miss_risk, 0.0), MAX_CHANCE)
 
@@ -97,15 +105,21 @@ class Admission:
 
         If that one is quick, this one's chance will be enough, and it has lost no time.
         """
-        entry, placement, standing = verdict.entry, verdict.placement, verdict.standing
-        if verdict.reason is not Reason.OVERLOADED or not (placement and placement.position):
-            return None
-        if not (entry.stored and standing and standing.contended and standing.modest):
+        entry, placement = verdict.entry, verdict.placement
+        if not (_is_promising(verdict) and placement and placement.position):
             return None
         ahead = self._state.queue[placement.position - 1]
         wait_ns = placement.outlook.finish.mean - self._forecast.work(entry).mean
-        promising = verdict.chance > PROMISING and max(wait_ns, 0) < entry.job.patience_ns
-        return ahead if promising and not ahead.awaited else None
+        return ahead if wait_ns < entry.job.patience_ns and not ahead.awaited else None
+
+    def worth_gathering_for(self, verdict: Verdict) -> bool:
+        """Whether the warm memory's next pairs could make a modest order's chance enough."""
+        job, state = verdict.entry.job, self._state
+        if not _is_promising(verdict) or verdict.miss_risk > 1 - job.terms.confidence:
+            return False
+        if self._now < state.gathering.until and state.gathering.deadline != job.deadline:
+            return False
+        return state.warmth.warm(self._now) is not None
 
     def attempt(self, job: Job) -> Verdict:
         """The same, except that a hopeless order is called overloaded."""
