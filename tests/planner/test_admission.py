@@ -328,7 +328,7 @@ def test_every_impossible_order_gets_an_offer_however_short_the_memory():
 
 def test_a_strained_node_keeps_its_memory_warm_only_while_a_modest_order_waits_for_pairs():
     policy, at = planner(hardware(20, 20, 61)), view()
-    at.held, at.strained = [(NOW + 70 * MS, 16)], True
+    at.held, at.strained = [(NOW + 85 * MS, 16)], True
     for _ in range(200):
         assert policy.admit(job(SENSING, flow="a/flood"), at).reason
     assert not policy.decide(at).stock
