@@ -117,6 +117,8 @@ class Admission:
         job, state = verdict.entry.job, self._state
         if not _is_promising(verdict) or verdict.miss_risk > 1 - job.terms.confidence:
             return False
+        if (flow := state.flows.get(job.flow)) and flow.demand > BUSY:
+            return False  # one of a few large flows, whose next order will use those pairs
         if self._now < state.gathering.until and state.gathering.deadline != job.deadline:
             return False
         return state.warmth.warm(self._now) is not None
