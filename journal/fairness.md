@@ -222,18 +222,18 @@ true, and the order's chance on an empty memory was about 0.94. A wider margin w
 | A spell of misses in a row lapses, and lasts longer at each relapse | In the 10 to 60 s after an application was slow for 5 s, it gets 98% where it got 57% (virtual clock, 8 seeds) | In 300 s, one that always misses fails 17 orders, against 15.5. One that misses 30% fails 19, against 15 | yes |
 | An exact Poisson test of luck, so that two misses prove less (9438502) | 81, 85 and 93% on real processes, against 87, 82 and 85% | Slow applications failed 3.4 standard deviations more than told, against 2.5 (link model, 24 seeds), and their test failed | no |
 | Such doubtful misses count only as far as the order can bear | The same curve | The same | no |
-| An order just short of its confidence waits for the warm memory, and is judged every 10 ms | 74.0% to 80.9% (link model, 12.5 ms, 32 seeds) | The answers' p99 in `crowded` goes from 7 ms to 15 | yes |
+| An order just short of its confidence waits for the warm memory, and is judged every 10 ms | 74.0% to 80.9% (link model, 12.5 ms, 32 seeds) | The answers' p99 in `crowded` goes from 7 ms to 15, or 8 with the last row | yes |
 | Meanwhile the memory takes the gaps of measured orders | 83.4% | | yes |
 | And is warmed on a strained node | One real seed went from 43% to 55% | `tidewater --load 10 --scale 0.1`: 0.735 to 0.706, and 0.690 to 0.724 | yes |
 | And floods may not take those pairs | 1 point, within the noise | | no |
 | Only for flows that ask for under a quarter of the link | The answers' p99 in `overload` is back from 21 ms to 1.5, on a virtual clock | | yes |
 
 Calm modest orders fulfilled in runs of 100 s with `--fault-gap 3`, on 8-core virtual machines. Each pair ran on one machine, one
-after the other. Bold runs broke check 5.5. Only seed 25,100,057 had the last change above, and none had the work on lag.
+after the other. Bold runs broke check 5.5. Only seed 25,100,057 and the 95% had the last change above, and none had the work on lag.
 
 | Seed | Faults | Slow hand-overs | Before (346d6b1) | After |
 |---|---|---|---|---|
-| 25,100,047 | plain | 7 ms | 88% | 90% |
+| 25,100,047 | plain | 7 ms | 88% | 90%, and 95% later at 5 ms |
 | 25,100,057 | datagram and disk | 9 ms before, 8 after | 78% | 90% |
 | 25,100,036 | datagram | 13 to 14 ms | **41%** | **55%** |
 | 25,100,037 | datagram | 13 ms | **67%** | 73% |
@@ -245,3 +245,5 @@ Fourteen more runs of 346d6b1 show that the machine's speed decides. They gave 9
 
 Chances held in every run, but on the slow machine failures were up to 1.9 times those allowed for, before and after. In `crowded`
 the modest flows went from 90.2% and 90.5% to 93.1% and 92.0%, at the same capacity. The search found nothing in 4,000 seeds from 25,000,000.
+`overload` is unchanged on a virtual clock. One real seed gave 0.937 of capacity before, and 0.931 and 0.932 after. In these
+runs of 20 s, 2 to 5 sets were one-sided, where each run before had 1. That is too few to tell from noise, and I did not trace it.
