@@ -382,7 +382,9 @@ def a_cancel_that_is_ignored(f: Forger):
 
 @forgery("3.18")
 def unanswered_orders_with_the_narrow_margin(f: Forger):
-    for order in f.orders():
+    """The truly unanswered too, or in a run with many faults they would outvote the forged."""
+    unanswered = (order for order in f.history.orders if order.answer == "unanswered")
+    for order in [*f.orders(), *(order for order in unanswered if order.outcome)]:
         f.edit(order.requester["answer"][0], state="unanswered")
         failure = {"state": "failed", "reason": "node_unreachable"}
         f.edit(order.outcome, **failure, t=order.deadline - order.margin)
