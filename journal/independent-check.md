@@ -2,7 +2,40 @@
 
 The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
-processes. The runs at 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
+processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
+
+## The fourth release check, at 4a3e918
+
+**Promises 1 to 4 and the chances held. Fairness (5.5) broke at the hub, and `doctor` missed one forgery of 60.**
+These are the README's five runs of 120 s, each made once on an 8-core machine of its own.
+
+| | Seed 27000001 | 27000002, datagrams | 27000003, long gap | 27000004, hub | 27000005, disks |
+|---|---|---|---|---|---|
+| µs for a fixed loop (not the earlier one) | 176 | 316 | 251 | 284 | 162 |
+| Faults | 129 | 31 | 5 | 108 | 64 |
+| Orders, and those fulfilled | 22,908; 5,401 | 23,947; 6,485 | 18,496; 6,031 | 53,488; 3,996 | 18,810; 5,522 |
+| Pairs | 156,699 | 144,994 | 117,588 | 320,675 | 98,841 |
+| 3.2, late outcomes; undecided | 0; 1 | 0; 0 | 0; 0 | 0; 7 | 0; 0 |
+| 5.2, calm failures against those allowed for | 65, 71 | 136, 148 | 69, 140 | 32, 33 | 53, 76 |
+| 5.5, calm modest orders fulfilled | 78 of 100 | 188 of 200 | 216 of 228 | **2 of 52** | 133 of 143 |
+
+The 78% is below 85%, and passes only because the check allows for chance.
+[On seven machines](separate-machines.md#the-fourth-release-check) nothing was broken.
+
+- **5.5 at the hub is worse than at 61d849f**, which had 21 of 54 on another machine, and fulfilled 6,063 orders in all. Here 45
+  modest orders were refused as `overloaded` at a chance near 0, presumably by the [ration](strain.md) of a machine out of CPU.
+  There was no control, so the machine and the commit cannot be told apart.
+- **The forgery was too weak.** It made fulfilled orders look unanswered and late, but 3.18 judges each application's majority.
+  The sensor had 704 truly unanswered orders, all but one on time, against 672 forged. It now delays those too, as a client with the
+  narrow margin would, and is caught in the same records. The check is unchanged.
+
+All drills passed (seed 27000006), in 8 minutes.
+
+| Drill | Result |
+|---|---|
+| A modest application beside hoarded sets, hoarded qubits, bookings, a patient flood and a late reader | 70, 70, 74, 73 and 67 of 75 |
+| A link at three times its pairs | 0.93 of its capacity; weights of 3 and 1 got 597 and 215; a stream's longest wait was 4.0 s |
+| 24 pairs on 20 held qubits | 86 of 145 fulfilled, with 71 stated |
 
 ## Settled runs and rollbacks, at de5f579 and b0d8352
 

@@ -3,7 +3,7 @@
 Until these runs, every "host" had been a loopback address. Four questions were open: whether the
 promises hold under real partitions and power cuts, what a real round trip costs, whether ten times
 the load and ten times the nodes work, and whether the deployment page is right.
-The first sections are from before the first release; the [second](#the-second-release-check) and [third](#the-third-release-check) checks repeat them.
+The first sections are from before the first release; the [second](#the-second-release-check), [third](#the-third-release-check) and [fourth](#the-fourth-release-check) checks repeat them.
 
 **Set-up.** Virtual machines of 8 AMD EPYC cores, Python 3.11.7, MTU 1,500, TLS on. Their network
 is tunnelled: the tunnels use the machines' own cores, speeds vary between runs and between machines,
@@ -274,3 +274,54 @@ Its application had begun to sync its record 3 ms before the deadline, just as t
   17 ms against 10. It refused 22,060 orders as `overloaded`, two thirds of them at a stated 0.9, and 14,768 as `over_share`,
   at a chance near 1.
 - **4,000 nodes meet their target**: an order costs 13% less CPU than with 400. They were ready in 13 s, in 52 GB.
+
+## The fourth release check
+
+4a3e918, on the same kind of machines and network, with 1% real loss and wall clocks set at least 49 s apart. Each run was made once.
+**No run had a violation, and none was left out. But more hand-overs are missed than at 0308052.** Ten times the load and the nodes were not repeated.
+
+### Eight machines, no faults
+
+45 s. The rows of 0308052 are controls, made about 12 minutes later with the same scenarios. One of the eight machines had been replaced by then.
+
+| Seed | Commit | Round trip | Possible | Kept | Answer | Hand-over | Cores | `handover_missed` | One-sided pairs | Clock error | Bounds undecided |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 27000011 | 4a3e918 | 2.6 / 6.4 | 94.3% | 99.27% | 6.0 / 10.7 | 3.7 / 7.6 | 6.9 | 69 | 232 of 535,022 | 3.4 ms | 1,167 |
+| | 0308052 | 2.9 / 6.9 | 91.3% | 99.49% | 6.4 / 13.1 | 4.1 / 10.2 | 7.9 | 18 | 49 of 524,061 | 3.6 ms | 1,387 |
+| 27000012 | 4a3e918 | 5.7 / 11.6 | 87.0% | 98.76% | 8.8 / 17.3 | 7.0 / 14.8 | 7.1 | 164 | 514 of 506,649 | 6.9 ms | 1,140 |
+| | 0308052 | 6.0 / 10.8 | 86.7% | 99.43% | 9.1 / 15.0 | 7.3 / 13.0 | 7.5 | 13 | 41 of 496,604 | 6.7 ms | 1,201 |
+
+At the longer round trip, 4a3e918 fails twice as many admitted orders, and fulfils hardly more. The stated chances still pass the audit.
+The virtual cluster shows the same:
+
+```sh
+entlink scenario tidewater m --seconds 20 --scale 0.25 --seed 27000030
+echo '0,delay,*,60,2' >> m/faults.csv
+entlink bench m --out run --virtual --parts 4 --drain 1 --seed 1
+```
+
+| Commit | Possible | Kept | `handover_missed` |
+|---|---|---|---|
+| 0308052 | 95.9% | 99.28% | 0 |
+| 8de649a | 96.8% | 99.60% | 1 |
+| 7eaa9d9, the planner's next | 96.1% | 98.75% | 15 |
+| 4a3e918 | 96.1% | 98.80% | 21 |
+
+Since 7eaa9d9 a set may take three quarters or half of the usual margin on any machine, and not only on a crowded one.
+I suspect that, and did not test it.
+
+### Eight machines, under faults
+
+Seed 27000013, 200 s and 99,766 orders, at a round trip of 2.6 ms. There were 5 s partitions of four from four, both ways and one way;
+power cuts on one machine, on one that was cut off, and on all eight; and a clock stepped by 30 s. At about 100 s a machine was
+destroyed. Its empty successor served from 143 s on, and fulfilled 3,618 orders. From 150 s on, 93% to 94% of all orders were fulfilled.
+
+The run kept 99.3%, delivered 1,604,974 pairs and left no qubit held. Six key orders had no running requester, and six orders stayed open.
+Only the nodes' disks lost power, so what is unverified comes mostly from the destroyed machine's records: 179,377 pairs without truth, 121,235
+reports, 8,655 orders with lost records, 15,173 that no running application recorded, 2,596 bounds and 280 voids.
+
+### The independent check
+
+Seed 27000020, 100 s, on seven machines as before: three partitions between nodes (two one-way), one between applications and their
+nodes, five power cuts (one on every machine, one with an emptied disk), a pause and a clock step. The applications' records were on
+the disks that lost power. **No promise was broken**, in 111,381 pairs and 4,376 fulfilled orders. 22,376 fidelity checks and 936 others were undecided.
