@@ -73,3 +73,25 @@ Three alternating runs of 20 s each, on the same kind of machine, in order.
 
 The host withheld 6 to 7 s of CPU in each commit's second run. Warm pairs are older, so such stalls seem to cost more now.
 A hub's burst has a longer hand-over p99 than in the second round, 17 ms against 6.8; I did not find out why.
+
+## The fourth round
+
+This round was about promises, so the question was what they cost. Four alternating runs, with 30 s of `overload`
+and 25 s of `tidewater`, on the same kind of machine, in order.
+
+| Seeds 5100 to 5103 | 0308052 | a8cb7d7 |
+|---|---|---|
+| `overload`, share of capacity | 0.933, 0.936, 0.928, 0.927 | 0.937, 0.928, 0.932, 0.927 |
+| kept | 98.8, 98.8, 98.7, 98.9% | 98.8, 98.8, 98.9, 98.8% |
+| `tidewater`, possible orders fulfilled | 97.0, 95.7, 95.2, 95.4% | 97.1, 93.9, 95.6, 93.8% |
+| kept | 99.8, 99.0, 99.5, 99.5% | 99.7, 99.5, 99.5, 99.6% |
+| hand-over p99, ms | 5.9, 6.1, 5.3, 5.7 | 5.2, 7.4, 5.5, 5.6 |
+| cores | 4.6, 5.0, 4.7, 5.1 | 4.6, 5.7, 5.0, 5.5 |
+| CPU that the host withheld, s | 1, 21, 15, 9 | 3, 71, 1, 29 |
+
+The two low runs of a8cb7d7 are those from which the host withheld most, but I have not shown that this is the whole cause.
+Three more pairs at `--scale 0.6` (seeds 5301 to 5303, b165ce2) fulfilled up to 0.3 points fewer, on 0 to 7% more cores.
+
+**Starting costs more.** Each of those runs used about 38 s more CPU in all, most of it in the second or two while the
+applications connect, and refused up to 9 more of the first second's 280 orders. The likely cause is that a crowd that dials at once
+looks slow, and so is pinged again and again. I did not profile it.

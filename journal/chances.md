@@ -206,3 +206,10 @@ No schedule saves those orders.
 
 A queue can still fail together for another cause, such as a set at its front that takes long to complete. The audit
 takes such failures to be independent.
+
+## A doomed order in front
+
+Seed 24697208, one of 100,000 at 4a3e918: an application held all 4 qubits for 500 ms, and three orders that were due
+before then were admitted at 0.98 or more. An order of confidence 0 stood in front of them. The forecast had it wait for the qubits,
+and took the holds to be over after that; it then cut the order short at its deadline, and did not give the holds back. They now age
+only by the time that the order really has (`tests/virtual/test_held_memory.py`).

@@ -301,3 +301,13 @@ which is ±0.3 on a slope.
 The last two were sampled as they ran. The draft's answers slowed from 2.4 to 3.6 ms along with its cores, which the first two runs
 do not show. The run with sorted pools fulfilled 60 to 96% of a minute's orders, and I do not know whether its machine
 or the change was the cause. A run of 0308052 that shared its machine from minute 18 was overloaded from minute 27, and gave 9.26 and 1.40.
+
+Three more at b165ce2, each on an idle 8-core virtual machine, with no violation in 360,000 orders each:
+
+| Seed | Nodes' memory | Nodes' disks | Cores, minutes 2 and 30 | Hand-over p99, minutes 2 and 30 |
+|---|---|---|---|---|
+| 5200 | 8.93, 0.96, **1.08** | 45.81, 1.51, 0.53 | 3.0, 2.5 | 7.2, 4.5 |
+| 5201 | 10.21, 3.32, 0.58 | 42.02, 2.08, 0.36 | 1.9, 1.6 | 3.0, 2.3 |
+| 5202 | 9.58, 1.53, 0.99 | 43.18, 1.44, 0.18 | 2.6, 2.3 | 5.2, 4.3 |
+
+So three of the five runs with both commits pass, and their mean is 0.86.

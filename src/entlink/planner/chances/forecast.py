@@ -189,7 +189,9 @@ class Forecast:
             doubt_ns += self._life_doubt_ns(shape)
         elif entry.stored and not job.terms.together:
             doubt_ns += self._own_waits(entry, shape) * self._spread
-        holds = self._holds_after(entry, work.mean, last.holds)
+        # One that is given up at its deadline has not waited out the holds that it would have.
+        elapsed_ns = min(work.mean, max(job.deadline - self.view.now - clock.mean, 0))
+        holds = self._holds_after(entry, elapsed_ns, last.holds)
         latest_due, depth = max(last.latest_due, due), last.depth + 1
         return _Step(
             entry, outlook, finish, holds, halves, latest_due, may_fail, depth, doubt_ns, {}
