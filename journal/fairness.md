@@ -177,7 +177,7 @@ every answer to the modest application. The guess was only a small part of it.
 
 | Cause | Evidence | Change |
 |---|---|---|
-| Another application took its pairs late. Its misses set the link's surprise to 8, and so every margin to 1.5. | 28 of 41 lost orders in one run | An order leaves out the other application that has missed most. A set tries smaller margins on any machine. |
+| Another application took its pairs late. Its misses set the link's surprise to 8, and so every margin to 1.5. | 28 of 41 lost orders in one run | An order leaves out the other application that has missed most. A set tried smaller margins on any machine, which was [taken back](separate-machines.md). |
 | The order came while another was being served, often its own flow's. Its chance of 0.90 to 0.95 was true. | Two thirds of the lost orders on a quick machine | It waits for that order, and is judged again. In the link model 90.1% became 93.2%, and 82.9% became 89.3% with 2.5 ms hand-overs. |
 | A stall doubled the slowest hand-over for up to 45 s. One commit that a paused lead freed late counted twice, and added 2 s to a flow's holds. | 88% for 30 s after a pause, on a virtual clock | Both are forgotten, and it gets 99%. |
 

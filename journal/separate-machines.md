@@ -308,7 +308,15 @@ entlink bench m --out run --virtual --parts 4 --drain 1 --seed 1
 | 4a3e918 | 96.1% | 98.80% | 21 |
 
 Since 7eaa9d9 a set may take three quarters or half of the usual margin on any machine, and not only on a crowded one.
-I suspect that, and did not test it.
+That is the cause. The same virtual run, on seeds 27000030 and 5601 and in five parts:
+
+| A set tries smaller margins | Possible | Kept | `handover_missed` | One-sided pairs |
+|---|---|---|---|---|
+| on any machine (4a3e918) | 95.2, 95.9% | 98.84, 98.90% | 20, 18 | 136, 120 |
+| unless the usual one meets its confidence | 95.9, 96.4% | 99.02, 99.03% | 8, 13 | 48, 80 |
+| **on a crowded machine only, as before** | 96.0, 96.1% | 99.32, 99.45% | 1, 2 | 0, 16 |
+
+The old rule is back. The runs on separate machines, and those of [fairness](fairness.md), were not repeated with it.
 
 ### Eight machines, under faults
 

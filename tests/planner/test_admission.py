@@ -301,15 +301,12 @@ def test_waits_for_a_cpu_lower_a_chance_before_any_hand_over_has_been_slow():
     assert calm.chance > 0.98 > 0.9 > crowded.chance
 
 
-@pytest.mark.parametrize("crowded_ms", [0, 25])
-def test_a_slow_link_commits_with_less_margin_where_that_raises_the_chance(crowded_ms, monkeypatch):
-    def chance():
+def test_a_crowded_link_commits_with_less_margin_where_that_raises_the_chance():
+    def chance(crowded_ms):
         at = view(handover_ms=4, slow_ms=24, crowded_ms=crowded_ms)
         return planner(hardware(20, 20, 61)).quote(job(SENSING), at).chance
 
-    best = chance()
-    monkeypatch.setattr("entlink.planner.admitting.admission.SET_MARGINS", (1.0,))
-    assert best > chance() + 0.05
+    assert chance(crowded_ms=25) > chance(crowded_ms=0) + 0.05
 
 
 def test_every_impossible_order_gets_an_offer_however_short_the_memory():

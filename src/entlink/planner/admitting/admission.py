@@ -34,7 +34,7 @@ MAX_LINGER_RISK = 0.01
 """An order that would be riskier than this while sharing commits does not share them."""
 BOLD_MARGIN = 0.75
 """On an overloaded link, waiting for another pair costs the next order a sixth of a set or so."""
-SET_MARGINS = (1.0, 0.75, 0.5)
+CROWDED_MARGINS = (1.0, 0.75, 0.5)
 TOLERABLE_SURPRISE = 3.0
 MAX_MARGIN = 2.0
 REGULAR = 0.06
@@ -247,10 +247,10 @@ class Admission:
         elif entry.is_set and entry.life_ns > 8 * view.slow_handover_ns:
             overloaded = self._state.warmth.demand.value(self._now) > OVERLOADED
             return BOLD_MARGIN if overloaded else margin
-        if not entry.is_set:
+        if not entry.is_set or not view.crowded:
             return margin
-        # Where hand-overs are slow, that margin can leave too little life to gather a set in.
-        variants = [replace(entry, margin=margin * part) for part in SET_MARGINS]
+        # On a crowded machine that margin can leave too little life to gather a set in.
+        variants = [replace(entry, margin=margin * part) for part in CROWDED_MARGINS]
         return max(variants, key=lambda each: _chance(forecast, each, forecast.alone(each))).margin
 
     def _holding_cost(self, entry: Entry) -> float:
