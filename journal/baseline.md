@@ -92,6 +92,13 @@ and 25 s of `tidewater`, on the same kind of machine, in order.
 The two low runs of a8cb7d7 are those from which the host withheld most, but I have not shown that this is the whole cause.
 Three more pairs at `--scale 0.6` (seeds 5301 to 5303, b165ce2) fulfilled up to 0.3 points fewer, on 0 to 7% more cores.
 
+Two pairs of 10 s at each higher load, on the first machine, with 163d453 second:
+
+| `tidewater` | Stored orders a second | Kept | Hand-over p99, ms |
+|---|---|---|---|
+| `--load 3` | 1,288, 1,295 against 1,232, 1,292 | 99.7, 99.6 against 99.2, 99.6% | 6.3, 3.1 against 18.6, 2.9 |
+| `--load 10` | 1,714, 1,456 against 1,584, 1,482 | 97.0, 96.6 against 97.5, 97.7% | 37, 34 against 36, 32 |
+
 **Starting costs more.** Each of those runs used about 38 s more CPU in all, most of it in the second or two while the
 applications connect, and refused up to 9 more of the first second's 280 orders. The likely cause is that a crowd that dials at once
 looks slow, and so is pinged again and again. I did not profile it.

@@ -225,7 +225,7 @@ which no case without a burst can reach.
 
 The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-application).
 
-**The search is not clean.** Each of the last two runs had 100,000 fresh seeds.
+**The search was not clean.** Each of the next two runs had 100,000 fresh seeds.
 
 | Commit, first seed | Seeds that fail | Cause |
 |---|---|---|
