@@ -4,6 +4,12 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
+## At eeca190
+
+Two runs of 100 s on 8 CPUs, while a seed search filled the machine's other 24. Promises 1 to 4 held, and so did 5.2.
+With `--fault-gap 3 --datagram-faults` (seed 28000001) **5.5 broke**: the modest application got 89 of 141 calm orders.
+With a fault a second (seed 28000002) it got 51 of 75, which passes only because the check allows for chance.
+
 ## The fourth release check, at 4a3e918
 
 **Promises 1 to 4 and the chances held. Fairness (5.5) broke at the hub, and `doctor` missed one forgery of 60.**

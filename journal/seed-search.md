@@ -233,6 +233,20 @@ The other failures were [overstated chances](first-chances.md#a-burst-to-a-slow-
 | 2fb5641, 17,000,000 | 17097111 | `chances_overstated`, in a burst of short measured orders. Not traced. |
 | | 17023977 | `needless_unconfirmed`. After two rollbacks of one end and two restarts of the other, a disk brought back an order that had been failed as `node_unreachable`. [Since mended](old-disks.md#an-order-on-one-disk-only). |
 
+## After the mends for chances and old disks
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| 61da20e | 24,000,000 | 5,000 | 24004253, an answer that was put off for 130 ms; 24004571, where the check was wrong (below) |
+| c5062ab | 24,010,000 | 40,000 | none |
+| 346d6b1 | 24,200,000 | 40,000 | 24206037, [a request that waited for a replaced link](old-disks.md) |
+| 905596e | 24,400,000 | 80,000 | none |
+| 7efe3bb | 24,500,000 | 50,000 | none |
+| 4a3e918 | 24,600,000 | 100,000 | 24697208, [a doomed order in front](chances.md#a-doomed-order-in-front) |
+| eeca190 | 28,100,000 | 60,000 | none |
+
+All four are mended. The search still finds something new in about 100,000 seeds, so more are likely.
+
 ## Reviewing the changes since a92ab27
 
 Each change to an existing test, the audit or the search was again read by a reviewer who had not written it.
