@@ -37,6 +37,10 @@ def flow_of(order: str) -> str:
     return order.rpartition("/")[0]
 
 
+def app_of(flow: str) -> str:
+    return flow.partition("/")[2]
+
+
 def pair_prefix(link: str, epoch: int, nonce: int) -> str:
     """What the IDs of one epoch's pairs share. Fixed widths make text order the pairs' order."""
     return f"{link}/{epoch:08x}-{nonce:016x}/"

@@ -4,7 +4,7 @@ A herald only names a pair. A commit made here is the one thing that gives a pai
 the ends cannot file it differently, whatever is lost on the way.
 """
 
-from entlink.model.names import flow_of
+from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.node.alarms import Ring
@@ -269,7 +269,7 @@ class Queue:
 
     def _job(self, ticket: Ticket, deadline: int) -> Job:
         name, terms, flow = ticket.name, ticket.terms, flow_of(ticket.name)
-        origin, _, requester = flow.partition("/")
+        origin, requester = origin_of(name), app_of(flow)
         apps = requester, ticket.receiver or requester  # a quote names no receiver
         reach = self.delays.reach(*(apps[::-1] if origin == self._end.config.peer else apps))
         credit = min(terms.pairs, WINDOW[terms.mode])

@@ -2,6 +2,7 @@
 
 import math
 
+from entlink.model.names import app_of
 from entlink.model.time import MS, SECOND
 from entlink.planner.fading import Fading
 
@@ -34,7 +35,7 @@ class LinkSurprise:
         if not self._missed:
             return 1.0
         misses = {app: missed.value(now) for app, missed in self._missed.items()}
-        missed = misses.pop(_application(flow), 0.0) + sum(sorted(misses.values())[:-1])
+        missed = misses.pop(app_of(flow), 0.0) + sum(sorted(misses.values())[:-1])
         return min(_ratio(missed, self._expected.value(now), crowded), _MOST_FOR_LINK)
 
     def expect(self, risk: float, now: int) -> None:
@@ -45,7 +46,7 @@ class LinkSurprise:
             return
         self._stall_ends = now + _STALL_NS
         self._missed = {app: m for app, m in self._missed.items() if m.value(now) > _FORGOTTEN}
-        self._missed.setdefault(_application(flow), Fading(self._expected.window_ns)).add(1, now)
+        self._missed.setdefault(app_of(flow), Fading(self._expected.window_ns)).add(1, now)
 
 
 class FlowSurprise:
@@ -94,7 +95,3 @@ def _ratio(missed: float, expected: float, crowded: bool) -> float:
     if missed > expected + luck * math.sqrt(expected):
         prior /= max(missed, 1.0) ** 5  # one proves little, but several do
     return (missed + prior) / (expected + prior)
-
-
-def _application(flow: str) -> str:
-    return flow.partition("/")[2]
