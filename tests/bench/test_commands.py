@@ -63,6 +63,7 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
         Fault(0.8, "wipe", "a", 0.1),
         Fault(1.2, "rollback", "d", 0.1, 0.1),
         Fault(0.5, "skew", "b", 1, -5000),
+        Fault(0.2, "disk_slow", "c", 0.5, 3),
         Fault(0.6, "kill_station", "c:d", 0.1),
         Fault(0.9, "pause_station", "c:d", 0.1),
         Fault(1.1, "wipe_station", "c:d", 0.1),

@@ -4,7 +4,7 @@ from entlink.bench.footprint import Footprint
 from entlink.bench.load.pool import deal
 from entlink.bench.report.recovery import recoveries
 from entlink.bench.report.results import Result
-from entlink.bench.report.shares import capacity, count_shares
+from entlink.bench.report.shares import capacity, count_shares, shares_by
 from entlink.bench.report.timeline import timeline
 from entlink.bench.usage import Sample, Usage
 from entlink.scenario import Fault, Order, Scenario
@@ -36,11 +36,21 @@ def test_kept_leaves_out_the_refused_the_unanswered_and_the_cancelled():
     assert (shares.failed, shares.cancelled, shares.refused_with_counter_offer) == (1, 2, 1)
 
 
-def test_capacity_counts_the_links_in_use_and_needs_one_shape():
+def test_capacity_counts_the_links_in_use_and_needs_one_shape_on_each():
     results = [Result(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
     scenario = Scenario(LINKS, [result.order for result in results])
     assert capacity(scenario, results).fulfilled_share == pytest.approx(10 / 19.2, rel=0.01)
     assert capacity(scenario, [*results, Result(sensing(1, pairs=2), "refused", "x")]) is None
+
+
+def test_links_with_different_sets_add_up_their_capacities():
+    results = [Result(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
+    results += [Result(sensing(1, C, pairs=1), "refused", "overloaded")] * 3
+    found = capacity(Scenario(LINKS, [result.order for result in results]), results)
+    assert found.orders_per_s == pytest.approx(19.2 + 194, rel=0.03)
+    assert found.by_link == {f"{A}:{B}": pytest.approx(10 / 19.2, rel=0.01), f"{B}:{C}": 0}
+    by_link = shares_by(lambda order: order.link, results)
+    assert [(each.orders, each.fulfilled_share) for each in by_link.values()] == [(100, 1), (3, 0)]
 
 
 def test_a_minute_has_a_footprint_only_if_every_machine_sampled_it():

@@ -14,6 +14,10 @@ REFERENCE_DIGESTS = {
     "tidewater": "277d623004f60a87",
     "tidewater-serial": "59a79f146003caa5",
     "overload": "97f5e2b59543f228",
+    "rough": "14ce20e57cdadac3",
+    "uneven": "4025866e8e813749",
+    "fleeting": "3331a14ab79e1b71",
+    "pulse": "e3d2a759ae5bbf68",
     "crowded": "afb5b5adbecfbef2",
     "storm": "3e2c30b4b0b28525",
 }
@@ -44,6 +48,11 @@ def test_capacity_with_one_qubit_matches_the_closed_form():
     limit = physical_limit(link, Terms("keep", 1, 0.9, 200, together=True, hold_ms=50))
     assert limit.sets_per_s == pytest.approx(1 / (0.05 + 0.1), rel=0.03)
     assert limit.chance == pytest.approx(1 - math.exp(-10 * 0.15), abs=0.02)
+
+
+def test_long_holds_limit_the_capacity():
+    link = make_link(0, 1, 20, 20, 80, 10).calibration
+    assert physical_limit(link, Terms("keep", 2, 0.9, 200, True, 5000)).sets_per_s == 10 / 5
 
 
 def test_a_set_that_cannot_be_held_has_no_capacity():

@@ -8,6 +8,8 @@ from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 
 NETWORK_ACTIONS = frozenset({"cut", "loss", "duplicate", "reorder", "delay"})
+HARDWARE_ACTIONS = frozenset({"dark", "disk_slow"})
+"""What a process does to its own link or disk."""
 EVERYTHING = "*"
 
 
@@ -62,8 +64,15 @@ class Timeline:
 
     def skew_ns(self, node: str, now: int) -> int:
         """How far off the node's wall clock is."""
+        return self._total_ns("skew", node, now)
+
+    def slow_sync_ns(self, node: str, now: int) -> int:
+        """How much longer each of the node's syncs takes."""
+        return self._total_ns("disk_slow", node, now)
+
+    def _total_ns(self, action: str, node: str, now: int) -> int:
         return sum(
             round(f.value * MS)
             for f in self.active(now)
-            if f.action == "skew" and f.target in (node, EVERYTHING)
+            if f.action == action and f.target in (node, EVERYTHING)
         )

@@ -54,6 +54,11 @@ def metro(rng: random.Random, nodes: int, *, multiplexed: bool) -> list[Link]:
     return links
 
 
+def star(spokes: int, centre: int) -> list[tuple[int, int]]:
+    """The ends of a hub's links. It leads those to higher numbers, and follows on the others."""
+    return [(centre, node) for node in range(spokes + 1) if node != centre]
+
+
 def order(rng: random.Random, at_s: float, kind: str, link: Link, terms: Terms) -> Order:
     """An order from either end, by the link's application of this kind."""
     node, peer = rng.sample((link.a, link.b), 2)

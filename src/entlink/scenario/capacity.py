@@ -24,7 +24,7 @@ class Limit(Struct, frozen=True):
 
 def physical_limit(link: Calibration, terms: Terms) -> Limit:
     """What a controller with no delay achieves when another order is always waiting."""
-    life_ms = float(f"{link.life_ns(terms.min_fidelity) / MS:.3g}")
+    life_ms = round(link.life_ns(terms.min_fidelity) / MS, 1)
     if life_ms <= 0 or terms.pairs > link.qubits:
         return Limit(0, 0)
     return _estimate(
@@ -65,7 +65,8 @@ def _estimate(
                 expiries.append(now + life_s)
             elif not held:
                 expiries.popleft()
-        total_s += max(now, hold_s)
+        total_s += now
         sets += 1
         in_time += now <= deadline_s
-    return Limit(sets / total_s, in_time / sets)
+    # Only the last set's hold is simulated, but holds that outlast the next set fill the memory.
+    return Limit(sets / max(total_s, sets * hold_s / (qubits // pairs)), in_time / sets)

@@ -39,6 +39,16 @@ def fast_link(rng: random.Random, seconds: float, load: float, scale: float) -> 
     return Scenario(links, orders)
 
 
+def small_orders(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """One link, on which 20 applications order single pairs at 1.5 times its capacity."""
+    links = [make_link(2 * n, 2 * n + 1, 20, 20, 80, 10) for n in range(scaled(1, scale))]
+    rate = 1.5 * load * sum(link.emitters * link.calibration.emitter_rate for link in links) / 20
+    orders: list[Order] = []
+    for app in range(20):
+        orders += traffic(rng, seconds, rate, f"crowd-{app}", links, blocks.ONE_PAIR, skew=0)
+    return Scenario(links, orders)
+
+
 def bursts(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
     """A ring of 24 links that idle, then get many orders within 20 ms."""
     nodes = scaled(24, scale, least=3)
@@ -90,9 +100,8 @@ def demo(rng: random.Random, seconds: float, load: float, scale: float) -> Scena
 
 def _spokes(rng: random.Random, scale: float) -> list[Link]:
     spokes = scaled(120, scale)
-    centre = spokes // 2  # so that it leads half of its links and follows on the others
-    others = (n for n in range(spokes + 1) if n != centre)
-    return [make_link(centre, n, 20, 20, 80, rng.randint(2, 40)) for n in others]
+    ends = blocks.star(spokes, centre=spokes // 2)
+    return [make_link(a, b, 20, 20, 80, rng.randint(2, 40)) for a, b in ends]
 
 
 def _odd_link(rng: random.Random, a: int, b: int) -> Link:

@@ -1,18 +1,49 @@
 """The scenarios on which the published figures are measured. Their output must never change."""
 
+import math
 import random
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from entlink.model.orders import Terms
-from entlink.runtime.faults import Fault
+from entlink.runtime.faults import EVERYTHING, Fault
 from entlink.scenario import blocks
-from entlink.scenario.blocks import SENSING, can_sense, keys, order, scaled, traffic
+from entlink.scenario.blocks import SENSING, arrivals, can_sense, keys, order, scaled, traffic
 from entlink.scenario.capacity import physical_limit
-from entlink.scenario.rows import Link, Scenario
+from entlink.scenario.rows import Link, Order, Scenario
 
 _STORM_ACTIONS = (
     "kill", "kill", "pause", "pause", "cut", "wipe", "rollback", "skew",
     "kill_station", "pause_station", "wipe_station", "dark",
 )  # fmt: skip
+
+
+class _Hardware(NamedTuple):
+    qubits: int
+    emitters: int
+    life_ms: int
+    success_prob: float
+    pairs: int
+    """In each set that is ordered on it."""
+
+
+_UNEVEN = (
+    _Hardware(20, 20, 60, 1.5e-4, 8),
+    _Hardware(14, 14, 35, 3e-4, 8),
+    _Hardware(10, 10, 30, 6e-4, 8),
+    _Hardware(8, 8, 45, 1e-3, 8),
+    _Hardware(12, 2, 25, 2e-3, 8),
+    _Hardware(6, 6, 40, 3e-4, 4),
+)
+_FLEETING = (
+    _Hardware(20, 20, 16, 3e-4, 8),
+    _Hardware(16, 16, 10, 2.5e-4, 5),
+    _Hardware(10, 10, 6, 3e-4, 3),
+    _Hardware(6, 6, 4, 3.5e-4, 2),
+    _Hardware(4, 2, 3, 3e-4, 1),
+)
 
 
 def tidewater(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
@@ -50,6 +81,42 @@ def overload(rng: random.Random, seconds: float, load: float, scale: float) -> S
     links, capacity = _good_links(scale)
     orders = traffic(rng, seconds, 1.5 * load * capacity, "sense", links, SENSING, skew=0)
     return Scenario(links, list(orders))
+
+
+def rough(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """Overload with syncs 3 ms slower, and each link cut for 4 ms at a time, 1% of the time."""
+    calm = overload(rng, seconds, load, scale)
+    cuts = [
+        Fault(round(at_s, 4), "cut", link.name, 0.004)
+        for link in calm.links
+        for at_s in arrivals(rng, seconds, 2.5)
+    ]
+    return Scenario(calm.links, calm.orders, [Fault(0, "disk_slow", EVERYTHING, seconds, 3), *cuts])
+
+
+def uneven(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """12 unlike links, each offered 1.5 times its capacity by six unlike applications."""
+    return _shared_links(rng, seconds, 1.5 * load, scale, _UNEVEN, blocks.HOLD_MS)
+
+
+def fleeting(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """10 links whose pairs last only 3 to 16 ms, each offered 0.8 times its capacity."""
+    return _shared_links(rng, seconds, 0.8 * load, scale, _FLEETING, hold_ms=2)
+
+
+def pulse(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """A hub's 100 links all order a set at once each second, over steady traffic."""
+    links = [
+        blocks.make_link(a, b, 18, 18, 45, rng.randint(2, 25), 1.8e-4)
+        for a, b in blocks.star(scaled(100, scale), centre=(scaled(100, scale) + 1) // 2)
+    ]
+    orders = [
+        order(rng, tick + rng.random() / 1000, "array", link, SENSING)
+        for tick in range(1, math.ceil(seconds))
+        for link in links
+    ]
+    orders += traffic(rng, seconds, 50 * load * scale, "sense", links, SENSING)
+    return Scenario(links, orders + keys(rng, links, round(4 * scale)))
 
 
 def crowded(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
@@ -100,3 +167,38 @@ def _good_links(scale: float) -> tuple[list[Link], float]:
     """A chain of like links, and the sensing orders a second that they can serve in all."""
     links = [blocks.make_link(i, i + 1, 20, 20, 80, 10) for i in range(scaled(16, scale))]
     return links, physical_limit(links[0].calibration, SENSING).sets_per_s * len(links)
+
+
+def _shared_links(
+    rng: random.Random,
+    seconds: float,
+    load: float,
+    scale: float,
+    kinds: Sequence[_Hardware],
+    hold_ms: int,
+) -> Scenario:
+    """A chain with two links of each kind, each offered `load` times its capacity."""
+    links: list[Link] = []
+    orders: list[Order] = []
+    for n in range(scaled(2 * len(kinds), scale)):
+        qubits, emitters, life_ms, success_prob, pairs = kinds[n % len(kinds)]
+        km = rng.randint(2, 25)
+        links.append(
+            link := blocks.make_link(n, n + 1, qubits, emitters, life_ms, km, success_prob)
+        )
+        terms = replace(SENSING, pairs=pairs, hold_ms=hold_ms)
+        rate = load * physical_limit(link.calibration, terms).sets_per_s
+        orders += _tenants(rng, seconds, rate, link, terms)
+    return Scenario(links, orders)
+
+
+def _tenants(
+    rng: random.Random, seconds: float, rate: float, link: Link, terms: Terms
+) -> Iterator[Order]:
+    """Six applications share `rate` by a Zipf law. Every third one orders two sets at a time."""
+    weights = [1 / rank for rank in range(1, 7)]
+    for index, weight in enumerate(weights):
+        burst = 2 if index % 3 == 2 else 1
+        first = order(rng, 0, f"sense-{index}", link, terms)
+        for at_s in arrivals(rng, seconds, rate * weight / sum(weights) / burst):
+            yield from [replace(first, at_s=round(at_s, 4))] * burst

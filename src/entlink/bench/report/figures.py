@@ -1,6 +1,6 @@
 """report.json: the figures of one replay."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -11,7 +11,7 @@ from entlink.bench.leftovers import Leftovers, add_leftovers
 from entlink.bench.load.generator import LATENESS_STEP_NS
 from entlink.bench.report.recovery import Recovery, recoveries
 from entlink.bench.report.results import Result
-from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares
+from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares, shares_by
 from entlink.bench.report.spread import Spread, spread, spread_of
 from entlink.bench.report.timeline import Minute, timeline
 from entlink.bench.settings import Settings
@@ -64,6 +64,7 @@ class Figures(Struct, kw_only=True):
     possible_stored_orders: Shares
     key_orders: Shares
     kinds: dict[str, Shares]
+    by_link: dict[str, Shares]
     stored_fulfilled_per_s: float
     capacity: Capacity | None
     refusal_reasons: dict[str, int]
@@ -102,9 +103,7 @@ def compute_figures(
     seconds = scenario.last_order_s
     stored = [result for result in results if result.order.mode == "keep"]
     fulfilled = [result for result in stored if result.outcome == "fulfilled"]
-    by_kind: defaultdict[str, list[Result]] = defaultdict(list)
-    for result in results:
-        by_kind[result.order.kind].append(result)
+    kinds = shares_by(lambda order: order.kind, results)
     handover = spread(result.handover_ms for result in fulfilled)
     answer = spread(result.answer_ms for result in results)
     wait = spread(result.outcome_ms for result in fulfilled)
@@ -131,8 +130,9 @@ def compute_figures(
         seconds=seconds,
         orders=count_shares(results),
         possible_stored_orders=count_shares([r for r in stored if r.order.kind != HOPELESS_KIND]),
-        key_orders=count_shares(by_kind.get(KEY_KIND, [])),
-        kinds={kind: count_shares(by_kind[kind]) for kind in sorted(by_kind)},
+        key_orders=kinds.get(KEY_KIND) or count_shares([]),
+        kinds=kinds,
+        by_link=shares_by(lambda order: order.link, results),
         stored_fulfilled_per_s=round(len(fulfilled) / max(seconds, SHORTEST_WINDOW_S), 1),
         capacity=capacity(scenario, stored),
         refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),

@@ -1,16 +1,17 @@
 """What share of the orders was fulfilled, and of what the links' photons allow."""
 
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.bench.report.results import Result
-from entlink.scenario import Scenario
+from entlink.scenario import Order, Scenario
 from entlink.scenario.capacity import physical_limit
 
-MAX_KINDS_OF_HARDWARE = 8
-"""Each one's capacity takes a simulation of its own."""
+MAX_KINDS_OF_LINK = 16
+"""Each kind of hardware and set takes a simulation of its own."""
 
 
 class Shares(Struct, frozen=True):
@@ -35,6 +36,8 @@ class Capacity(Struct, frozen=True):
     """The most that the links with stored orders could fulfil, with no protocol delay."""
     offered_share: float
     fulfilled_share: float
+    by_link: dict[str, float]
+    """Each link's `fulfilled_share`."""
 
 
 def count_shares(results: Sequence[Result]) -> Shares:
@@ -55,26 +58,41 @@ def count_shares(results: Sequence[Result]) -> Shares:
     )
 
 
+def shares_by(key: Callable[[Order], str], results: Iterable[Result]) -> dict[str, Shares]:
+    return {name: count_shares(group) for name, group in _grouped(key, results).items()}
+
+
 def capacity(scenario: Scenario, stored: Sequence[Result]) -> Capacity | None:
-    """Only where all stored orders ask for the same `together` set."""
-    shapes = {(o.together, o.pairs, o.min_fidelity, o.hold_ms) for o in (r.order for r in stored)}
-    if len(shapes) != 1 or not stored[0].order.together:
+    """Only where all of each link's stored orders ask for the same `together` set."""
+    on_link = _grouped(lambda order: order.link, stored)
+    hardware = {link.name: replace(link.calibration, km=0) for link in scenario.links}
+    kinds = {}
+    for link, results in on_link.items():
+        orders = [result.order for result in results]
+        shapes = {(o.together, o.pairs, o.min_fidelity, o.hold_ms) for o in orders}
+        if len(shapes) != 1 or not orders[0].together:
+            return None
+        kinds[link] = hardware[link], replace(orders[0].terms, deadline_ms=0)
+    if len(set(kinds.values())) > MAX_KINDS_OF_LINK:
         return None
-    used = {result.order.link for result in stored}
-    hardware = Counter(link.calibration for link in scenario.links if link.name in used)
-    if len({(c.qubits, c.emitters, c.emitter_rate, c.decay_ms) for c in hardware}) > (
-        MAX_KINDS_OF_HARDWARE
-    ):
+    seconds = scenario.last_order_s
+    possible = {link: physical_limit(*kind).sets_per_s * seconds for link, kind in kinds.items()}
+    if (total := sum(possible.values())) < 1:
         return None
-    terms = stored[0].order.terms
-    per_s = sum(physical_limit(link, terms).sets_per_s * count for link, count in hardware.items())
-    possible = per_s * scenario.last_order_s
-    if possible < 1:
-        return None
-    fulfilled = sum(result.outcome == "fulfilled" for result in stored)
+    fulfilled = Counter(result.order.link for result in stored if result.outcome == "fulfilled")
     return Capacity(
-        round(per_s, 2), round(len(stored) / possible, 4), round(fulfilled / possible, 4)
+        round(total / seconds, 2),
+        round(len(stored) / total, 4),
+        round(fulfilled.total() / total, 4),
+        {link: round(fulfilled[link] / sets, 4) for link, sets in possible.items() if sets},
     )
+
+
+def _grouped(key: Callable[[Order], str], results: Iterable[Result]) -> dict[str, list[Result]]:
+    groups: defaultdict[str, list[Result]] = defaultdict(list)
+    for result in results:
+        groups[key(result.order)].append(result)
+    return dict(sorted(groups.items()))
 
 
 def _share(part: int, whole: int) -> float | None:

@@ -58,6 +58,7 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         and f"{figures.capacity.fulfilled_share:.3f} of the physical "
         f"{figures.capacity.orders_per_s:,.1f} orders a second fulfilled, "
         f"{figures.capacity.offered_share:.2f} offered",
+        "Links": _range_of_links(figures),
         "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided, "
         f"{figures.heralds_per_s:,.0f} heralds a second",
         "Refused": _counts(figures.refusal_reasons),
@@ -84,6 +85,14 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
 
 def percent(share: float | None) -> str:
     return "-" if share is None else f"{share:.2%}"
+
+
+def _range_of_links(figures: Figures) -> str:
+    ranked = sorted((each.fulfilled_share or 0, link) for link, each in figures.by_link.items())
+    if len(ranked) < 2:
+        return ""
+    (least, worst), (most, _) = ranked[0], ranked[-1]
+    return f"from {percent(least)} of orders fulfilled ({worst}) to {percent(most)}"
 
 
 def _counts(counts: dict[str, int]) -> str:

@@ -15,8 +15,9 @@ from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.cpu_meter import CpuMeter
 from entlink.runtime.parts.node_settings import NodeSettings
+from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
-from entlink.storage.ledger import open_ledger
+from entlink.storage.ledger import DiskLedger
 from entlink.wire.datagram import Datagram
 
 
@@ -25,7 +26,8 @@ class NodeHost:
         self._settings = settings
         config, express = settings.config, Express(self._send, self._write)
         try:
-            self._ledger = open_ledger(folder, config.retention_s)
+            self._disk = SlowDisk(folder, config.name)
+            self._ledger = DiskLedger(self._disk, config.retention_s)
             self._node = Node(
                 config, self._ledger, os.urandom, now_ns(), CpuMeter(settings.cpus).read, express
             )
@@ -57,7 +59,7 @@ class NodeHost:
         self._listener.tls = settings.tls
 
     def follow(self, timeline: Timeline) -> None:
-        """Darkness is the station's to apply."""
+        self._disk.timeline = timeline
 
     def unready_links(self) -> list[str]:
         self.turn()  # States are as of the last one.

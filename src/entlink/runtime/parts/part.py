@@ -17,7 +17,7 @@ from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_station
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.faults import Timeline
+from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
 from entlink.runtime.io.impairment import Impairment
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import UdpPort
@@ -167,7 +167,8 @@ class _Part:
             rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
         )
         self._timeline = Timeline(schedule.faults, schedule.start_ns)
-        host.follow(Timeline([f for f in schedule.faults if f.action == "dark"], schedule.start_ns))
+        own = [fault for fault in schedule.faults if fault.action in HARDWARE_ACTIONS]
+        host.follow(Timeline(own, schedule.start_ns))
 
     def _skew_ns(self) -> int:
         return self._timeline.skew_ns(self._name, linux.now_ns())

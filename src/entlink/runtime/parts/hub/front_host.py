@@ -96,7 +96,7 @@ class FrontHost:
         self._listener.tls = settings.tls
 
     def follow(self, timeline: Timeline) -> None:
-        """The workers send the datagrams, so they impair them."""
+        """The workers have the disks and send the datagrams, so the faults are theirs."""
         for pid in self._pids:
             os.kill(pid, control.READ_SCHEDULE)
 

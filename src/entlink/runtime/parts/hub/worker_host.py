@@ -18,8 +18,9 @@ from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.cpu_meter import CpuMeter
 from entlink.runtime.parts.hub.pipe import Pipe
+from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
-from entlink.storage.ledger import open_ledger
+from entlink.storage.ledger import DiskLedger
 
 _decode = msgpack.Decoder(list[ToWorker]).decode
 
@@ -38,7 +39,8 @@ class WorkerHost:
         cpus: float,
     ) -> None:
         try:
-            self._ledger = open_ledger(folder, config.retention_s)
+            self._disk = SlowDisk(folder, config.name)
+            self._ledger = DiskLedger(self._disk, config.retention_s)
             self._worker = Worker(
                 config, self._ledger, seats, os.urandom, now_ns(), CpuMeter(cpus).read, udp.send
             )
@@ -66,7 +68,7 @@ class WorkerHost:
         """The front reads the files."""
 
     def follow(self, timeline: Timeline) -> None:
-        """Darkness is the station's to apply."""
+        self._disk.timeline = timeline
 
     def unready_links(self) -> list[str]:
         return []  # The front reports them.

@@ -1,0 +1,48 @@
+"""The fault `disk_slow` on real disks and real processes."""
+
+import time
+from contextlib import closing
+
+import pytest
+
+from entlink import Client
+from entlink.cli import main
+from entlink.model.orders import Terms
+from entlink.runtime.config import changes
+from entlink.runtime.config.network_file import save_network
+from entlink.runtime.faults import Fault, Timeline
+from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.slow_disk import SlowDisk
+from entlink.storage.ledger import DiskLedger
+
+PATIENT = Terms("measure", 1, 0.9, 60_000)
+
+
+def test_every_sync_of_a_checkpoint_waits_for_the_nodes_own_faults(tmp_path, monkeypatch):
+    waits = []
+    monkeypatch.setattr(time, "sleep", waits.append)
+    disk = SlowDisk(tmp_path, "a")
+    with closing(DiskLedger(disk, retention_s=60)) as ledger:
+        slower_ms = {"a": 3, "*": 4, "b": 50}
+        faults = [Fault(0, "disk_slow", node, 600, ms) for node, ms in slower_ms.items()]
+        disk.timeline = Timeline([*faults, Fault(600, "disk_slow", "a", 1, 50)], now_ns())
+        ledger.checkpoint([b"record"], now=0)
+    assert waits == [0.007] * 3
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_acknowledgement_waits_for_the_slow_disk(cluster, workers):
+    with changes.editing(cluster.layout) as network:
+        network.nodes["b"].workers = workers
+        save_network(cluster.layout, network)
+    cluster.supervisor.set_faults([Fault(0, "disk_slow", "b", 600, 150)], now_ns())
+    assert main(["restart", "b", "--dir", str(cluster.layout.directory)]) == 0
+    cluster.supervisor.wait_ready()
+    with (
+        Client(cluster.credential("a", "alice")) as alice,
+        Client(cluster.credential("b", "bob")) as bob,
+    ):
+        bob.accept("a/alice")
+        began = time.monotonic()
+        alice.create("b", "bob", PATIENT)
+        assert time.monotonic() - began >= 0.15
