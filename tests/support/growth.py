@@ -30,6 +30,7 @@ CAPPED = {
     "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
     "Device._operations": "a simulated device's last 256 results",
     "Agreement._left": "a station's last 64 epochs",
+    "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
     "Refusals._feasible": "counter-offers to a link's last 64 hopeless terms",
 }
 """Tables that are bounded by their length alone."""

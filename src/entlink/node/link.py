@@ -148,7 +148,7 @@ class Link:
             connection.reject(Error("busy", f"link {self.end.link} has been changed or removed"))
 
     def forget_the_past(self, retention_ns: int, now: int) -> None:
-        self.tally.refusals.forget_before(now - retention_ns)
+        self.tally.forget_before(now - retention_ns)
         self.end.memory.forget_operations(retention_ns, now)
 
     def keep_house(self, retention_ns: int, now: int) -> None:

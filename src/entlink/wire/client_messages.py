@@ -366,6 +366,28 @@ WAIT_EDGES_MS = (2, 5, 10, 20, 35, 50, 75, 100, 125, 150, 200, 500, 1000, 5000)
 WAIT_BUCKETS = (*map(str, WAIT_EDGES_MS), "+Inf")
 
 
+class Setback(Struct):
+    """One refused or failed order."""
+
+    order: str
+    terms: Terms
+    chance: float
+    """As it was refused, or as it was admitted."""
+    age_s: float
+
+
+class Setbacks(Struct):
+    """One application's orders on a link that ended badly in the same way."""
+
+    app: str
+    """`*` for all those that a link has no room to count apart."""
+    outcome: Literal["refused", "failed"]
+    reason: Reason | None
+    count: int
+    recent: list[Setback]
+    """Newest first, within the retention time. Only one, unless `inspect` names the link."""
+
+
 class LinkReport(Struct):
     """Counters run from the node's start, and count the orders placed at this end."""
 
@@ -386,6 +408,7 @@ class LinkReport(Struct):
     spare_ages_ms: list[float] = []
     """At the lead, the stored halves that no order has yet."""
     held_qubits: int = 0
+    setbacks: list[Setbacks] = []
 
 
 class Report(_Event):

@@ -1,10 +1,12 @@
 """A node's account of its links, for applications and operators."""
 
+from itertools import islice
+
 from entlink.model.orders import Reason
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.node.link import Link
 from entlink.node.service.status import status
-from entlink.wire.client_messages import LinkReport, LinkState, Neighbour
+from entlink.wire.client_messages import LinkReport, LinkState, Neighbour, Setback, Setbacks
 
 _MAX_QUEUE_SHOWN = 200
 
@@ -42,6 +44,14 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         link.tally.wait_ms_sum,
         held_qubits=end.memory.qubits,
     )
+    for (app, outcome, reason), series in link.tally.setbacks.items():
+        recent = [
+            Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)
+            for ticket, chance, at in islice(reversed(series.recent), None if detailed else 1)
+        ]
+        report.setbacks.append(Setbacks(app, outcome, reason, series.count, recent))
+        counter = f"{outcome}:{reason}"
+        report.counters[counter] = report.counters.get(counter, 0) + series.count
     if detailed:
         report.queue = [status(end, order, now) for order in running[:_MAX_QUEUE_SHOWN]]
         if link.lead and link.lead.queue:

@@ -97,7 +97,7 @@ class Progress:
             if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
             if not (holding or record.verdict or order.only_holder_knows):
-                self._verdicts.speak_for_holder(order)
+                self._verdicts.speak_for_holder(order, now)
         del self.claims[order.name]
         if not connection.closed:
             answer = status(self._end, order, now, holding=holding)

@@ -1,17 +1,23 @@
-"""One link's counters, and its memory of recent refusals."""
+"""One link's counters, and its memory of recent refusals and failures."""
 
 from bisect import bisect_left
-from collections import Counter
-from typing import NamedTuple
+from collections import Counter, deque
+from typing import Literal, NamedTuple
 
+from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.recent import Recent
 from entlink.node.service.connection import Connection
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
-from entlink.wire.records import Ticket, Verdict
+from entlink.wire.records import Record, Ticket, Verdict
 
 _REMEMBERED_REFUSALS = 256
+_MAX_KINDS = 256
+_RECENT_OF_A_KIND = 16
+
+Kind = tuple[str, Literal["refused", "failed"], Reason | None]
+"""An application, an outcome and its reason."""
 
 
 class Refusal(NamedTuple):
@@ -22,9 +28,19 @@ class Refusal(NamedTuple):
     """On that client's clock: after it sent the order, and before it could hear the answer."""
 
 
+class Series:
+    """The setbacks of one kind. Each kind has its own, so a flood hides nobody else's."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self.recent: deque[tuple[Ticket, float, int]] = deque(maxlen=_RECENT_OF_A_KIND)
+        """With each one's chance and time, oldest first."""
+
+
 class Tally:
     def __init__(self) -> None:
         self.counters: Counter[str] = Counter()
+        self.setbacks: dict[Kind, Series] = {}
         self.refusals = Recent[str, Refusal](_REMEMBERED_REFUSALS)
         self.wait_ms_buckets: Counter[str] = Counter()
         self.wait_ms_sum = 0.0
@@ -40,7 +56,7 @@ class Tally:
     def refuse(self, connection: Connection, ticket: Ticket, quote: Quote, now: int) -> None:
         connection.send(Refused(ticket.name, quote))
         self.answered(quote, now)
-        self.counters[f"refused:{quote.reason}"] += 1
+        self._note((connection.app, "refused", quote.reason), ticket, quote.chance, now)
         refused_at = connection.clock.at_least(now + US)
         refusal = Refusal(ticket.terms, quote, connection.client, refused_at)
         self.refusals.put(ticket.name, refusal, now)
@@ -52,10 +68,27 @@ class Tally:
             return refusal.quote if submitted <= refusal.at else None
         return None
 
-    def decided(self, verdict: Verdict, wait_ns: int | None) -> None:
-        fulfilled = verdict.state == "fulfilled"
-        self.counters["fulfilled" if fulfilled else f"failed:{verdict.reason}"] += 1
-        if fulfilled and wait_ns is not None:
+    def decided(self, record: Record, verdict: Verdict, wait_ns: int | None, now: int) -> None:
+        if verdict.state != "fulfilled":
+            app = app_of(flow_of(record.ticket.name))
+            self._note((app, "failed", verdict.reason), record.ticket, record.chance, now)
+            return
+        self.counters["fulfilled"] += 1
+        if wait_ns is not None:
             wait_ms = wait_ns / MS
             self.wait_ms_buckets[WAIT_BUCKETS[bisect_left(WAIT_EDGES_MS, wait_ms)]] += 1
             self.wait_ms_sum += wait_ms
+
+    def forget_before(self, at: int) -> None:
+        self.refusals.forget_before(at)
+        for series in self.setbacks.values():
+            while series.recent and series.recent[0][-1] < at:
+                series.recent.popleft()
+
+    def _note(self, kind: Kind, ticket: Ticket, chance: float, now: int) -> None:
+        series = self.setbacks.get(kind)
+        if series is None:
+            kind = kind if len(self.setbacks) < _MAX_KINDS else ("*", *kind[1:])
+            series = self.setbacks.setdefault(kind, Series())
+        series.count += 1
+        series.recent.append((ticket, chance, now))

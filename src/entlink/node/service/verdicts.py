@@ -54,7 +54,8 @@ class Verdicts:
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
             expires = order.expires if order.stored and not order.doubt_ns else None
-            self._tally.decided(verdict, None if expires is None else allowed_ns - (expires - now))
+            wait_ns = None if expires is None else allowed_ns - (expires - now)
+            self._tally.decided(record, verdict, wait_ns, now)
         elif not record.verdict.refused:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
@@ -102,17 +103,17 @@ class Verdicts:
         else:
             return
         if due <= now:
-            self.speak_for_holder(order)
+            self.speak_for_holder(order, now)
         elif due < now + HOUSEKEEPING_NS:
             soonest = end.alarms.get(self.note_missing, due)
             end.alarms[self.note_missing] = min(soonest, due)
 
-    def speak_for_holder(self, order: Order) -> None:
+    def speak_for_holder(self, order: Order, now: int) -> None:
         """Where only the holder could know the outcome, say that nobody does."""
         verdict = Verdict("unconfirmed")
         if not order.only_holder_knows:
             verdict = Verdict("failed", order.record.failure)
-            self._tally.decided(verdict, None)
+            self._tally.decided(order.record, verdict, None, now)
         self._end.replica.publish(Decided(order.name, verdict))
 
     def _holder_lost_at(self, order: Order, silent_since: int) -> int:
