@@ -3,12 +3,15 @@
 import contextlib
 import json
 import random
+import resource
 import socket
 import threading
+from collections import Counter
 
 import pytest
 
-from entlink import Credential
+from entlink import Client, Credential, NodeUnreachable
+from entlink.runtime.parts import locks
 from entlink.wire.client_messages import MAX_REQUEST_BYTES, VERSION
 from tests.support.cluster import PATIENCE_S
 from tests.support.traffic import assert_serves, key_order
@@ -45,6 +48,7 @@ def last_word(client):
 def test_each_mistake_is_named_before_the_connection_closes(cluster, node):
     mistakes = [
         ("malformed", b"GET / HTTP/1.1\r\n\r\n"),
+        ("malformed", b"\n" * 1000),
         ("malformed", node.hello() + b"\xff\xfe\n"),
         ("malformed", node.hello() + b"[" * 50_000 + b"\n"),
         ("malformed", node.hello() + line("order", id="1")),
@@ -85,6 +89,27 @@ def test_silent_dribbling_and_deaf_clients_hold_nobody_up(cluster, node):
     dribbler.sendall(node.hello()[:-1])
     deaf.sendall(node.hello(client="c2") + line("get_links", ref=1) * 5000)
     assert_serves(cluster.layout)
+
+
+def test_neither_an_applications_connections_nor_strangers_lock_others_out(cluster, node):
+    # The node's own limit on open files stands in for the thousands that it would take.
+    launcher = locks.holder(cluster.layout, "supervisor.all")
+    resource.prlimit(launcher, resource.RLIMIT_NOFILE, (256, 256))
+    cluster.kill_and_restart("a")
+    answers = Counter()
+    for index in range(200):
+        client = node.connect()
+        client.sendall(node.hello(client=f"c{index}"))
+        with client.makefile("rb") as lines:
+            answers[json.loads(lines.readline())["type"]] += 1
+    assert answers == {"welcome": 48, "error": 152}
+    with pytest.raises(NodeUnreachable, match="bob has too many connections"):
+        Client(node.credential, timeout_s=1).connect()
+    for _ in range(300):
+        node.connect()
+    for app in ("alice", "operator"):
+        with Client(cluster.credential("a", app), timeout_s=4) as client:  # before strangers expire
+            assert client.links()
 
 
 def test_garbage_datagrams_change_nothing(cluster, node):

@@ -25,9 +25,10 @@ class Rig:
 
     def __init__(self, stack, tls=None):
         self.stack = stack
+        self.apps = defaultdict(lambda: "app")
         self.loop = stack.enter_context(contextlib.closing(Loop()))
         self.address = LOOPBACK, next(free_ports(LOOPBACK))
-        self.listener = Listener(self.loop, self.address, self, tls)
+        self.listener = Listener(self.loop, self.address, self, tls, self.apps.__getitem__)
         self.connected, self.closed, self.data = [], [], defaultdict(bytes)
 
     def client_connected(self, connection, now):
@@ -57,6 +58,12 @@ class Rig:
         self.until(lambda: len(self.connected) > count)
         client.setblocking(False)
         return client, self.connected[-1]
+
+    def greet(self, app="app"):
+        client, number = self.connect()
+        self.apps[number] = app
+        self.listener.write(number, b"")
+        return client, number
 
     def retry(self, action):
         while True:
@@ -168,7 +175,7 @@ def test_connections_past_the_limit_are_refused_until_one_leaves(monkeypatch):
     monkeypatch.setattr(limits, "MAX_CONNECTIONS", 2)
     with contextlib.ExitStack() as stack:
         rig = Rig(stack)
-        (first, _), _ = rig.connect(), rig.connect()
+        (first, _), _ = rig.greet(), rig.greet()
         extra = rig.dial()
         extra.setblocking(False)
         assert rig.read_to_end(extra) == b""
@@ -176,6 +183,39 @@ def test_connections_past_the_limit_are_refused_until_one_leaves(monkeypatch):
         rig.until(lambda: rig.closed)
         rig.connect()
         assert len(rig.connected) == 3
+
+
+def test_strangers_and_rejected_clients_give_way_to_a_newcomer(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_CONNECTIONS", 3)
+    with contextlib.ExitStack() as stack:
+        rig = Rig(stack)
+        _, (_, stranger), (_, rejected) = rig.greet(), rig.connect(), rig.greet()
+        rig.listener.close(rejected)
+        rig.greet(), rig.greet()
+        assert (len(rig.connected), rig.closed) == (5, [stranger])
+
+
+def test_an_applications_many_connections_share_its_turn(rig):
+    crowd = [rig.greet("crowd") for _ in range(300)]
+    modest, number = rig.greet("modest")
+    for client, _ in crowd:
+        client.send(bytes(4 * limits.READ_BYTES_PER_TURN))
+    modest.send(b"hello")
+    rig.until(lambda: number in rig.data)
+    assert len(rig.data) < 100
+    rig.until(lambda: len(rig.data) == 301)
+    assert max(map(len, rig.data.values())) <= 2 * limits.READ_BYTES_PER_TURN
+    rig.until(lambda: sum(map(len, rig.data.values())) == 1200 * limits.READ_BYTES_PER_TURN + 5)
+
+
+def test_the_application_that_fills_the_buffers_is_the_one_that_loses_them(rig, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_UNSENT_BYTES_IN_ALL", 40 << 20)
+    _, behind = rig.greet("modest")
+    rig.listener.write(behind, bytes(15 << 20))
+    for _ in range(10):
+        rig.listener.write(rig.greet("deaf")[1], bytes(10 << 20))
+    rig.turn()
+    assert {rig.apps[number] for number in rig.closed} == {"deaf"}
 
 
 def test_tls_carries_both_ways_past_a_stalled_handshake(secure_rig):

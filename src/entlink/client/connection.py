@@ -80,9 +80,8 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         session, who = self.session, self.session.credential
         await self._has_dialled.wait()
         if not await self._until(lambda: session.connected or session.closed, timeout_s):
-            raise NodeUnreachable(
-                f"cannot reach node {who.node} at {who.host}:{who.port}: {self._trouble}"
-            )
+            why = session.complaint or self._trouble
+            raise NodeUnreachable(f"cannot reach node {who.node} at {who.host}:{who.port}: {why}")
         session.ensure_open()
 
     async def close(self) -> None:

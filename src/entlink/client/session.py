@@ -73,6 +73,8 @@ class Session:
         self.client_id = client_id
         self.closed = False
         self.rejection: EntlinkError | None = None
+        self.complaint = ""
+        """Why the node last hung up."""
         self._clock = clock
         self._out = Outbox()
         self._reader = LineReader()
@@ -350,6 +352,7 @@ class Session:
         if error.code in ("denied", "version"):
             self._reject(error_for(error), now)
         else:
+            self.complaint = error.message
             node, fields = self.credential.node, {"code": error.code}
             logger.warning("node %s hung up: %s", node, error.message, extra=fields)
 

@@ -35,6 +35,9 @@ class NodeConfig(Struct, frozen=True):
     policy: str = "entlink"
     retention_s: float = 3600
     """How long a finished order can be looked up and safely retried."""
+    max_clients: int = 3072
+    """Connections of all applications together."""
+    starts_drained: bool = False
 
 
 class StationConfig(Struct, frozen=True):

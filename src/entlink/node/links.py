@@ -30,7 +30,7 @@ class Links:
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
         self.strain = strain
         self.turns = Turns(strain.cpu_use)
-        self.draining = False
+        self.draining = clients.config.starts_drained
         self._by_name: dict[str, Link] = {}
         self._link_of_order: dict[str, str] = {}
         self._clients = clients

@@ -104,6 +104,11 @@ class Node:
             closed.rejected |= rejected
             self._hang_up(closed, now)
 
+    def application_of(self, connection: int) -> str:
+        """Empty for a stranger."""
+        known = self._clients.connections.get(connection)
+        return known.app if known else ""
+
     def advance(self, now: int) -> Output:
         """One turn: settle every link that was stirred, and collect what there is to send."""
         self._now = now

@@ -12,6 +12,9 @@ from entlink.node.service.incoming import Incoming
 from entlink.node.service.reaches import Reaches
 from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
 
+ALWAYS_SEATED = 4
+"""An application may have so many connections, however full the node is."""
+
 
 class Clients:
     def __init__(self, config: NodeConfig, incoming: Callable[[int], Incoming] = Incoming) -> None:
@@ -49,9 +52,17 @@ class Clients:
             connection.reject(Error("version", f"this node speaks version {VERSION}"))
         elif not self._admits(hello.app, digest := sha256(hello.token.encode()).digest()):
             connection.reject(Error("denied", "wrong application or token for this node"))
+        elif not self._has_seat(hello):
+            connection.reject(Error("busy", f"{hello.app} has too many connections to this node"))
         else:
             return self._welcome(connection, hello, digest)
         return None
+
+    def _has_seat(self, hello: Hello) -> bool:
+        """No application takes more seats than it leaves free."""
+        own = self._by_app.get(hello.app, {})
+        free = self.config.max_clients - (len(self.connections) - len(self.strangers))
+        return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
 
     def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
         connection.app, connection.client = hello.app, hello.client

@@ -90,7 +90,7 @@ class Connection:
             try:
                 request: Request = _decode(line)
             except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as cause:
-                if line.strip():
+                if line.strip() or not self.app:
                     self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
                 continue
             self.clock.sent_at(request.now, now)

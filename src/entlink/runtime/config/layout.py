@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,10 @@ class Layout:
 
     def node_disk(self, node: str) -> Path:
         return self.directory / "data" / node
+
+    def hold(self, node: str, state: Literal["drained", "stopped"]) -> Path:
+        """While this file exists, the node stays so across restarts."""
+        return self.directory / "holds" / f"{node}.{state}"
 
     @property
     def nature(self) -> Path:

@@ -1,4 +1,8 @@
-"""A node's client connections. Each gets a bounded share of a turn, and a bounded buffer."""
+"""A node's client connections.
+
+Each application gets a bounded share of a turn and of the buffers, however many connections it
+opens. All strangers together count as one more, and give way when there is no room.
+"""
 
 import contextlib
 import itertools
@@ -6,7 +10,8 @@ import logging
 import resource
 import socket
 import ssl
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from select import EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT
@@ -25,6 +30,8 @@ RESERVED_FILES = 128
 """Descriptors that clients must leave for the ledger, the log and reloads."""
 ACCEPTS_PER_TURN = 8
 READ_BYTES_PER_TURN = 8 * 1024
+READS_PER_TURN = 8
+"""From the connections of one party."""
 MAX_UNSENT_BYTES = 16 << 20
 MAX_UNSENT_BYTES_IN_ALL = 128 << 20
 LINGER_NS = SECOND
@@ -39,22 +46,55 @@ class Service(Protocol):
     def client_closed(self, connection: int, now: int) -> None: ...
 
 
+def max_clients() -> int:
+    """Connections that applications may hold. The rest are for those yet to say who they are."""
+    return 3 * _capacity() // 4
+
+
+def _capacity() -> int:
+    open_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(MAX_CONNECTIONS, max(open_files - RESERVED_FILES, open_files // 2))
+
+
+@dataclass(eq=False, slots=True)
+class _Party:
+    """One application's connections, or all those that are not welcome yet, or any more."""
+
+    members: "dict[_Connection, None]" = field(default_factory=dict)
+    """Oldest first."""
+    queue: "dict[_Connection, None]" = field(default_factory=dict)
+    """Those with input that waits for a later turn."""
+    turn: int = 0
+    reads: int = 0
+    unsent_bytes: int = 0
+
+
 @dataclass(eq=False, slots=True)
 class _Connection:
     number: int
     stream: socket.socket
     tls: TlsFilter | None
+    party: _Party
     unsent: bytearray = field(default_factory=bytearray)
     wanted: bool = True
     """The service is ready for more of its input."""
+    called: bool = False
+    """It has come to the head of its party's queue."""
     closing: bool = False
     """The service is done with it: nothing more is read."""
 
 
 class Listener:
     def __init__(
-        self, loop: Loop, address: Address, service: Service, tls: ssl.SSLContext | None
+        self,
+        loop: Loop,
+        address: Address,
+        service: Service,
+        tls: ssl.SSLContext | None,
+        application_of: Callable[[int], str] = lambda _: "any",
     ) -> None:
+        """`application_of` is asked about a connection when the service first writes to it."""
+        self._application_of = application_of
         self._loop = loop
         self._service = service
         self.tls = tls
@@ -67,10 +107,12 @@ class Listener:
         self._socket.listen(MAX_CONNECTIONS)
         loop.watch(self._socket.fileno(), self._accept)
 
-        open_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._capacity = min(MAX_CONNECTIONS, open_files - RESERVED_FILES)
+        self._capacity = _capacity()
         self._numbers = itertools.count(1)
         self._connections: dict[int, _Connection] = {}
+        self._strangers = _Party()
+        self._parties = defaultdict(_Party, {"": self._strangers})
+        self._queued: dict[_Party, None] = {}
         self._unsent_bytes = 0
         self._lingering: deque[tuple[int, _Connection]] = deque()
         self._gone: list[int] = []
@@ -80,6 +122,8 @@ class Listener:
     def write(self, number: int, data: bytes) -> None:
         connection = self._connections.get(number)
         if connection and not connection.closing:
+            if connection.party is self._strangers:
+                self._move(connection, self._parties[self._application_of(number)])
             try:
                 self._send(connection, connection.tls.encrypt(data) if connection.tls else data)
             except ssl.SSLError:
@@ -90,9 +134,9 @@ class Listener:
         connection = self._connections.get(number)
         if connection and not connection.closing:
             connection.closing = True
+            self._move(connection, self._strangers)
             self._lingering.append((now_ns() + LINGER_NS, connection))
             self.wake_at = min(self.wake_at, self._lingering[0][0])
-            self._rewatch(connection)
 
     def read(self, number: int, wanted: bool) -> None:
         """Leave the client's input with the kernel for now, or take it again."""
@@ -108,21 +152,34 @@ class Listener:
             self._service.client_closed(number, now)
         self._gone.clear()
         self.wake_at = self._lingering[0][0] if self._lingering else NEVER
+        for party in list(self._queued):
+            for connection in list(itertools.islice(party.queue, READS_PER_TURN)):
+                del party.queue[connection]
+                connection.called = True
+                self._rewatch(connection)
+            if party.queue:
+                self.wake_at = 0
+            else:
+                del self._queued[party]
 
     def _accept(self, _events: int) -> None:
-        for _ in range(ACCEPTS_PER_TURN):
+        # When full, go slowly enough for a newcomer to be heard before it is the oldest stranger.
+        room = self._capacity - len(self._connections)
+        for _ in range(min(max(room, 1), ACCEPTS_PER_TURN)):
             try:
                 stream, _ = self._socket.accept()
             except OSError:
                 return
-            if len(self._connections) >= self._capacity:
-                log.warning("refused a connection: all %d are in use", self._capacity)
-                stream.close()
-                continue
+            if room <= 0:
+                if not self._strangers.members:
+                    log.warning("refused a connection: all %d are in use", self._capacity)
+                    stream.close()
+                    return
+                self._drop(next(iter(self._strangers.members)))
             stream.setblocking(False)
-            connection = _Connection(
-                next(self._numbers), stream, TlsFilter(self.tls) if self.tls else None
-            )
+            tls = TlsFilter(self.tls) if self.tls else None
+            connection = _Connection(next(self._numbers), stream, tls, self._strangers)
+            self._strangers.members[connection] = None
             self._connections[connection.number] = connection
             self._loop.watch(stream.fileno(), partial(self._serve, connection))
             self._service.client_connected(connection.number, now_ns())
@@ -133,8 +190,35 @@ class Listener:
         if connection.closing:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
-        elif events != EPOLLOUT:
+        elif events & (EPOLLHUP | EPOLLERR) or (events & EPOLLIN and self._may_read(connection)):
             self._read(connection)
+
+    def _may_read(self, connection: _Connection) -> bool:
+        """If not, it joins its party's queue."""
+        party = connection.party
+        if party.turn != self._loop.turns:
+            party.turn, party.reads = self._loop.turns, 0
+        if connection.called or not (party.queue or party.reads >= READS_PER_TURN):
+            connection.called = False
+            party.reads += 1
+            return True
+        party.queue[connection] = self._queued[party] = None
+        self.wake_at = 0
+        self._rewatch(connection)
+        return False
+
+    def _move(self, connection: _Connection, party: _Party) -> None:
+        self._leave_party(connection)
+        connection.party = party
+        party.members[connection] = None
+        party.unsent_bytes += len(connection.unsent)
+        self._rewatch(connection)
+
+    def _leave_party(self, connection: _Connection) -> None:
+        party = connection.party
+        del party.members[connection]
+        party.queue.pop(connection, None)
+        party.unsent_bytes -= len(connection.unsent)
 
     def _read(self, connection: _Connection) -> None:
         try:
@@ -163,21 +247,27 @@ class Listener:
         if sent == len(data):
             return
         connection.unsent += memoryview(data)[sent:]
-        self._unsent_bytes += len(data) - sent
+        self._count_unsent(connection, len(data) - sent)
         if not waiting:
             self._rewatch(connection)
-        if (
-            len(connection.unsent) > MAX_UNSENT_BYTES
-            or self._unsent_bytes > MAX_UNSENT_BYTES_IN_ALL
-        ):
-            slowest = max(self._connections.values(), key=lambda c: len(c.unsent))
-            log.warning("dropped a client that left %d bytes unread", len(slowest.unsent))
-            self._drop(slowest)
+        if len(connection.unsent) > MAX_UNSENT_BYTES:
+            self._drop_unread(connection)
+        while self._unsent_bytes > MAX_UNSENT_BYTES_IN_ALL:
+            heaviest = max(self._parties.values(), key=lambda party: party.unsent_bytes)
+            self._drop_unread(max(heaviest.members, key=lambda member: len(member.unsent)))
+
+    def _drop_unread(self, connection: _Connection) -> None:
+        log.warning("dropped a client that left %d bytes unread", len(connection.unsent))
+        self._drop(connection)
+
+    def _count_unsent(self, connection: _Connection, size: int) -> None:
+        self._unsent_bytes += size
+        connection.party.unsent_bytes += size
 
     def _flush(self, connection: _Connection) -> None:
         sent = self._try_send(connection, connection.unsent)
         del connection.unsent[:sent]
-        self._unsent_bytes -= sent
+        self._count_unsent(connection, -sent)
         if not connection.unsent:
             self._rewatch(connection)
 
@@ -191,7 +281,8 @@ class Listener:
             return len(data)
 
     def _rewatch(self, connection: _Connection) -> None:
-        reading = EPOLLIN if connection.wanted and not connection.closing else 0
+        held = connection.closing or connection in connection.party.queue
+        reading = EPOLLIN if connection.wanted and not held else 0
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
         if connection.closing and not writing:
@@ -203,6 +294,7 @@ class Listener:
             return
         self._loop.forget(connection.stream.fileno())
         connection.stream.close()
+        self._leave_party(connection)
         self._unsent_bytes -= len(connection.unsent)
         connection.unsent.clear()
         connection.tls = None

@@ -22,6 +22,7 @@ Handler = Callable[[int], None]
 
 class Loop:
     def __init__(self) -> None:
+        self.turns = 0
         self._epoll = select.epoll()
         self._handlers: dict[int, Handler] = {}
         self._timer = TimerFd()
@@ -55,6 +56,7 @@ class Loop:
         if until != self._timer_at:
             self._timer_at = until
             self._timer.set(until)
+        self.turns += 1
         handlers = self._handlers
         for fd, events in self._epoll.poll(None, MAX_EVENTS):
             if handler := handlers.get(fd):

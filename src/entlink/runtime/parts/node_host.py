@@ -34,7 +34,9 @@ class NodeHost:
         except DiskError as error:
             raise NetworkError(str(error)) from error
         self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
-        self._listener = Listener(loop, settings.address, self._node, settings.tls)
+        self._listener = Listener(
+            loop, settings.address, self._node, settings.tls, self._node.application_of
+        )
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener

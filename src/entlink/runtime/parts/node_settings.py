@@ -3,6 +3,8 @@
 import ssl
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from entlink.hub.shares import workers_for
 from entlink.model.config import Address, NodeConfig
 from entlink.runtime.config.addresses import Resolver, is_loopback, listening_address
@@ -10,6 +12,7 @@ from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
 from entlink.runtime.parts.cpu_meter import usable_cpus
 
@@ -40,6 +43,8 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     config = node_config(network, name, keyring, Resolver(entry.host))
+    drained = layout.hold(name, "drained").exists()
+    config = replace(config, max_clients=max_clients(), starts_drained=drained)
     cpus = usable_cpus()
     return NodeSettings(
         layout,
