@@ -94,6 +94,26 @@ def test_a_wrong_value_names_its_file_row_and_column(tmp_path, file, row, messag
         read(tmp_path, **{file: header + row})
 
 
+def test_all_of_a_files_problems_are_reported_at_once(tmp_path):
+    rows = [
+        "harbour,x,many,4,1,1e5,1e-4,1.5,300",
+        "Harbour,y,2,4,1,1e5,1e-4,0.9,300",
+        "x,harbour,4,4,1,1e5,1e-4,1.5,300",
+        "x,z,4,4,1,5,1e5,1e-4,0.9,300",
+    ]
+    with pytest.raises(ScenarioError) as error:
+        read(tmp_path, links=LINKS + "\n".join(rows))
+    assert [line.partition("csv, ")[2] for line in str(error.value).splitlines()[1:]] == [
+        "row 2, column qubits: 'many' is not a number",
+        "row 2, column fidelity: '1.5' is not between 0.25 and 1",
+        "row 3, column emitters: '4' is more than the link's 2 qubits",
+        "row 3, column a: 'Harbour' differs only in case from 'harbour' in row 2",
+        "row 4, column fidelity: '1.5' is not between 0.25 and 1",
+        "row 4, column b: 'harbour' is already joined to x in row 2",
+        "row 5: more cells than the header's 9; put quotes around any value that contains ','",
+    ]
+
+
 def test_a_separator_that_nothing_else_in_the_file_explains_is_not_guessed(tmp_path):
     with pytest.raises(ScenarioError, match=r"column at_s: '1\.500' is ambiguous"):
         read(tmp_path, faults=FAULTS.replace(",", ";") + "1.500;kill;x;2;0\n")

@@ -52,17 +52,25 @@ def read_links(path: Path) -> list[Link]:
             table.column("decay_ms", partial(cells.positive, table, MAX_DECAY_MS)),
         )
     )
-    if not links:
-        raise ScenarioError(f"{path} has no links below its header")
     first_seen: dict[str, int] = {}
+    spellings: dict[str, tuple[str, int]] = {}
     for index, link in enumerate(links):
+        if table.sound(index, "qubits", "emitters") and link.emitters > link.qubits:
+            table.complain(index, "emitters", f"is more than the link's {link.qubits} qubits")
+        if not table.sound(index, "a", "b"):
+            continue
         if link.a == link.b:
-            raise table.error(index, "b", "is at both ends of the link")
-        if link.emitters > link.qubits:
-            raise table.error(index, "emitters", f"is more than the link's {link.qubits} qubits")
+            table.complain(index, "b", "is at both ends of the link")
         if (first := first_seen.setdefault(link.name, index)) != index:
             row = table.row_number(first)
-            raise table.error(index, "b", f"is already joined to {link.a} in row {row}")
+            table.complain(index, "b", f"is already joined to {link.a} in row {row}")
+        for column, node in (("a", link.a), ("b", link.b)):
+            usual, row = spellings.setdefault(node.lower(), (node, table.row_number(index)))
+            if usual != node:
+                table.complain(index, column, f"differs only in case from {usual!r} in row {row}")
+    table.check()
+    if not links:
+        raise ScenarioError(f"{path} has no links below its header")
     return links
 
 
@@ -80,7 +88,7 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
         values = table.column(column, lambda cell: parse(cell) if cell else None)
         for index, value in enumerate(values):
             if value is None and modes[index] == "keep":
-                raise table.error(index, column, "needs a value in a keep order")
+                table.complain(index, column, "needs a value in a keep order")
         return [unused if value is None else value for value in values]
 
     orders = list(
@@ -100,8 +108,9 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
     )
     joined = {ends for link in links for ends in ((link.a, link.b), (link.b, link.a))}
     for index, order in enumerate(orders):
-        if (order.node, order.peer) not in joined:
-            raise table.error(index, "peer", f"has no link to {order.node} in links.csv")
+        if (order.node, order.peer) not in joined and table.sound(index, "node"):
+            table.complain(index, "peer", f"has no link to {order.node} in links.csv")
+    table.check()
     return orders
 
 
@@ -136,16 +145,20 @@ def read_faults(path: Path, links: Sequence[Link], *, virtual: bool = False) -> 
     )
     faults = []
     for index, (at_s, name, aimed_at, for_s, cell) in enumerate(rows):
+        if not table.sound(index, "action"):
+            continue
         action = ACTIONS[name]
         if action.virtual_only and not virtual:
-            raise table.error(index, "action", "works only with --virtual")
+            table.complain(index, "action", "works only with --virtual")
         if action.target != "any" and kinds.get(aimed_at) not in ("any", action.target):
-            raise table.error(index, "target", f"is not a {action.target}, which {name} needs")
+            table.complain(index, "target", f"is not a {action.target}, which {name} needs")
         try:
             value = cells.number(table, *action.value, cell) if action.value else 0.0
         except ValueError as problem:
-            raise table.error(index, "value", str(problem)) from None
-        faults.append(Fault(at_s, name, aimed_at, for_s, value))
+            table.complain(index, "value", str(problem))
+        else:
+            faults.append(Fault(at_s, name, aimed_at, for_s, value))
+    table.check()
     return faults
 
 

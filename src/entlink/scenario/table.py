@@ -6,12 +6,13 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 Value = TypeVar("Value")
 
 DELIMITERS = ",;\t|"
 MAX_ROWS_ABOVE_HEADER = 50
+MAX_PROBLEMS_LISTED = 50
 
 _SURE_DECIMAL = re.compile(r"[-+]?(?:0?([.,])\d+|\d+([.,])(?:\d{1,2}|\d{4,}))(?:[eE][-+]?\d+)?")
 
@@ -21,11 +22,15 @@ class ScenarioError(ValueError):
 
 
 class Table:
-    """The named columns of one file. Rows are numbered as a spreadsheet shows them."""
+    """The named columns of one file. Rows are numbered as a spreadsheet shows them.
+
+    Problems with rows are collected, and `check` raises them all at once.
+    """
 
     def __init__(self, path: Path, columns: Sequence[str]) -> None:
         self.path = path
         self._row_numbers: list[int] = []
+        self._problems: dict[int, dict[str, str]] = {}  # by row number and column
         text = _read_text(path)
         self.delimiter, header_row, header = self._find_header(text, columns)
         rows = self._body(text, header_row, len(header))
@@ -33,22 +38,44 @@ class Table:
                        if name in columns}  # fmt: skip
 
     def column(self, name: str, parse: Callable[[str], Value]) -> list[Value]:
-        """Every cell of a column. `parse` raises ValueError with what a cell should have been."""
+        """Every cell of a column. `parse` raises ValueError with what a cell should have been.
+
+        Only those cells that are `sound` have a value.
+        """
         cells = self._cells[name]
         values: dict[str, Value] = {}
+        problems: dict[str, str] = {}
         for cell in dict.fromkeys(cells):
             try:
                 values[cell] = parse(cell.strip())
             except ValueError as problem:
-                raise self.error(cells.index(cell), name, str(problem)) from None
-        return [values[cell] for cell in cells]
+                problems[cell] = str(problem)
+        for index, cell in enumerate(cells if problems else ()):
+            if cell in problems:
+                self.complain(index, name, problems[cell])
+        return cast(list[Value], [values.get(cell) for cell in cells])
 
-    def error(self, index: int, column: str, problem: str) -> ScenarioError:
+    def sound(self, index: int, *columns: str) -> bool:
+        return self._problems.get(self.row_number(index), {}).keys().isdisjoint(columns)
+
+    def complain(self, index: int, column: str, problem: str) -> None:
+        """Only a cell's first problem counts."""
         cell = self._cells[column][index].strip()
         shown = repr(cell[:80]) if cell else "the empty cell"
-        return ScenarioError(
-            f"{self.path}, row {self.row_number(index)}, column {column}: {shown} {problem}"
-        )
+        in_row = self._problems.setdefault(self.row_number(index), {})
+        in_row.setdefault(column, f", column {column}: {shown} {problem}")
+
+    def check(self) -> None:
+        lines = [
+            f"{self.path}, row {number}{problem}"
+            for number, in_row in sorted(self._problems.items())
+            for problem in in_row.values()
+        ]
+        if len(lines) > 1:
+            some = f"; the first {MAX_PROBLEMS_LISTED}" if len(lines) > MAX_PROBLEMS_LISTED else ""
+            lines = [f"{len(lines):,} problems{some}:", *lines[:MAX_PROBLEMS_LISTED]]
+        if lines:
+            raise ScenarioError("\n  ".join(lines))
 
     def row_number(self, index: int) -> int:
         return self._row_numbers[index]
@@ -83,9 +110,9 @@ class Table:
         for name in columns:
             if header.count(name) != 1:
                 problem_text = "appears twice in" if name in header else "is missing from"
-                raise ScenarioError(
-                    f"{self.path}, row {number}: column {name} {problem_text} the header"
-                )
+                in_row = self._problems.setdefault(number, {})
+                in_row[name] = f": column {name} {problem_text} the header"
+        self.check()
         while not header[-1]:
             header.pop()
         return best
@@ -99,10 +126,11 @@ class Table:
                     continue
                 if len(row) != width:
                     if "".join(row[width:]).strip():
-                        raise ScenarioError(
-                            f"{self.path}, row {number}: more cells than the header's {width}; "
+                        self._problems[number] = {
+                            "": f": more cells than the header's {width}; "
                             f"put quotes around any value that contains {self.delimiter!r}"
-                        )
+                        }
+                        continue
                     row += [""] * (width - len(row))
                 rows.append(row)
                 self._row_numbers.append(number)
