@@ -4,6 +4,7 @@ import contextlib
 import os
 import select
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 from entlink.cli import COMMANDS, main
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.linux import pidfd_open
 from entlink.runtime.parts import locks
 from tests.support.cluster import PATIENCE_S, eventually
@@ -145,6 +147,12 @@ def test_single_parts_run_from_their_own_exported_files(layout, spawn):
         ("rotate retire", "no rotation"),
         ("reload", "no process"),
         ("restart a", "does not run"),
+        ("stop a", "do this on its own machine"),
+        ("remove z", "no node 'z'"),
+        ("restore a links.csv", "not a backup"),
+        ("apply other.csv", "add --yes"),
+        ("link add cased.csv", "'B' differs only in case from 'b'"),
+        ("app add App", "'App' differs only in case from 'app'"),
         ("drain z", "no node 'z'"),
         ("drain a --timeout nan", "--timeout: 'nan' is not a number"),
         ("order b --as a/nobody", "a has no application 'nobody'"),
@@ -157,6 +165,7 @@ def test_single_parts_run_from_their_own_exported_files(layout, spawn):
 )
 def test_a_mistake_gets_one_clear_message(layout, tmp_path, capsys, arguments, message):
     (tmp_path / "other.csv").write_text(LINKS.replace("a,b,20", "a,c,20"))
+    (tmp_path / "cased.csv").write_text(LINKS.replace("a,b,20", "B,c,20"))
     (tmp_path / "wrong.csv").write_text(LINKS.replace("0.98", "1.5"))
     assert main(["init", "links.csv"]) == 0
     handlers = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
@@ -222,6 +231,46 @@ def test_sighup_makes_up_start_a_new_node(layout, spawn, tmp_path):
     up.send_signal(signal.SIGHUP)
     eventually(lambda: link_state(layout, "c", "b") not in UNREADY_STATES)
     assert up.poll() is None
+
+
+def test_a_part_that_cannot_start_holds_up_no_other(layout, spawn, tmp_path):
+    (tmp_path / "links.csv").write_text(LINKS + "b,c,20,20,2,100000,0.001,0.98,5000\n")
+    assert main(["init", "links.csv", *APPS]) == 0
+    c = load_network(layout).nodes["c"]
+    with socket.create_server((c.host, c.port)):
+        up = spawn("up", "--no-pin")
+        eventually(lambda: layout.log("c").exists() and layout.log("c").read_text().count("\n") > 3)
+        eventually(lambda: link_state(layout, "a", "b") not in UNREADY_STATES)
+        assert_serves(layout)
+    await_ready(up)
+
+
+def test_a_stopped_node_stays_stopped_however_it_is_run(layout, spawn):
+    up = spawn("up", "links.csv", *APPS)
+    await_ready(up)
+    assert main(["stop", "b"]) == 0
+    up.terminate()
+    up.wait()
+    up = spawn("up")
+    await_ready(up)
+    assert locks.running(layout).keys() == {"a", "station.0", "supervisor.all"}
+    up.terminate()
+    up.wait()
+    alone = spawn("node", "b")
+    with pytest.raises(subprocess.TimeoutExpired):
+        alone.wait(1)
+    assert locks.running(layout) == {}
+    assert main(["start", "b"]) == 0
+    assert locks.running(layout) == {"b": alone.pid}
+    assert main(["remove", "b"]) == main(["reload"]) == alone.wait() == 0
+
+
+def test_links_and_applications_are_listed(layout, capsys):
+    assert main(["init", "links.csv", *APPS, "--weight", "bob=2.5"]) == 0
+    assert main(["link", "list"]) == main(["app", "list"]) == 0
+    rows = [" ".join(line.split()) for line in capsys.readouterr().out.splitlines()]
+    assert rows[2].startswith("a:b station.0 20 20 2 100000 0.001 0.98 5000")
+    assert rows[4:] == ["alice 1 a", "bob 2.5 (all)", "operator 1 (all)"]
 
 
 def test_the_manuals_example_runs(layout, capsys):

@@ -6,7 +6,7 @@ from entlink import Client, Credential, Denied, Reason, Refused
 from entlink.cli import main
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.config.network_file import load_network
-from tests.support.cluster import eventually
+from tests.support.cluster import FAST, eventually
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order, link_state
 
 NEW_LINKS = """\
@@ -75,6 +75,75 @@ def test_links_and_a_node_come_and_go(cluster, tmp_path):
         assert link_state(layout, "a", "c") is None
     assert_serves(layout, "d", "b")
     assert supervisor.pids().keys() == load_network(layout).parts.keys()
+
+
+def test_an_edited_file_is_shown_and_then_applied(make_cluster, tmp_path, capsys):
+    cluster = make_cluster(KEY_CHAIN | {("c", "e"): FAST})
+    layout, edited = cluster.layout, tmp_path / "links.csv"
+    edited.write_text(NEW_LINKS.replace("a,c,20,20", "c,b,8,8") + "a,b,20,20,2,1e5,0.005,0.98,5000")
+    before = layout.network_file.read_text()
+    operate(cluster, "apply", edited, "--dry-run")
+    assert capsys.readouterr().out.splitlines() == [
+        "+ node d on 127.0.0.1, with operator, alice, bob",
+        "~ link b:c: qubits 20 -> 8, emitters 20 -> 8, success_prob 0.005 -> 0.001; it restarts",
+        "+ link b:d",
+        "- link c:e; its open orders fail",
+        "- node e, with its secrets and credentials",
+        "Nothing was changed.",
+    ]
+    assert layout.network_file.read_text() == before
+    with key_order(layout, KEY_PAIRS) as key:
+        key.await_progress()
+        operate(cluster, "apply", edited, "--yes")
+    eventually(lambda: cluster.supervisor.pids().keys() == load_network(layout).parts.keys())
+    cluster.supervisor.wait_ready()
+    assert_serves(layout, "d", "b")
+    assert_serves(layout, "c", "b")
+    with Client(cluster.credential("c", "alice")) as alice:
+        assert [link.calibration.qubits for link in alice.links()] == [8]
+    assert not (layout.secrets("e").exists() or cluster.credential("e", "alice").exists())
+    operate(cluster, "apply", edited)
+    assert "already matches" in capsys.readouterr().out
+
+
+def test_a_node_can_be_kept_drained_across_a_crash(cluster):
+    operate(cluster, "drain", "b", "--keep")
+    cluster.kill_and_restart("b")
+    with Client(cluster.credential("a", "alice")) as alice, pytest.raises(Refused) as refused:
+        alice.create_measure("b", "bob", pairs=1, min_fidelity=0.5, deadline_ms=20e3)
+    assert refused.value.reason == Reason.DRAINING
+    operate(cluster, "drain", "b", "--undo")
+    cluster.kill_and_restart("b")
+    assert_serves(cluster.layout)
+
+
+def test_a_backup_brings_back_an_order_that_both_ends_had_lost(cluster, tmp_path, capsys):
+    backup, folder = tmp_path / "a.zip", str(cluster.layout.directory)
+    with (
+        Client(cluster.credential("a", "alice")) as alice,
+        Client(cluster.credential("b", "bob")) as bob,
+    ):
+        bob.accept("*/alice")
+        order = alice.create_measure("b", "bob", pairs=10**6, min_fidelity=0.5, deadline_ms=600e3)
+        operate(cluster, "backup", "a", backup)
+    assert backup.stat().st_mode & 0o077 == 0
+    for node in "ab":
+        cluster.supervisor.wipe(node)
+    cluster.supervisor.start("a")
+    eventually(lambda: link_state(cluster.layout, "a", "b"))
+    operate(cluster, "restore", "a", backup)
+    cluster.kill_and_restart("b")
+    with Client(cluster.credential("b", "bob")) as bob:
+        assert bob.look_up(order.name).terms == order.terms
+
+    assert main(["restore", "b", str(backup), "-d", folder]) == 2
+    assert "not a backup of node b" in capsys.readouterr().err
+    data = bytearray(backup.read_bytes())
+    data[len(data) // 2] ^= 0xFF
+    backup.write_bytes(data)
+    assert main(["restore", "a", str(backup), "-d", folder]) == 2
+    assert "damaged" in capsys.readouterr().err
+    assert link_state(cluster.layout, "a", "b") not in UNREADY_STATES
 
 
 def test_an_application_comes_and_goes(cluster):

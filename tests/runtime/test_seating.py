@@ -1,9 +1,17 @@
+import math
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
+from entlink.model.time import NEVER
 from entlink.runtime import linux
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervision.fleet import Fleet
 from entlink.runtime.supervision.seating import REVIEW_EVERY_NS, Seating
+from tests.support.cluster import CHAIN
 
 CPUS = [2, 0, 3, 1]
 
@@ -77,6 +85,37 @@ def test_a_restarted_part_gets_its_seat_back_and_its_old_id_is_left_alone(machin
     machine.run(0.25)
     machine.seating.seat("a", [11])
     assert (10 in machine.confined, machine.confined[11]) == (False, [2])
+
+
+@pytest.mark.parametrize(
+    ("cgroup", "settings", "quota"),
+    [
+        ("0::/", {"cpu.max": "150000 100000"}, 1.5),
+        ("0::/a/b", {"a/cpu.max": "200000 100000", "a/b/cpu.max": "max 100000"}, 2),
+        ("1:cpu,x:/a", {"cpu,x/a/cpu.cfs_quota_us": "5", "cpu,x/a/cpu.cfs_period_us": "10"}, 0.5),
+        ("1:cpu:/", {"cpu/cpu.cfs_quota_us": "-1", "cpu/cpu.cfs_period_us": "10"}, math.inf),
+        ("0::/a", {}, math.inf),
+    ],
+)
+def test_the_tightest_quota_above_a_process_counts(tmp_path, cgroup, settings, quota):
+    tree = {f"sys/fs/cgroup/{name}": text for name, text in settings.items()}
+    for name, text in (tree | {"proc/self/cgroup": cgroup}).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text + "\n")
+    assert linux.cpu_quota(tmp_path) == quota
+
+
+@pytest.mark.parametrize(
+    ("pin", "quota", "reviewed"),
+    [(True, math.inf, True), (False, math.inf, False), (True, 0.5, False)],
+)
+def test_seats_are_not_given_if_unwanted_or_under_a_quota(
+    tmp_path, monkeypatch, pin, quota, reviewed
+):
+    monkeypatch.setattr(linux, "cpu_quota", lambda: quota)
+    with closing(Loop()) as loop:
+        fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=pin)
+        assert (fleet.tend() != NEVER) == reviewed
 
 
 def test_the_kernel_counts_idle_time_for_every_cpu():

@@ -1,8 +1,10 @@
 import hashlib
 import json
+import os
 import random
 import socket
 import stat
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +42,40 @@ def configs(layout):
         )
     }
     return nodes, links
+
+
+def test_a_power_cut_at_any_point_of_an_edit_leaves_whole_files_that_fit(tmp_path, monkeypatch):
+    synced, unsynced_folders, renamed = set(), set(), []
+    fsync, replace = os.fsync, os.replace
+    layout = None
+
+    def sync(fd):
+        fsync(fd)
+        path = Path(os.readlink(f"/proc/self/fd/{fd}"))
+        synced.add(path)
+        unsynced_folders.discard(path)
+
+    def rename(draft, path):
+        synced.remove(draft)
+        assert path.name != "network.json" or not unsynced_folders
+        replace(draft, path)
+        unsynced_folders.add(path.parent)
+        renamed.append(path.name)
+        if layout:
+            configs(layout)  # every part could start
+
+    monkeypatch.setattr(os, "fsync", sync)
+    monkeypatch.setattr(os, "replace", rename)
+    layout = create_network(tmp_path / "net", CHAIN, APPS, tls=True)
+    changes.match_links(layout, {("a", "b"): FAST, ("a", "d"): FAST}, None, lambda *_: True)
+    changes.remove_application(layout, "bob")
+    for phase in Phase:
+        rotate(layout, phase)
+        if phase == Phase.PREPARE:
+            changes.remove_node(layout, "d")
+    export_host(layout, "127.0.0.1", tmp_path / "out")
+    assert {"network.json", "rotation.json", "d.json", "alice.json"} <= {*renamed}
+    assert not unsynced_folders
 
 
 def channels(layout):

@@ -11,6 +11,7 @@ import msgspec
 
 from entlink.audit.records import VERSION, Header, HistoryRecord, TruthRecord
 from entlink.bench.errors import BenchError
+from entlink.runtime.config import files
 from entlink.runtime.config.files import PRIVATE
 
 CHUNK_BYTES = 1 << 22
@@ -72,6 +73,7 @@ def pack(part: Path, folder: Path, rename_clock: Callable[[str], str] = str) -> 
     with open(draft, "wb", opener=_private) as file, gzip.open(file, "wb", 5) as out:
         for lines in _whole_lines(part):
             out.write(_with_clocks_renamed(lines, rename_clock))
+    files.flush([draft])
     draft.replace(folder / f"{part.name}.gz")
 
 

@@ -1,18 +1,26 @@
-"""Add an application to a network's files, or remove it. `entlink reload` then applies the change.
+"""List a network's applications, add one to its files, or remove one.
 
+entlink app list
 entlink app add key n0001 n0002 --weight 3
 entlink app remove key
+
+`entlink reload` then applies a change.
 """
 
 import argparse
 
+from entlink.cli import numbers
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
+from entlink.monitor.columns import columns
 from entlink.runtime.config import changes
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import load_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True)
+    add_directory(actions.add_parser("list", help="show where each runs, and its weight"))
     add = actions.add_parser("add", help="write its credentials, or change its weight")
     remove = actions.add_parser("remove", help="revoke its credentials")
     for action in (add, remove):
@@ -25,8 +33,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.action == "add":
+    if args.action == "list":
+        print(*_listing(load_network(layout_of(args))), sep="\n")
+    elif args.action == "add":
         announce(changes.add_application(layout_of(args), args.name, args.nodes, args.weight))
     else:
         announce(changes.remove_application(layout_of(args), args.name, args.nodes))
     return 0
+
+
+def _listing(network: Network) -> list[str]:
+    places: dict[tuple[str, float], list[str]] = {}
+    for name, node in sorted(network.nodes.items()):
+        for app, entry in node.applications.items():
+            places.setdefault((app, entry.weight), []).append(name)
+    rows = [
+        [app, numbers.plain(weight), "(all)" if len(at) == len(network.nodes) else " ".join(at)]
+        for (app, weight), at in sorted(places.items())
+    ]
+    return columns(("APPLICATION", "WEIGHT", "NODES"), rows)

@@ -15,7 +15,7 @@ from entlink.cli.options import add_directory
 from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime import setup
-from entlink.runtime.config import addresses, files
+from entlink.runtime.config import addresses
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -121,7 +121,7 @@ def create(args: argparse.Namespace) -> Layout:
     weights = dict(args.weight or ())
     if unknown := weights.keys() - {app for apps in applications.values() for app in apps}:
         raise CommandError(f"--weight names {min(unknown)!r}, which no --app does")
-    layout = setup.create_network(
+    return setup.create_network(
         args.dir,
         links,
         applications,
@@ -133,8 +133,6 @@ def create(args: argparse.Namespace) -> Layout:
         policy=args.policy or setup.DEFAULT_POLICY,
         retention_s=setup.DEFAULT_RETENTION_S if args.retention is None else args.retention,
     )
-    files.flush(layout.settings())
-    return layout
 
 
 def read_calibrations(path: Path) -> dict[tuple[str, str], Calibration]:

@@ -1,5 +1,6 @@
-"""Add links to a network's files, or remove one. `entlink reload` then applies the change.
+"""List a network's links, add some to its files, or remove one. `entlink reload` applies a change.
 
+entlink link list
 entlink link add more-links.csv
 entlink link remove n0001:n0002
 """
@@ -7,14 +8,21 @@ entlink link remove n0001:n0002
 import argparse
 from pathlib import Path
 
+from msgspec.structs import astuple
+
+from entlink.cli import numbers
 from entlink.cli.init import read_calibrations
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
+from entlink.model.physics import Calibration
+from entlink.monitor.columns import columns
 from entlink.runtime.config import changes
+from entlink.runtime.config.network_file import load_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True)
+    add_directory(actions.add_parser("list", help="show each link's station and hardware"))
     add = actions.add_parser("add", help="add every link of a links.csv, and any new nodes")
     add.add_argument("links", type=Path, metavar="LINKS_CSV")
     add.add_argument("--host", help="where new nodes go (default: beside their neighbour)")
@@ -25,7 +33,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.action == "add":
+    if args.action == "list":
+        rows = [
+            [name, link.station, *map(numbers.plain, astuple(link.calibration))]
+            for name, link in sorted(load_network(layout_of(args)).links.items())
+        ]
+        headings = ["link", "station", *Calibration.__struct_fields__]
+        print(*columns([name.upper() for name in headings], rows), sep="\n")
+    elif args.action == "add":
         announce(changes.add_links(layout_of(args), read_calibrations(args.links), args.host))
     else:
         announce(changes.remove_link(layout_of(args), args.link))

@@ -1,14 +1,19 @@
 """Run one node in the foreground. It needs DIR/network.json and DIR/secrets/NAME.json.
 
-It logs to standard error. SIGTERM stops it, and SIGHUP reloads those files.
+It logs to standard error. SIGTERM stops it, and SIGHUP reloads those files. After
+`entlink stop`, it waits for `entlink start`.
 """
 
 import argparse
+import sys
+import time
 
 from entlink.cli.options import add_directory, layout_of
 from entlink.runtime.config.network import check_name
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
+
+HOLD_POLL_S = 0.1
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,5 +23,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     check_name("node", args.name)
-    run_part(layout_of(args), args.name, PartOptions())
+    layout = layout_of(args)
+    if (hold := layout.hold(args.name, "stopped")).exists():
+        print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)
+        while hold.exists():
+            time.sleep(HOLD_POLL_S)
+    run_part(layout, args.name, PartOptions())
     return 0

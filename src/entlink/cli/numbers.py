@@ -32,6 +32,10 @@ seconds = _checked(
 )
 
 
+def plain(value: float | None) -> str:
+    return "-" if value is None else f"{value:.12g}"
+
+
 def counted(**counts: int) -> str:
     """As in "2 nodes, 1 link"."""
     return ", ".join(f"{n} {noun}{'' if n == 1 else 's'}" for noun, n in counts.items())

@@ -19,7 +19,7 @@ from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.model.names import link_name
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import NotReady
+from entlink.runtime.errors import NotReady, PartFailed
 from entlink.runtime.parts import locks
 from entlink.runtime.supervisor import Supervisor
 
@@ -31,6 +31,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("links", type=Path, nargs="?", metavar="LINKS_CSV")
     add_directory(parser)
     parser.add_argument("--host", help="as the network file writes it")
+    parser.add_argument(
+        "--no-pin", dest="pin", action="store_false", help="never keep a process on one CPU"
+    )
     add_simulator_options(parser)
     init.add_setup_options(parser)
 
@@ -42,7 +45,9 @@ def run(args: argparse.Namespace) -> int:
     layout = _find_or_create(args)
     print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
     try:
-        with Supervisor(layout, args.host, args.seed, record_truth=args.truth) as supervisor:
+        with Supervisor(
+            layout, args.host, args.seed, record_truth=args.truth, pin=args.pin
+        ) as supervisor:
             _reload_on_sighup(supervisor)
             _await_links(supervisor)
             print(
@@ -70,11 +75,16 @@ def _reload_on_sighup(supervisor: Supervisor) -> None:
 
 
 def _await_links(supervisor: Supervisor) -> None:
+    told: set[str] = set()
     while True:
         try:
             supervisor.wait_ready(PATIENCE_S)
         except NotReady as waiting:
             print(f"Still waiting; {waiting}", file=sys.stderr)
+        except PartFailed as failure:
+            if str(failure) not in told:
+                told.add(str(failure))
+                print(f"{failure}. It will be tried again, and the rest run on.", file=sys.stderr)
         else:
             return
 
@@ -88,7 +98,10 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
     if args.links:
         wanted = {link_name(*ends): c for ends, c in init.read_calibrations(args.links).items()}
         if wanted != {name: link.calibration for name, link in network.links.items()}:
-            raise CommandError(f"{args.dir} holds a network with other links: use another --dir")
+            raise CommandError(
+                f"{args.dir} holds a network with other links: "
+                f"change it with `entlink apply {args.links}`, or use another --dir"
+            )
     if unmet := init.unmet_options(args, network):
         raise CommandError(
             f"{args.dir} is already set up otherwise: drop {' and '.join(unmet)}, "

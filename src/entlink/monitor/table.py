@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TypeVar, get_args
 
+from entlink.monitor.columns import columns
 from entlink.monitor.overview import SERVING, LinkView, NodeState, NodeView, Overview, by_reason
 from entlink.wire.client_messages import LinkState
 
@@ -14,7 +15,6 @@ View = TypeVar("View", NodeView, LinkView)
 
 _NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "")
 _LINK_HEADINGS = ("LINK", "STATE", "OPEN", "FULFILLED", "REFUSED", "FAILED", "PAIRS", "")
-_WORD_COLUMNS = 2
 
 
 def as_text(overview: Overview, *, everything: bool = False) -> str:
@@ -29,8 +29,8 @@ def as_text(overview: Overview, *, everything: bool = False) -> str:
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")
     sections = [
         summary,
-        _table(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
-        _table(_LINK_HEADINGS, [_link_row(link) for link in links]),
+        columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
+        columns(_LINK_HEADINGS, [_link_row(link) for link in links]),
     ]
     if len(nodes) < len(overview.nodes) or len(links) < len(overview.links):
         sections.append(["Only what stands out is listed. For more, name a node or add --all."])
@@ -70,19 +70,6 @@ def _link_row(link: LinkView) -> list[str]:
         counters.get("pairs", 0),
     )
     return [link.name, _words(link.state), *(f"{count:,}" for count in counts), link.why or ""]
-
-
-def _table(headings: Sequence[str], rows: list[list[str]]) -> list[str]:
-    """Words to the left, numbers to the right, and a last column of any length."""
-    widths = [max(map(len, column)) for column in zip(headings, *rows, strict=True)][:-1]
-    lines = []
-    for *cells, remark in (headings, *rows) if rows else ():
-        padded = [
-            cell.ljust(width) if column < _WORD_COLUMNS else cell.rjust(width)
-            for column, (cell, width) in enumerate(zip(cells, widths, strict=True))
-        ]
-        lines.append("  ".join([*padded, remark]).rstrip())
-    return lines
 
 
 def _words(state: str) -> str:

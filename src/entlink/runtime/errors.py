@@ -5,5 +5,9 @@ class NetworkError(Exception):
     """A network cannot be made, read, changed or run. The message tells the operator why."""
 
 
+class PartFailed(NetworkError):
+    """One part cannot start or reload. The others run on."""
+
+
 class NotReady(NetworkError):
     """Some links did not come into service in time."""

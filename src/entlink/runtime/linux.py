@@ -1,10 +1,12 @@
 """The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
 import functools
+import math
 import os
 import resource
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from entlink.libc import checked, libc
@@ -47,6 +49,25 @@ def adopt_orphans() -> None:
 def allowed_cpus() -> frozenset[int]:
     """As at the first call, which a forked process inherits, whatever it is confined to later."""
     return frozenset(os.sched_getaffinity(0))
+
+
+def cpu_quota(root: Path = Path("/")) -> float:
+    """The CPUs that this process's cgroup and those above it allow, in either version."""
+    quota = math.inf
+    with suppress(OSError):
+        for line in (root / "proc/self/cgroup").read_text().splitlines():
+            _, controllers, name = line.split(":", 2)
+            if controllers and "cpu" not in controllers.split(","):
+                continue
+            names = ("cpu.cfs_quota_us", "cpu.cfs_period_us") if controllers else ("cpu.max",)
+            group = Path(name.lstrip("/"))
+            for level in (group, *group.parents):
+                folder = root / "sys/fs/cgroup" / controllers / level
+                with suppress(OSError, ValueError):  # no such file, or "max"
+                    words = (word for name in names for word in (folder / name).read_text().split())
+                    allowed, period = map(int, words)
+                    quota = min(quota, allowed / period) if allowed > 0 else quota
+    return quota
 
 
 def idle_ns_by_cpu() -> dict[int, int]:

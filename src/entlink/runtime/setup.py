@@ -9,7 +9,7 @@ from types import MappingProxyType
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
-from entlink.runtime.config import addresses
+from entlink.runtime.config import addresses, files
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
@@ -20,6 +20,7 @@ from entlink.runtime.config.network import (
     Network,
     NodeEntry,
     check_network,
+    check_unmistakable,
 )
 from entlink.runtime.config.network_file import save_network
 from entlink.runtime.config.vault import issue_secrets, save_credentials, save_keyrings
@@ -68,6 +69,7 @@ def create_network(
     )
     _move_ports(network, base_port)
     directory.mkdir(parents=True, exist_ok=True)
+    files.flush([layout.directory.parent])
     vault = issue_secrets(network, os.urandom)
     save_keyrings(layout, vault.keyrings, old={})
     save_credentials(layout, network, vault)
@@ -127,6 +129,7 @@ def add_application(network: Network, node: str, app: str, weight: float) -> Non
         raise NetworkError(f"the application name {OPERATOR!r} is reserved")
     if not 0 < weight < math.inf:
         raise NetworkError(f"the weight of {app!r} must be a positive number, not {weight}")
+    check_unmistakable("application", app, network.node(node).applications)
     network.node(node).applications[app] = ApplicationEntry(weight)
 
 

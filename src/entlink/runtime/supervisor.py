@@ -16,7 +16,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_station
-from entlink.runtime.errors import NetworkError, NotReady
+from entlink.runtime.errors import NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import PartOptions, Schedule, Status
@@ -53,6 +53,7 @@ class Supervisor:
         seed: int | None = None,
         *,
         record_truth: bool = True,
+        pin: bool = True,
     ) -> None:
         self.layout = layout
         self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
@@ -77,7 +78,7 @@ class Supervisor:
         self._connection = Connection(ours.detach())
         options = PartOptions(seed, record_truth, True, self._schedule_file)
         try:
-            self._exchange((layout, host, options))
+            self._exchange((layout, host, options, pin))
             self._call(Fleet.start_all)
         except BaseException:
             self.close()
@@ -213,7 +214,7 @@ class Supervisor:
             reports = self._call(Fleet.reports, list(waiting))
             for part, status in reports.items():
                 if status and status.error:
-                    raise NetworkError(f"{part}: {status.error}")
+                    raise PartFailed(f"{part}: {status.error}")
             waiting = {
                 part: status or waiting[part]
                 for part, status in reports.items()

@@ -87,5 +87,5 @@ def prepare(
         for host, kit in zip(hosts, kits, strict=True):
             export_host(layout, host, kit.layout.directory)
             write_scenario(scenario, kit.scenario)
-            files.write_private(kit.manifest, Manifest(plan, host, key))
+            files.write_private({kit.manifest: Manifest(plan, host, key)})
     return kits

@@ -105,8 +105,8 @@ def run_share(kit: Kit, share: Share, wait_s: float, say: Say) -> None:
 def _save(share: Share, state: State) -> None:
     """Durably, and after the records that it speaks of."""
     files.flush(share.folder.rglob("*"))
-    files.write_private(share.state, state)
-    files.flush([share.state, share.folder, share.folder.parent])
+    files.write_private({share.state: state})
+    files.flush([share.folder.parent])
 
 
 def _open_state(share: Share, manifest: Manifest) -> State:

@@ -1,7 +1,8 @@
 """Edits to a network's files. Running parts take them on when they reload.
 
-Each edit returns the parts whose secrets changed. Secrets are written before the network file, and
-a part ignores those that it has no use for, so it may reload between the two.
+Each edit returns the parts whose secrets changed. A part ignores secrets that it has no use for.
+They are added before the network file is written, and removed after it, so a part may start or
+reload at any point of an edit, and the power may fail.
 """
 
 import contextlib
@@ -10,13 +11,15 @@ import itertools
 import os
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 
-from entlink.model.names import ends_of, link_name
+from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime import setup
 from entlink.runtime.config import addresses, files
 from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
@@ -24,6 +27,7 @@ from entlink.runtime.config.network import (
     LinkEntry,
     Network,
     check_network,
+    check_unmistakable,
 )
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.config.vault import (
@@ -34,35 +38,60 @@ from entlink.runtime.config.vault import (
 )
 from entlink.runtime.errors import NetworkError
 
+Links = Mapping[tuple[str, str], Calibration]
 
-def add_links(
-    layout: Layout, links: Mapping[tuple[str, str], Calibration], host: str | None = None
-) -> list[str]:
+
+def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
     """A node that is new goes on `host`, or else on that of the link's other end."""
     with editing(layout) as network:
         for ends, calibration in links.items():
-            name = link_name(*ends)
-            if name in network.links:
-                raise NetworkError(f"the network already has the link {name}")
-            known = [network.nodes[end] for end in ends if end in network.nodes]
-            neighbour = known[0] if known else next(iter(network.nodes.values()))
-            for end in ends:
-                if end not in network.nodes:
-                    at = _new_endpoint(network, host or neighbour.host)
-                    network.nodes[end] = setup.new_node(at.host, at.port, neighbour.tls)
-            station = _station_with_room(network, network.nodes[ends_of(name)[0]].host)
-            network.links[name] = LinkEntry(station, calibration)
+            _add_link(network, ends, calibration, host)
         return _save(layout, network)
+
+
+def match_links(
+    layout: Layout, links: Links, host: str | None, approve: Callable[[Network, Network], bool]
+) -> list[str] | None:
+    """Make these the network's links, and their ends its nodes, if `approve(before, after)`.
+
+    A new node gets the applications that all others have.
+    """
+    with editing(layout) as network:
+        before = load_network(layout)
+        for ends, calibration in links.items():
+            if known := network.links.get(link_name(*ends)):
+                known.calibration = calibration
+            else:
+                _add_link(network, ends, calibration, host)
+        for link in network.links.keys() - {link_name(*ends) for ends in links}:
+            _remove_link(network, link)
+        for node in network.nodes.keys() - {end for ends in links for end in ends}:
+            del network.nodes[node]
+        common = set.intersection(*({*node.applications} for node in before.nodes.values()))
+        for app in sorted(common - {OPERATOR}):
+            _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
+        check_network(network)
+        return _save(layout, network) if approve(before, network) else None
 
 
 def remove_link(layout: Layout, link: str) -> list[str]:
     """Its nodes stay, and so does its station if that has other links."""
     with editing(layout) as network:
-        removed = network.links.pop(link_name(*ends_of(link)), None)
-        if removed is None:
+        if link_name(*ends_of(link)) not in network.links:
             raise NetworkError(f"the network has no link {link!r}")
-        if all(entry.station != removed.station for entry in network.links.values()):
-            del network.stations[removed.station]
+        _remove_link(network, link_name(*ends_of(link)))
+        return _save(layout, network)
+
+
+def remove_node(layout: Layout, node: str) -> list[str]:
+    """With its links, secrets and credentials. Its disk stays."""
+    with editing(layout) as network:
+        network.node(node)
+        if len(network.nodes) == 1:
+            raise NetworkError(f"{node} is the network's last node")
+        for link in links_at(node, network.links):
+            _remove_link(network, link)
+        del network.nodes[node]
         return _save(layout, network)
 
 
@@ -71,15 +100,7 @@ def add_application(
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
     with editing(layout) as network:
-        weights = {
-            name: node.applications[app].weight
-            for name, node in network.nodes.items()
-            if app in node.applications
-        }
-        usual = statistics.mode(weights.values() or [1.0])
-        for node in nodes or network.nodes:
-            chosen = weights.get(node, usual) if weight is None else weight
-            setup.add_application(network, node, app, chosen)
+        _add_application(network, app, nodes or network.nodes, weight)
         return _save(layout, network)
 
 
@@ -98,14 +119,50 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
 
 @contextlib.contextmanager
 def editing(layout: Layout) -> Iterator[Network]:
-    """The network, with other edits held off. What is written meanwhile is then made durable."""
+    """The network, with other edits held off."""
     fd = os.open(layout.directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(fd, fcntl.LOCK_EX)
         yield load_network(layout)
-        files.flush(layout.settings())
     finally:
         os.close(fd)
+
+
+def _add_link(
+    network: Network, ends: tuple[str, str], calibration: Calibration, host: str | None
+) -> None:
+    name = link_name(*ends)
+    if name in network.links:
+        raise NetworkError(f"the network already has the link {name}")
+    known = [network.nodes[end] for end in ends if end in network.nodes]
+    neighbour = known[0] if known else next(iter(network.nodes.values()))
+    for end in ends:
+        if end not in network.nodes:
+            check_unmistakable("node", end, network.nodes)
+            at = _new_endpoint(network, host or neighbour.host)
+            network.nodes[end] = setup.new_node(at.host, at.port, neighbour.tls)
+    station = _station_with_room(network, network.nodes[ends_of(name)[0]].host)
+    network.links[name] = LinkEntry(station, calibration)
+
+
+def _remove_link(network: Network, link: str) -> None:
+    station = network.links.pop(link).station
+    if all(entry.station != station for entry in network.links.values()):
+        del network.stations[station]
+
+
+def _add_application(
+    network: Network, app: str, nodes: Iterable[str], weight: float | None
+) -> None:
+    weights = {
+        name: node.applications[app].weight
+        for name, node in network.nodes.items()
+        if app in node.applications
+    }
+    usual = statistics.mode(weights.values() or [1.0])
+    for node in nodes:
+        chosen = weights.get(node, usual) if weight is None else weight
+        setup.add_application(network, node, app, chosen)
 
 
 def _save(layout: Layout, network: Network) -> list[str]:
@@ -113,15 +170,25 @@ def _save(layout: Layout, network: Network) -> list[str]:
     before = load_network(layout)
     old = load_keyrings(layout, before)
     vault = issue_secrets(network, os.urandom, old)
+    both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
-    changed = save_keyrings(layout, vault.keyrings, old)
+    changed = save_keyrings(layout, both, old)
     save_network(layout, network)
-    for station in before.stations.keys() - network.stations.keys():
-        layout.secrets(station).unlink()
-    for name, node in before.nodes.items():
-        for app in node.applications.keys() - network.nodes[name].applications.keys():
-            layout.credential(name, app).unlink(missing_ok=True)
-    return changed
+    changed += save_keyrings(layout, vault.keyrings, both)
+    files.remove(_own_files(layout, before) - _own_files(layout, network))
+    return list(dict.fromkeys(changed))
+
+
+def _joined(old: Keyring, new: Keyring) -> Keyring:
+    return Keyring(old.shared | new.shared, old.token_digests | new.token_digests, new.identities)
+
+
+def _own_files(layout: Layout, network: Network) -> set[Path]:
+    paths = {layout.secrets(part) for part in network.parts}
+    for name, node in network.nodes.items():
+        paths.update(layout.credential(name, app) for app in node.applications)
+        paths.update((layout.hold(name, "drained"), layout.hold(name, "stopped")))
+    return paths
 
 
 def _station_with_room(network: Network, host: str) -> str:

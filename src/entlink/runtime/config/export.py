@@ -16,9 +16,7 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(Path.exists, credentials)
-    for path in private:
-        copy = directory / path.relative_to(layout.directory)
-        files.write(copy, path.read_bytes(), files.PRIVATE)
+    copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
+    files.write_all(copies, files.PRIVATE)
     files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
-    files.flush(target.settings())
     return target

@@ -1,8 +1,8 @@
-"""Versioned JSON files, replaced atomically."""
+"""Versioned JSON files, replaced atomically and durably."""
 
 import os
 import stat
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
@@ -51,20 +51,42 @@ def _check_version(path: Path, version: int) -> None:
 
 
 def write(path: Path, data: bytes, mode: int) -> None:
-    """Readers see the old content or the new, never a part."""
-    draft = path.with_name(f".{path.name}.draft")
-    make_private_directory(path.parent)
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
-        file.write(data)
-    draft.replace(path)
+    write_all({path: data}, mode)
 
 
-def write_private(path: Path, content: msgspec.Struct) -> None:
-    write(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", PRIVATE)
+def write_all(contents: Mapping[Path, bytes], mode: int) -> None:
+    """A reader, or a start after a power cut, finds each file's old content or its new.
+
+    All are durable on return. Written together, they share the disk's commits.
+    """
+    drafts = {path: path.with_name(f".{path.name}.draft") for path in contents}
+    folders = {path.parent for path in contents}
+    for path, draft in drafts.items():
+        folders.update(folder.parent for folder in path.parents if not folder.is_dir())
+        make_private_directory(path.parent)
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+            file.write(contents[path])
+    flush(drafts.values())
+    for path, draft in drafts.items():
+        draft.replace(path)
+    flush(folders)
+
+
+def write_private(contents: Mapping[Path, msgspec.Struct]) -> None:
+    json = msgspec.json
+    write_all({path: json.format(json.encode(c)) + b"\n" for path, c in contents.items()}, PRIVATE)
+
+
+def remove(paths: Iterable[Path]) -> None:
+    """Durably, if they exist."""
+    found = [path for path in paths if path.exists()]
+    for path in found:
+        path.unlink()
+    flush({path.parent for path in found})
 
 
 def flush(paths: Iterable[Path]) -> None:
-    """Make these files and folders durable. After all the writes, they share the disk's commits."""
+    """Make these files and folders durable."""
     for path in paths:
         fd = os.open(path, os.O_RDONLY)
         try:

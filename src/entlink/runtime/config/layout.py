@@ -26,11 +26,6 @@ class Layout:
     def credential(self, node: str, app: str) -> Path:
         return self.directory / "credentials" / node / f"{app}.json"
 
-    def settings(self) -> list[Path]:
-        """Every file that setting up and editing wrote, and the folders that hold them."""
-        patterns = ("*.json", "secrets/*.json", "secrets", "credentials/*/*.json", "credentials/**")
-        return [*(path for each in patterns for path in self.directory.glob(each)), self.directory]
-
     def node_disk(self, node: str) -> Path:
         return self.directory / "data" / node
 

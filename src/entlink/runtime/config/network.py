@@ -1,6 +1,7 @@
 """A network: what runs where. It holds no secrets, and every machine has a copy."""
 
 import re
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -84,6 +85,12 @@ def is_station(part: str) -> bool:
 def check_name(kind: str, name: str) -> None:
     if not re.match(NAME_PATTERN, name):
         raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")
+
+
+def check_unmistakable(kind: str, name: str, others: Iterable[str]) -> None:
+    for other in others:
+        if other != name and other.lower() == name.lower():
+            raise NetworkError(f"{kind} name {name!r} differs only in case from {other!r}")
 
 
 def check_network(network: Network) -> None:

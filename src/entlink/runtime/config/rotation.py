@@ -57,13 +57,13 @@ def rotate(layout: Layout, phase: Phase) -> list[str]:
         }
         tokens = _current_tokens(layout, network)
         if phase != Phase.PREPARE:
-            for node, issued in fresh.tokens.items():
-                remaining = issued.keys() & network.node(node).applications.keys()
-                tokens[node] |= {app: issued[app] for app in remaining}
+            for name, node in network.nodes.items():
+                issued = fresh.tokens.get(name, {})
+                tokens[name] |= {app: issued[app] for app in issued.keys() & node.applications}
         changed = save_keyrings(layout, keyrings, old)
         save_credentials(layout, network, Vault(keyrings, tokens))
         if phase == Phase.RETIRE:
-            layout.rotation_file.unlink()
+            files.remove([layout.rotation_file])
         return changed
 
 
@@ -79,8 +79,7 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
         raise NetworkError(
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
-    files.write_private(layout.rotation_file, Rotation(rotation.fresh, phase))
-    files.flush([layout.rotation_file, layout.directory])
+    files.write_private({layout.rotation_file: Rotation(rotation.fresh, phase)})
     return rotation.fresh
 
 

@@ -67,15 +67,16 @@ def save_keyrings(
 ) -> list[str]:
     """Write those that differ from `old`, and name them."""
     changed = [part for part, keyring in keyrings.items() if keyring != old.get(part)]
-    for part in changed:
-        files.write_private(layout.secrets(part), keyrings[part])
+    files.write_private({layout.secrets(part): keyrings[part] for part in changed})
     return changed
 
 
 def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
+    credentials = {}
     for node, tokens in vault.tokens.items():
         entry = network.nodes[node]
         trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
         for app, token in tokens.items():
             credential = Credential(app, node, entry.host, entry.port, token, trusted or None)
-            files.write_private(layout.credential(node, app), credential)
+            credentials[layout.credential(node, app)] = credential
+    files.write_private(credentials)

@@ -2,20 +2,14 @@
 
 import os
 import time
-from pathlib import Path
 
 from entlink.node.strain import CpuUse
-from entlink.runtime.linux import allowed_cpus, now_ns, parse_schedstat
+from entlink.runtime.linux import allowed_cpus, cpu_quota, now_ns, parse_schedstat
 
 
 def usable_cpus() -> float:
     """Those that this process may run on, or its container's quota if that is less."""
-    cpus = len(allowed_cpus())
-    try:
-        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        return min(cpus, int(quota) / int(period))
-    except (OSError, ValueError):  # no such file, or no quota
-        return cpus
+    return min(len(allowed_cpus()), cpu_quota())
 
 
 class CpuMeter:

@@ -18,6 +18,10 @@ def supervisor_name(host: str | None) -> str:
     return f"supervisor.{host or 'all'}"
 
 
+def is_supervisor(name: str) -> bool:
+    return name.startswith("supervisor.")
+
+
 def claim(layout: Layout, name: str) -> None:
     """Be the only process of this name, for as long as it lives."""
     make_private_directory(layout.run)

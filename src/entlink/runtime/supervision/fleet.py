@@ -17,7 +17,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from entlink.model.time import MS, SECOND
+from entlink.model.names import ends_of
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -37,6 +38,7 @@ STABLE_NS = 5 * SECOND
 BACKOFF_NS = (20 * MS, 5 * SECOND)
 FORKS_WORKERS_WITHIN_NS = 400 * MS
 """A hub's workers that come later than this get no seats, and run wherever the kernel likes."""
+HOLD_POLL_NS = 100 * MS
 MAX_DEATHS = 1000
 LAUNCHER = ".launcher"
 """Stands for the parent itself, among the names of parts."""
@@ -75,7 +77,9 @@ class Fleet:
     Each part leads a process group, which holds its workers if it has any.
     """
 
-    def __init__(self, loop: Loop, layout: Layout, host: str | None, options: PartOptions) -> None:
+    def __init__(
+        self, loop: Loop, layout: Layout, host: str | None, options: PartOptions, *, pin: bool
+    ) -> None:
         self._loop = loop
         self._layout = layout
         self._host = host
@@ -84,6 +88,8 @@ class Fleet:
         self._parts = self._network.placed_on(host)
         self._children: dict[str, _Child] = {}
         self._restart_at: dict[str, int] = {}
+        self._held: set[str] = set()
+        """Nodes that an operator has stopped."""
         self._backoff_ns: dict[str, int] = {}
         self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
         self._failing: dict[str, Death] = {}
@@ -91,6 +97,9 @@ class Fleet:
         cpus = list(linux.allowed_cpus())
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
+        # Under a quota, processes wait for their allowance and not for each other.
+        if not pin or linux.cpu_quota() < len(cpus):
+            self._seating.review_at = NEVER
 
     def start_all(self) -> None:
         for part in self._parts:
@@ -101,6 +110,11 @@ class Fleet:
         self._restart_at.pop(part, None)
         if part in self._children:
             return
+        if self._layout.hold(part, "stopped").exists():
+            self._held.add(part)
+            self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
+            return
+        self._held.discard(part)
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with theirs:
             pid = fork(part, partial(self._become, part, theirs))
@@ -138,7 +152,8 @@ class Fleet:
     def reload(self) -> None:
         """Stop the parts that left the network file, start the new ones, and reload the rest."""
         network = load_network(self._layout)
-        before, parts = self._parts, network.placed_on(self._host)
+        before = self._parts
+        parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._network, self._parts = network, parts
         self.signal_all(control.RELOAD)
@@ -165,11 +180,11 @@ class Fleet:
             if death := self._failing.pop(part, None):
                 reports[part] = Status([], death.error)
             elif child and not child.paused:
-                reports[part], child.status = child.status, None
+                reports[part], child.status = child.status and self._excused(child.status), None
                 if not child.asked and reports[part] is None:
                     child.asked = True
                     os.kill(child.pid, control.REPORT)
-            elif part in self._restart_at:
+            elif part in self._restart_at and part not in self._held:
                 reports[part] = None
         return reports
 
@@ -210,6 +225,11 @@ class Fleet:
             self._seating.review(now)
         return min([self._seating.review_at, *self._restart_at.values()])
 
+    def _excused(self, status: Status) -> Status:
+        """Nobody waits for the links of a node that is meant to be stopped."""
+        links = [link for link in status.unready_links if self._held.isdisjoint(ends_of(link))]
+        return Status(links, status.error)
+
     def _become(self, part: str, reports: socket.socket) -> None:
         os.setpgid(0, 0)
         os.closerange(3, reports.fileno())
@@ -234,13 +254,15 @@ class Fleet:
         if now - child.started < STABLE_NS:
             backoff_ns = min(max(2 * self._backoff_ns.get(part, 0), BACKOFF_NS[0]), BACKOFF_NS[1])
         self._backoff_ns[part], self._restart_at[part] = backoff_ns, now + backoff_ns
-        log.warning("%s; restarting it", death)
+        if not self._layout.hold(part, "stopped").exists():
+            log.warning("%s; restarting it", death)
 
     def _end(self, parts: Iterable[str], grace_s: float) -> None:
         children = {}
         for part in parts:
             self._restart_at.pop(part, None)
             self._failing.pop(part, None)
+            self._held.discard(part)
             if part in self._children:
                 children[part] = self._children[part]
         if grace_s:

@@ -35,10 +35,10 @@ class Launcher:
         self._owner = owner
         self._loop = Loop()
         self._grace_s: float | None = None
-        layout, host, options = owner.recv()
+        layout, host, options, pin = owner.recv()
         locks.claim(layout, locks.supervisor_name(host))
         options.schedule_file.unlink(missing_ok=True)
-        self._fleet = Fleet(self._loop, layout, host, options)
+        self._fleet = Fleet(self._loop, layout, host, options, pin=pin)
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.
         self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)
