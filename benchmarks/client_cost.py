@@ -62,7 +62,7 @@ def measured_pair_us(size: int, read: Callable, blocks: int = 1000) -> float:
     chunks = []
     for start in range(0, size * blocks, size):
         columns = list(range(start, start + size)), [2] * size, [0] * size, [1] * size
-        chunks.append(lines([wire.MeasuredPairs(order.name, start, PREFIX, *columns)]))
+        chunks.append(lines([wire.MeasuredPairs(order.name, start, PREFIX, *columns, 0.97)]))
 
     def use(order, block):
         read(block)

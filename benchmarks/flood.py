@@ -19,7 +19,7 @@ from pair_cost import FAST
 from waits import KEY, SENSING
 
 from entlink import Client, Refused, Unanswered
-from entlink.client.clock import now_ns
+from entlink.clock import now_ns
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 

@@ -5,6 +5,7 @@ import os
 import struct
 import time
 
+from entlink.clock import now_ns, sleep_ns
 from entlink.model.time import NEVER, SECOND
 
 TFD_TIMER_ABSTIME = 1
@@ -21,14 +22,18 @@ def checked(result: int) -> int:
 
 
 class TimerFd:
-    """Becomes readable at a time on CLOCK_BOOTTIME, without rounding or slack."""
+    """Becomes readable at a time of `now_ns`, without rounding or slack.
+
+    It can do so early, as `sleep_ns` says. Its owner then sets it again.
+    """
 
     def __init__(self) -> None:
         self.fd = checked(libc.timerfd_create(time.CLOCK_BOOTTIME, os.O_CLOEXEC | os.O_NONBLOCK))
 
     def set(self, at: int) -> None:
-        # Zero disarms the timer, so the distant past is written as 1.
-        at = 0 if at >= NEVER else at if at > 0 else 1
-        spec = _ITIMERSPEC.pack(0, 0, at // SECOND, at % SECOND)
+        rings_at = 0  # which disarms it
+        if at < NEVER:
+            rings_at = max(time.clock_gettime_ns(time.CLOCK_BOOTTIME) + sleep_ns(at - now_ns()), 1)
+        spec = _ITIMERSPEC.pack(0, 0, rings_at // SECOND, rings_at % SECOND)
         if _settime(self.fd, TFD_TIMER_ABSTIME, spec, None):
             raise OSError(f"cannot set a timer to {at}")

@@ -3,7 +3,9 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
+from entlink.bench.load.player import Player
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
 from entlink.model.orders import Reason, Terms
@@ -195,3 +197,16 @@ def test_any_interleaving_reports_each_pair_once_and_ends_once(seed, mode):
     if order.outcome.fulfilled:
         assert order.outcome.at_ns <= order.submitted_ns + 300 * MS
         assert len(pairs) == total and not (mode == "keep" and missed)
+
+
+@pytest.mark.parametrize("terms", [KEEP, MEASURE])
+@pytest.mark.parametrize("in_doubt", [False, True])
+def test_a_lost_block_its_pairs_and_its_record_say_whether_they_are_in_doubt(terms, in_doubt):
+    script, history = Script(), []
+    player = Player(script.session, "a", "alice", history.append, lambda: script.now)
+    order = script.incoming(terms)
+    script.say(replace(lost(INCOMING, 0, 2), in_doubt=in_doubt))
+    block = script.take(order)
+    assert [(each.lost, each.in_doubt) for each in (block, *block)] == [(True, in_doubt)] * 3
+    player.handle(*script.told(events.PairsReported))
+    assert [record.in_doubt for record in history] == [in_doubt]

@@ -36,7 +36,7 @@ def lossy_nodes(monkeypatch):
         for index, seq in enumerate(message.seqs):
             position, one = message.position + index, slice(index, index + 1)
             pair = message.order, position, message.prefix, [seq], message.bells[one]
-            whole = wire.MeasuredPairs(*pair, message.bases[one], message.outcomes[one])
+            whole = wire.MeasuredPairs(*pair, message.bases[one], message.outcomes[one], 0.98)
             yield whole if position % reader.every else wire.LostPairs(*pair)
 
     def feed_split(reader, data):

@@ -1,7 +1,9 @@
 """The package's front door, its credential files and its published schema."""
 
+import re
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -46,3 +48,15 @@ def test_the_published_schema_is_current():
     published = (DOCS / "client-protocol.schema.json").read_text()
     fix = "python -m entlink.client.schema > docs/client-protocol.schema.json"
     assert published == schema.render(), f"run: {fix}"
+
+
+def test_the_version_is_new_and_is_stated_in_one_place():
+    """`pip` installs a wheel over an earlier release only if its version differs."""
+    root = DOCS.parent
+    version = tomllib.loads((root / "pyproject.toml").read_text())["project"]["version"]
+    printed = subprocess.check_output([sys.executable, "-m", "entlink", "--version"], text=True)
+    assert printed.split() == ["entlink", version]
+    _, *earlier = re.findall(r"^## (\S+)", (root / "CHANGELOG.md").read_text(), re.MULTILINE)
+    assert earlier and version not in earlier
+    for page in (root / "README.md", *DOCS.glob("*.md")):
+        assert not re.search(r"entlink-\d", page.read_text()), page

@@ -7,8 +7,8 @@ import os
 import pytest
 
 from entlink.client import timer
-from entlink.client.clock import now_ns
 from entlink.client.timer import Timer, sleep_s
+from entlink.clock import now_ns
 from entlink.model.time import MS, NEVER, US
 
 

@@ -33,7 +33,7 @@ def stored(order, position, count, now, within_ns=20 * MS):
 def measured(order, position, count):
     bits = [p % 2 for p in range(position, position + count)]
     head = order, position, PREFIX, seqs(position, count), [2] * count
-    return wire.MeasuredPairs(*head, [0] * count, bits)
+    return wire.MeasuredPairs(*head, [0] * count, bits, 0.97)
 
 
 def lost(order, position, count):

@@ -65,7 +65,7 @@ def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypat
 
 
 def test_it_finds_a_clock_bound_that_forgets_drift(monkeypatch):
-    monkeypatch.setattr(clock, "_SPREAD", 0)
+    monkeypatch.setattr(clock, "MAX_DRIFT", 0)
     assert first_failure("below_claimed_bound") < SEEDS
 
 

@@ -41,3 +41,19 @@ def test_bounds_hold_for_past_and_future_under_wandering_rates(seed):
         for local, remote in readings:
             assert clock.at_least(local) <= remote <= clock.at_most(local)
             assert clock.local_before(remote) <= local <= clock.local_after(remote)
+
+
+@pytest.mark.parametrize("jump_ns", [-SECOND, -2 * MS, 2 * MS, SECOND])
+@pytest.mark.parametrize("echo_age_ns", [200 * US, 50 * MS])
+def test_bounds_never_contradict_each_other_and_recover_from_a_jump(jump_ns, echo_age_ns):
+    clock = RemoteClock()
+
+    def remote(at):
+        return at + jump_ns * (at > SECOND)
+
+    for now in range(100 * MS, 1200 * MS, 10 * MS):
+        clock.sent_at(remote(now - 100 * US), now)
+        clock.received_at(now - echo_age_ns, remote(now - echo_age_ns + 100 * US))
+        assert clock.at_least(now) <= clock.at_most(now)
+    assert remote(now) - MS < clock.at_least(now) <= remote(now)
+    assert remote(now) <= clock.at_most(now) < remote(now) + MS

@@ -3,20 +3,21 @@
 import asyncio
 import json
 import os
-import time
 from pathlib import Path
+
+from entlink import clock
 
 VERSION = 1
 
 
 def now() -> int:
     """The clock of the truth record."""
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return clock.now_ns()
 
 
 def clock_name() -> str:
     """Monotonic readings may be compared only between processes for which this is equal."""
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return clock.clock_name()
 
 
 class Record:

@@ -1,7 +1,7 @@
 """The lines of history.jsonl and truth.jsonl. Recorders may import this module; it is light.
 
 A file is any number of parts, joined end to end. Each part starts with a `Header`, which names the
-clock of its times: integer nanoseconds of the recording host's CLOCK_BOOTTIME, or true time in a
+clock of its times: integer nanoseconds of the recording host's `entlink.now_ns`, or true time in a
 virtual run. One application's records, and one link's truth, come in the order in which they were
 written; nothing else needs sorting.
 
@@ -171,6 +171,9 @@ class Measured(_Pairs):
 
 class Lost(_Pairs):
     """Reported, but not handed over."""
+
+    in_doubt: bool = False
+    """They may never have been made, or an earlier client may have had them."""
 
 
 class Void(_AboutOrder):

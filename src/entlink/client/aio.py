@@ -7,14 +7,15 @@ from typing import Any, Concatenate, ParamSpec, Self
 
 from entlink.client import calls
 from entlink.client.calls import DEFAULT_TIMEOUT_S, BaseClient
-from entlink.client.clock import now_ns
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.order import Order
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
-from entlink.model.time import NEVER, SECOND
+from entlink.client.timer import sleep_s
+from entlink.clock import now_ns
+from entlink.model.time import NEVER
 
 P = ParamSpec("P")
 
@@ -163,7 +164,7 @@ class AsyncClient(BaseClient):
         waiters.append(waiter)
         timer = None
         if until < NEVER:
-            timer = loop.call_later((until - now_ns()) / SECOND, _finish, waiter)
+            timer = loop.call_later(sleep_s(until - now_ns()), _finish, waiter)
         try:
             await waiter
         finally:

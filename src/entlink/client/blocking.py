@@ -15,13 +15,14 @@ from typing import Concatenate, ParamSpec, Self
 
 from entlink.client import calls
 from entlink.client.calls import DEFAULT_TIMEOUT_S, BaseClient
-from entlink.client.clock import now_ns
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
-from entlink.model.time import NEVER, SECOND
+from entlink.client.timer import sleep_s
+from entlink.clock import now_ns
+from entlink.model.time import NEVER
 
 P = ParamSpec("P")
 
@@ -184,7 +185,7 @@ class Client(BaseClient):
                     if threading.current_thread() is self._thread:
                         raise InvalidRequest("`on_event` must not make a call that waits")
                     self._flush()
-                    self._news.wait((until - now_ns()) / SECOND if until < NEVER else None)
+                    self._news.wait(sleep_s(until - now_ns()) if until < NEVER else None)
             except StopIteration as stop:
                 result: T = stop.value
                 return result

@@ -27,6 +27,7 @@ class StoredPair(Struct, frozen=True, gc=False):
     """A lower bound at `delivered_ns`; 0 if lost."""
     lost: bool
     at_requester: bool
+    in_doubt: bool = False
 
 
 class MeasuredPair(Struct, frozen=True, gc=False):
@@ -39,9 +40,15 @@ class MeasuredPair(Struct, frozen=True, gc=False):
     basis: Basis | None
     outcome: int | None
     lost: bool
+    in_doubt: bool = False
 
 
-class Block(Struct, frozen=True):
+class _Doubt(Struct, frozen=True, kw_only=True):
+    in_doubt: bool = False
+    """Of lost pairs: they may never have been made, or an earlier client may have had them."""
+
+
+class Block(_Doubt, frozen=True):
     """Consecutive pairs of one order, all delivered or all `lost`."""
 
     order: str
@@ -77,7 +84,15 @@ class StoredBlock(Block, frozen=True):
         columns = zip(self.ids, self.bells, fidelities, strict=True)
         for position, (id_, bell, fidelity) in enumerate(columns, self.position):
             yield StoredPair(
-                id_, order, position, _BELLS[bell], at_ns, fidelity, lost, at_requester
+                id_,
+                order,
+                position,
+                _BELLS[bell],
+                at_ns,
+                fidelity,
+                lost,
+                at_requester,
+                self.in_doubt,
             )
 
 
@@ -87,6 +102,8 @@ class MeasuredBlock(Block, frozen=True):
     """Indexes into `basis_set`; empty if lost."""
     outcomes: list[int]
     """The raw bits; empty if lost."""
+    fidelity: float = 0.0
+    """An estimate for the time of measurement, from the link's calibration; 0 if lost."""
 
     def __repr__(self) -> str:
         """Without the outcomes, which are secret and must not stray into a log."""
@@ -98,8 +115,8 @@ class MeasuredBlock(Block, frozen=True):
         for index, id_ in enumerate(self.ids):
             basis = None if lost else self.basis_set[self.bases[index]]
             outcome = None if lost else self.outcomes[index]
-            bell = _BELLS[self.bells[index]]
-            yield MeasuredPair(id_, order, self.position + index, bell, basis, outcome, lost)
+            position, bell = self.position + index, _BELLS[self.bells[index]]
+            yield MeasuredPair(id_, order, position, bell, basis, outcome, lost, self.in_doubt)
 
     def phi_plus_outcomes(self) -> list[int]:
         """The outcomes as if every pair had been Φ+. Both ends may call it; one is corrected.

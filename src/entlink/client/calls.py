@@ -6,9 +6,10 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock, StoredPair
-from entlink.client.clock import now_ns
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import (
     ClientClosed,
@@ -24,6 +25,7 @@ from entlink.client.order import Order
 from entlink.client.reader import BaseOrder, Reader, Steps, T
 from entlink.client.session import Question, Session, error_for
 from entlink.client.stream import Cursor
+from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Terms
 from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER, SECOND
@@ -179,7 +181,7 @@ def resume(
     client: BaseClient, /, cursor: Cursor, *, auto_ack: bool = True
 ) -> Steps[Reader[MeasuredBlock]]:
     """Carry on with a measured order, at either end, whose earlier client is gone."""
-    order = client.session.resume(cursor, now_ns())
+    order = client.session.resume(_on_this_clock(cursor), now_ns())
     reader: Reader[MeasuredBlock] = Reader(client.session, order, auto_ack=auto_ack)
     give_up_at = _after(client.timeout_s)
     try:
@@ -359,6 +361,13 @@ def _answer(client: BaseClient, ref: int, expected: type[T]) -> Steps[T]:
     if not isinstance(answer, expected):
         raise ProtocolError(f"the node answered with {type(answer).__name__}")
     return answer
+
+
+def _on_this_clock(cursor: Cursor) -> Cursor:
+    ahead_ns = former_clock_ahead_ns(cursor.clock)
+    if ahead_ns is None or cursor.deadline is None:
+        return cursor
+    return replace(cursor, deadline=max(cursor.deadline - ahead_ns, 0), clock=clock_name())
 
 
 def _after(seconds: float) -> int:

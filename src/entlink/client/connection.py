@@ -11,12 +11,12 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from weakref import WeakValueDictionary
 
-from entlink.client.clock import clock_name, now_ns
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.session import Session, logger
 from entlink.client.timer import Timer
+from entlink.clock import IS_STEADY, clock_name, now_ns
 from entlink.model.time import NEVER
 
 REDIAL_S = 0.1
@@ -57,7 +57,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         self._source = credential
         if not isinstance(credential, Credential):
             credential = Credential.load(credential)
-        self.session = Session(credential, secrets.token_hex(8), clock_name())
+        self.session = Session(credential, secrets.token_hex(8), clock_name(), steady=IS_STEADY)
         self._on_event = on_event
         self._has_threads = lock is not None
         self._lock = lock or threading.RLock()

@@ -14,7 +14,10 @@ from entlink.wire import client_messages as wire
 if TYPE_CHECKING:
     from entlink.client.order import Order
 
-Answer = wire.Ok | wire.Error | wire.Quoted | wire.Status | wire.Results | wire.Links | wire.Report
+Answer = (
+    wire.Ok | wire.Error | wire.Quoted | wire.Status | wire.Orders | wire.Results | wire.Links
+    | wire.Report
+)  # fmt: skip
 OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
 
 

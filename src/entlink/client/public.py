@@ -3,7 +3,6 @@
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
-from entlink.client.clock import now_ns
 from entlink.client.credential import Credential
 from entlink.client.errors import (
     ClientClosed,
@@ -20,6 +19,7 @@ from entlink.client.errors import (
 )
 from entlink.client.events import Outcome
 from entlink.client.stream import Cursor
+from entlink.clock import now_ns
 from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Bell, Calibration, X, Y, Z
 from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Status

@@ -9,12 +9,12 @@ from collections.abc import Callable, Generator
 from typing import Generic, TypeVar, cast
 
 from entlink.client.blocks import Block
-from entlink.client.clock import now_ns
 from entlink.client.errors import ClientClosed
 from entlink.client.events import Outcome
 from entlink.client.order import Order
 from entlink.client.session import Session
 from entlink.client.stream import Cursor
+from entlink.clock import now_ns
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER

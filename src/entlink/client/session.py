@@ -46,8 +46,8 @@ After that its name may be another order's.
 """
 
 Question = (
-    wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.Operate | wire.GetLinks
-    | wire.Inspect | wire.Drain
+    wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
+    | wire.GetLinks | wire.Inspect | wire.Drain
 )  # fmt: skip
 _NEWS_OF_AN_ORDER = {
     wire.Acknowledged, wire.Refused, wire.StoredPairs, wire.MeasuredPairs, wire.LostPairs,
@@ -64,10 +64,13 @@ def error_for(error: wire.Error) -> EntlinkError:
 class Session:
     """One client of one application, across any number of connections to its node."""
 
-    def __init__(self, credential: Credential, client_id: str, clock: str = "") -> None:
+    def __init__(
+        self, credential: Credential, client_id: str, clock: str = "", *, steady: bool = False
+    ) -> None:
         """`client_id` is random: by it the node knows this client when it reconnects.
 
         `clock` names the host's clock, so that a later client can tell that it has the same one.
+        `steady` says that no time daemon slews it.
         """
         self.credential = credential
         self.client_id = client_id
@@ -75,7 +78,7 @@ class Session:
         self.rejection: EntlinkError | None = None
         self.complaint = ""
         """Why the node last hung up."""
-        self._clock = clock
+        self._clock, self._steady = clock, steady
         self._out = Outbox()
         self._reader = LineReader()
         self._orders = OrderBook()
@@ -95,7 +98,9 @@ class Session:
         self._reader = LineReader()
         out, orders, who = self._out, self._orders, self.credential
         out.online = True
-        out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, now=now))
+        out.send(
+            wire.Hello(wire.VERSION, who.app, who.token, self.client_id, self._steady, now=now)
+        )
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
         for order in orders.unfulfilled(active_since=self._disconnected_at - self._follow_ns):
@@ -297,7 +302,7 @@ class Session:
                 self._route(message.order, message, now)
             case (
                 wire.Ok() | wire.Error() | wire.Quoted() | wire.Status() | wire.Results()
-                | wire.Links() | wire.Report()
+                | wire.Orders() | wire.Links() | wire.Report()
             ):  # fmt: skip
                 self._receive_answer(message, now)
 

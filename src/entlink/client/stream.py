@@ -135,7 +135,7 @@ class PairStream:
         pairs = self.waiting.pop(0)
         head = self._report(pairs, now, lost=False)
         if isinstance(pairs, wire.MeasuredPairs):
-            return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes)
+            return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
         assert isinstance(pairs, wire.StoredPairs) and now < pairs.deliver_by
         self.acknowledged = self.reported
         # `deliver_by` promises the minimum, and a pair's age may show more.
@@ -154,9 +154,10 @@ class PairStream:
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
         head = self._report(pairs, now, lost=True)
         self.acknowledge(self.acknowledged)
+        in_doubt = isinstance(pairs, wire.LostPairs) and pairs.in_doubt
         if self.terms and self.terms.mode == "measure":
-            return MeasuredBlock(*head, self.bases, [], [])
-        return StoredBlock(*head, [])
+            return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt)
+        return StoredBlock(*head, [], in_doubt=in_doubt)
 
     def acknowledge(self, through: int) -> None:
         """Move the saved cursor to `through`, and on over lost pairs, which need no saving.

@@ -5,7 +5,7 @@ import os
 import sys
 from collections.abc import Callable
 
-from entlink.client.clock import now_ns
+from entlink.clock import now_ns, sleep_ns
 from entlink.model.time import MS, NEVER, SECOND
 
 if sys.platform == "linux":
@@ -26,7 +26,7 @@ class Timer:
         self._loop = loop
         self._ring = ring
         self._handle: asyncio.TimerHandle | None = None
-        self._fd: int | None = None
+        self._precise: TimerFd | None = None
 
     def set(self, at: int) -> None:
         """Replaces the earlier time. NEVER cancels it."""
@@ -34,10 +34,10 @@ class Timer:
         if self._handle:
             self._handle.cancel()
             self._handle = None
-        if self._fd is not None:
-            self._loop.remove_reader(self._fd)
-            os.close(self._fd)
-            self._fd = None
+        if self._precise:
+            self._loop.remove_reader(self._precise.fd)
+            os.close(self._precise.fd)
+            self._precise = None
         if at < NEVER:
             self._handle = self._loop.call_later(sleep_s(at - now_ns()), self._wake)
 
@@ -46,6 +46,8 @@ class Timer:
         if left_ns <= 0:
             self.set(NEVER)
             self._ring()
+        elif self._precise:
+            self._precise.set(self.at)
         elif left_ns > SHORT_NS or not self._finish_precisely():
             self.set(self.at)
 
@@ -57,11 +59,12 @@ class Timer:
         except OSError:  # no descriptor is free
             return False
         precise.set(self.at)
-        self._fd = precise.fd
+        self._precise = precise
         self._loop.add_reader(precise.fd, self._wake)
         return True
 
 
 def sleep_s(left_ns: int) -> float:
-    """A long sleep stops short, so that its rounding does not matter."""
-    return min((left_ns - STOP_SHORT_NS if left_ns > SHORT_NS else left_ns) / SECOND, MAX_SLEEP_S)
+    """A long sleep stops short, so that neither its rounding nor a slew matters."""
+    asked_ns = sleep_ns(left_ns - STOP_SHORT_NS) if left_ns > SHORT_NS else left_ns
+    return min(asked_ns / SECOND, MAX_SLEEP_S)

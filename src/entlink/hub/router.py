@@ -62,7 +62,7 @@ class Router:
                     guest.tell(worker, line)
             case client.Operate():
                 guest.tell(self._worker_of(link_of(request.actions[0].pair)), line)
-            case client.GetQuote():
+            case client.GetQuote() | client.GetOrders():
                 guest.tell(self._worker_for(request.peer), line)
             case client.Pong():
                 guest.pong(line)

@@ -31,8 +31,8 @@ from entlink.node.watch import SLOW_ROUND_TRIP_NS, Watch
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Channel, Pace
+from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import Error
-from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram
 from entlink.wire.device_messages import Done, Outcomes
 from entlink.wire.station_messages import Arm, Light, Measured, Stored
@@ -164,7 +164,7 @@ class Link:
             self.lead.file_lingering(retention_ns, now)
             self.lead.reconsider_epoch()
 
-    def restate(self, order: Order, deadline: int, client_clock: RemoteClock, now: int) -> None:
+    def restate(self, order: Order, deadline: int, client_clock: ClientClock, now: int) -> None:
         """The holder has said when its deadline is, which the lead may be waiting to hear."""
         if not deadlines.restate(order, deadline, client_clock, now):
             return

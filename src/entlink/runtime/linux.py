@@ -9,6 +9,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from entlink.clock import now_ns as now_ns
 from entlink.libc import checked, libc
 from entlink.model.time import SECOND
 
@@ -18,9 +19,6 @@ PR_SET_CHILD_SUBREAPER = 36
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
 MFD_CLOEXEC = 1
-
-now_ns = functools.partial(time.clock_gettime_ns, time.CLOCK_BOOTTIME)
-"""Monotonic, and counts suspension."""
 
 
 def pidfd_open(pid: int) -> int:

@@ -37,6 +37,7 @@ ACTIONS: dict[str, Action] = {
     "reorder": Action("any", _FRACTION),
     "delay": Action("any", (0, MAX_DELAY_MS)),
     "power_cut": Action("node", virtual_only=True),
+    "slew": Action("node", (-0.1, 0.1), virtual_only=True),
     "rekey": Action("node", virtual_only=True),
     "corrupt": Action("node", virtual_only=True),
     "disk_full": Action("node", virtual_only=True),

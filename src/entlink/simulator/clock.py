@@ -2,12 +2,13 @@
 
 import time
 from hashlib import sha256
-from pathlib import Path
 from typing import Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+from entlink.clock import clock_name, former_clock_ahead_ns
+
 _BILLION = 1_000_000_000
 
 
@@ -22,7 +23,7 @@ class Host(Struct, frozen=True):
 
     @classmethod
     def this_machine(cls) -> Self:
-        return cls(_BOOT_ID.read_text().strip(), time.time_ns())
+        return cls(clock_name(), time.time_ns())
 
 
 class LinkClock(Struct, frozen=True, array_like=True):
@@ -31,6 +32,8 @@ class LinkClock(Struct, frozen=True, array_like=True):
     boot_id: str
     drift_ppb: int
     offset_ns: int
+    kept_name: int = 0
+    """Its name on the host's former clock, from which it was carried over."""
 
     @classmethod
     def start(cls, host: Host, now: int, previous: Self | None, not_before: int) -> Self:
@@ -38,13 +41,16 @@ class LinkClock(Struct, frozen=True, array_like=True):
         unset = cls(host.boot_id, round(host.drift_ppm * 1000), 0)
         if previous and (previous.boot_id, previous.drift_ppb) == (unset.boot_id, unset.drift_ppb):
             return previous
+        if previous and (ahead_ns := former_clock_ahead_ns(previous.boot_id)) is not None:
+            offset_ns = previous.read(now + ahead_ns) - unset.read(now)
+            return replace(unset, offset_ns=offset_ns, kept_name=previous.name)
         return cls(unset.boot_id, unset.drift_ppb, max(host.wall_ns, not_before) - unset.read(now))
 
     @property
     def name(self) -> int:
         """Differs after every fresh start, which may have jumped. It is never 0."""
         identity = f"{self.boot_id}/{self.drift_ppb}/{self.offset_ns}"
-        return int.from_bytes(sha256(identity.encode()).digest()[:7]) + 1
+        return self.kept_name or int.from_bytes(sha256(identity.encode()).digest()[:7]) + 1
 
     def read(self, host_time: int) -> int:
         if not self.drift_ppb:

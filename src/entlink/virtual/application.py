@@ -12,7 +12,7 @@ from entlink.client.order import Order
 from entlink.client.session import MAX_OPEN_ORDERS, Question, Session
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
-from entlink.virtual.loop import Loop
+from entlink.virtual.loop import TRUE_CLOCK, Loop, SystemClock
 from entlink.virtual.node import NodeProcess
 from entlink.virtual.player import Habits, Notebook, QuirkyPlayer
 from entlink.virtual.process import Process, Step, Turn
@@ -45,6 +45,10 @@ class ApplicationProcess(Process):
         self._record = record
         self._stream: Stream | None = None
         self.notebook = Notebook()
+        self._forecasts: list[records.Submitted | records.NotReading] = []
+        """Its records that say when its clock will show some time."""
+        if not timing.steady_clients:
+            self.clock = SystemClock(self.new_clock())
 
     @property
     def habits(self) -> Habits:
@@ -82,6 +86,18 @@ class ApplicationProcess(Process):
         if self._stream:
             self._stream.sever((0, node_notices_after_ns))
 
+    def slew(self, rate: float, until: int) -> None:
+        if not isinstance(old := self.clock, SystemClock):
+            super().slew(rate, until)
+            return
+        self.clock = new = old.slewed(self.loop.now, until, rate)
+        for record in self._forecasts:
+            if isinstance(record, records.NotReading):
+                record.until = new.time_of(old.reading(record.until))
+            elif record.deadline_at is not None:
+                record.deadline_at = new.time_of(old.reading(record.deadline_at))
+        self.nudge()
+
     def accept_orders(self, *, accepting: bool) -> None:
         senders = [f"*/{self.credential.app}"] * accepting
         self.post(lambda: self.session.accept(senders, self.now(), max_open=MAX_OPEN_ORDERS))
@@ -93,13 +109,25 @@ class ApplicationProcess(Process):
         self.post(self._hang_up, stream)
 
     def _boot(self) -> None:
-        self.session = Session(self.credential, self.rng.randbytes(8).hex(), self.name)
-        true_time = self.clock.time_of if self.timing.max_drift_ppm else None
+        steady = self.timing.steady_clients
+        self.session = Session(
+            self.credential, self.rng.randbytes(8).hex(), self.name, steady=steady
+        )
+        record = self._record if steady else self._record_forecast
+        true_time = None if self.clock is TRUE_CLOCK else self._true_time
         self.player = QuirkyPlayer(
-            self.session, self._record, self.now, true_time, self.habits, self.notebook, self.rng
+            self.session, record, self.now, true_time, self.habits, self.notebook, self.rng
         )
         self.player.begin()
         self.post(self._dial, self.session)
+
+    def _true_time(self, reading: int) -> int:
+        return self.clock.time_of(reading)
+
+    def _record_forecast(self, record: HistoryRecord) -> None:
+        if isinstance(record, records.Submitted | records.NotReading):
+            self._forecasts.append(record)
+        self._record(record)
 
     def _die(self) -> None:
         self._record(records.Killed(self.loop.now, self.credential.node, self.credential.app))

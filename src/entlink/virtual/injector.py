@@ -22,7 +22,8 @@ from entlink.wire import client_messages as wire
 
 NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
 NODE_ACTIONS = NODE_KILLS | {
-    "pause", "skew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate", "drain",
+    "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
+    "drain",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark"}
@@ -184,6 +185,10 @@ class Injector:
             case "dark", StationProcess():
                 victim.darken(1)
                 return partial(victim.darken, -1)
+            case "slew", NodeProcess():
+                there = [a for a in self._applications.values() if a.credential.node == victim.name]
+                for process in (victim, *there):
+                    process.slew(fault.value, self._loop.now + _length_ns(fault))
             case "disk_full", NodeProcess():
                 self._fill_disk(victim, 1)
                 return partial(self._fill_disk, victim, -1)

@@ -1,5 +1,6 @@
 """True time, and the clocks that misread it."""
 
+import copy
 import heapq
 import itertools
 from collections.abc import Callable
@@ -56,3 +57,31 @@ class Clock(NamedTuple):
 
 
 TRUE_CLOCK = Clock()
+
+
+class SystemClock:
+    """An oscillator's clock, as a time daemon has slewed it."""
+
+    def __init__(self, oscillator: Clock) -> None:
+        self.drift_ppb = oscillator.drift_ppb
+        self._pieces = [(-NEVER, oscillator)]  # each from its true time on
+
+    def slewed(self, since: int, until: int, rate: float) -> "SystemClock":
+        """This clock, gaining `rate` of the time between the two. That ends any other slew."""
+        slewed = copy.copy(self)
+        slewed._pieces = [piece for piece in self._pieces if piece[0] < since]
+        for start, ppb in (
+            (since, self.drift_ppb + round(rate * _BILLION)),
+            (until, self.drift_ppb),
+        ):
+            origin = slewed.reading(start) - Clock(0, ppb).reading(start)
+            slewed._pieces.append((start, Clock(origin, ppb)))
+        return slewed
+
+    def reading(self, time: int) -> int:
+        return next(c.reading(time) for start, c in reversed(self._pieces) if start <= time)
+
+    def time_of(self, reading: int) -> int:
+        return next(
+            time for start, c in reversed(self._pieces) if (time := c.time_of(reading)) >= start
+        )

@@ -7,10 +7,11 @@ from enum import Enum
 from random import Random
 from typing import Any
 
+from entlink.clock import MAX_OVERSLEEP_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.node.strain import CpuUse
 from entlink.virtual.cpus import Cpus
-from entlink.virtual.loop import TRUE_CLOCK, Clock, Loop
+from entlink.virtual.loop import TRUE_CLOCK, Clock, Loop, SystemClock
 from entlink.virtual.network import Network
 from entlink.virtual.timing import Timing
 from entlink.wire.datagram import Datagram
@@ -46,7 +47,7 @@ class Process(ABC):
         self.loop = loop
         self.timing = timing
         self.rng = rng
-        self.clock = self.new_clock()
+        self.clock: Clock | SystemClock = self.new_clock()
         self.alive = False
         self.cpus: Cpus | None = None
         """Without any, its turns take no time."""
@@ -61,6 +62,7 @@ class Process(ABC):
         self._in_turn = False
         self._wake_at = NEVER
         self._timer_at = NEVER
+        self._slew_rate, self._slew_until = 0.0, 0
         self._spins = 0
         self._traps: list[tuple[Step, Callable[[], object]]] = []
 
@@ -133,6 +135,10 @@ class Process(ABC):
     def resume(self) -> None:
         self._pauses -= 1
         self._proceed()
+
+    def slew(self, rate: float, until: int) -> None:
+        """Its machine's system clock gains `rate` of the time until then, and so do its timers."""
+        self._slew_rate, self._slew_until = rate, until
 
     def trap(self, step: Step, strike: Callable[[], object], patience_ns: int) -> None:
         """Call `strike` when the process next reaches `step`, or once patience runs out."""
@@ -242,6 +248,8 @@ class Process(ABC):
     def _set_timer(self, time: int) -> None:
         self._timer_at = time
         lateness_ns = self.timing.timer_lateness.draw(self.rng)
+        if self._slew_rate < 0 and (slewed_ns := min(time, self._slew_until) - self.loop.now) > 0:
+            lateness_ns += min(int(-self._slew_rate * slewed_ns), MAX_OVERSLEEP_NS)
         self.loop.call_at(max(time, self.loop.now) + lateness_ns, self._ring, time)
 
     def _ring(self, time: int) -> None:

@@ -33,3 +33,5 @@ class Timing(Struct, frozen=True):
     redial: Span = Span(20 * MS, 100 * MS)
     max_drift_ppm: float = 0
     """Above 0, each clock gets a drift up to this and an arbitrary origin, anew at each reboot."""
+    steady_clients: bool = True
+    """If not, applications read their machine's system clock, which the fault `slew` bends."""

@@ -56,6 +56,8 @@ class Hello(_Request):
     app: Name
     token: Annotated[str, Meta(max_length=256)]
     client: OrderId
+    steady: bool = False
+    """No time daemon slews the client's clock, so the node need allow only for drift."""
 
 
 class Pong(_Request):
@@ -145,6 +147,12 @@ class LookUp(_Question):
     order: OrderName
 
 
+class GetOrders(_Question):
+    """This application's orders on one link that are running, or have measured pairs to read."""
+
+    peer: Name
+
+
 class Rotation(Struct, tag="rotate", forbid_unknown_fields=True):
     pair: str
     axis: Literal["x", "y", "z"]
@@ -184,7 +192,7 @@ class Drain(_Question):
 
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | Verdict | Cancel | LookUp
-    | Operate | Release | GetLinks | Inspect | Drain
+    | GetOrders | Operate | Release | GetLinks | Inspect | Drain
 )  # fmt: skip
 
 
@@ -261,7 +269,7 @@ class StoredPairs(_Pairs):
 
     deliver_by: int
     born: list[int]
-    """No later than each pair's attempt time: its fidelity bound decays from here."""
+    """About each pair's attempt time: its fidelity bound decays from here."""
     fidelity: float
     decay_ms: float
 
@@ -270,10 +278,15 @@ class MeasuredPairs(_Pairs):
     bases: list[int]
     """Indexes into this end's bases."""
     outcomes: list[int]
+    fidelity: float
+    """At measurement, by the link's calibration."""
 
 
 class LostPairs(_Pairs):
     """Committed pairs that this end cannot hand over. Report them, and list them in `ack`."""
+
+    in_doubt: bool = False
+    """They may never have been made, or an earlier client may have had them."""
 
 
 class Void(_Event):
@@ -339,6 +352,13 @@ class Status(_Event):
     """`lost` and `void` leave out the runs that end before this position."""
     settled_lost: int = 0
     """The pairs before `settled` that either application lost."""
+    attended: bool = False
+    """Whether a connected client at this end holds or reads it. Not in answer to `resume`."""
+
+
+class Orders(_Event):
+    ref: int
+    orders: list[Status]
 
 
 class Results(_Event):
@@ -424,6 +444,6 @@ class Report(_Event):
 
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
-    | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Results | Links
-    | Report
+    | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
+    | Links | Report
 )  # fmt: skip

@@ -144,7 +144,7 @@ class Player:
         about = self._about(order.name, block.at_ns)
         pairs = block.prefix, block.seqs, bytes(block.bells)
         if block.lost:
-            self._record(records.Lost(*about, *pairs))
+            self._record(records.Lost(*about, *pairs, block.in_doubt))
             if isinstance(block, MeasuredBlock) and order.stream.has_given_up:
                 self._save(order, block.end)
         elif isinstance(block, StoredBlock):

@@ -7,7 +7,7 @@ from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
 from entlink.node.desk import reports
 from entlink.node.desk.console import Console
-from entlink.node.desk.look_up import look_up
+from entlink.node.desk.look_up import look_up, open_orders
 from entlink.node.desk.ordering import Ordering
 from entlink.node.desk.parking import Parking, must_wait
 from entlink.node.history.order import Order
@@ -57,6 +57,8 @@ class Desk:
                 self._ordering.quote(connection, request, now)
             case client.LookUp():
                 connection.send(look_up(self._links, self._clients, connection, request, now))
+            case client.GetOrders():
+                connection.send(open_orders(self._links, self._node, connection, request, now))
             case client.Accept():
                 self._accept(connection, request)
             case client.GetLinks():

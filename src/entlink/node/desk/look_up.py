@@ -1,6 +1,6 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
-from entlink.model.names import flow_of, origin_of
+from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.orders import Quote
 from entlink.node.history.order import Order
 from entlink.node.link import Link
@@ -8,7 +8,7 @@ from entlink.node.links import Links
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.node.service.status import status
-from entlink.wire.client_messages import LookUp, Status
+from entlink.wire.client_messages import Error, GetOrders, LookUp, Orders, Status
 
 
 def look_up(
@@ -32,8 +32,29 @@ def look_up(
     return Status(name, "unknown" if caught_up == possible else "catching_up", ref)
 
 
+def open_orders(
+    links: Links, node: str, connection: Connection, request: GetOrders, now: int
+) -> Orders | Error:
+    link = links.use(link_name(node, request.peer))
+    if link is None:
+        return Error("invalid", f"{request.peer} is not a neighbour", request.ref)
+    if not link.end.replica.caught_up:
+        return Error("busy", f"the link to {request.peer} is catching up", request.ref)
+    listed = []
+    for order in link.end.book.open.values():
+        if order.app == connection.app:
+            found = status(link.end, order, now, attended=order in link.readers)
+            has_unread = not order.stored and order.cursor.through < found.committed
+            if found.state == "running" or has_unread:
+                listed.append(found)
+    return Orders(request.ref, listed)
+
+
 def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
-    record, found = order.record, status(link.end, order, now, ref=ref)
+    record, found = (
+        order.record,
+        status(link.end, order, now, ref=ref, attended=order in link.readers),
+    )
     if record.verdict and record.verdict.refused:
         quote = Quote(0.0, found.reason)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)

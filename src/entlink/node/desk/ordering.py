@@ -73,7 +73,7 @@ class Ordering:
 def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int) -> bool:
     """Whether it may have had a first life, on two lost disks, that any answer could contradict."""
     is_retry = submitted < connection.greeted_at
-    return is_retry and connection.clock.local_after(submitted) < link.end.replica.cold_at
+    return is_retry and connection.clock.expected_at(submitted) < link.end.replica.cold_at
 
 
 def _place_again(
@@ -84,7 +84,7 @@ def _place_again(
     if (placed.receiver, placed.terms) != (ticket.receiver, ticket.terms):
         connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
     elif order.record.holder != connection.client:
-        connection.send(status(link.end, order, now))
+        connection.send(status(link.end, order, now, attended=order in link.readers))
     else:
         link.restate(order, submitted + ticket.terms.deadline_ns, connection.clock, now)
         link.placing.reconnect(order, connection)

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from entlink.model.orders import Terms
 from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.node.history.order import Order
+from entlink.wire.client_clock import ClientClock
 from entlink.wire.clock import RemoteClock
 
 
@@ -30,7 +31,7 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     order.timed_for, order.due = 0, clock.at_most(order.expires + order.doubt_ns)
 
 
-def restate(order: Order, deadline: int, client_clock: RemoteClock, now: int) -> bool:
+def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) -> bool:
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.doubt_ns:
         return False
@@ -39,9 +40,9 @@ def restate(order: Order, deadline: int, client_clock: RemoteClock, now: int) ->
     return True
 
 
-def gives_up(terms: Terms, deadline: int, client_clock: RemoteClock) -> int:
+def gives_up(terms: Terms, deadline: int, client_clock: ClientClock) -> int:
     """When a client with this deadline will have declared failure, on this node's clock."""
-    return client_clock.local_after(deadline - terms.verdict_margin_ns)
+    return client_clock.expected_at(deadline - terms.verdict_margin_ns)
 
 
 def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:

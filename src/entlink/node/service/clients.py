@@ -67,6 +67,7 @@ class Clients:
     def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
         connection.app, connection.client = hello.app, hello.client
         connection.token_digest, connection.greeted_at = digest, hello.now
+        connection.clock.trust(steady=hello.steady)
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.get(hello.client):

@@ -7,8 +7,16 @@ import msgspec
 from entlink.model.time import SECOND
 from entlink.node.limits import ACCEPTS_PER_S, MAX_PARKED, REQUESTS_PER_S
 from entlink.node.service.incoming import Incoming
-from entlink.wire.client_messages import MAX_REQUEST_BYTES, Accept, Error, Event, Ping, Request
-from entlink.wire.clock import RemoteClock
+from entlink.wire.client_clock import ClientClock
+from entlink.wire.client_messages import (
+    MAX_REQUEST_BYTES,
+    Accept,
+    Error,
+    Event,
+    Ping,
+    Pong,
+    Request,
+)
 
 _decode = msgspec.json.Decoder(Request).decode
 _encode_lines = msgspec.json.Encoder().encode_lines
@@ -27,7 +35,7 @@ class Connection:
         self.token_digest = b""
         self.greeted_at = 0
         """On the client's clock."""
-        self.clock = RemoteClock()
+        self.clock = ClientClock()
         self.heard_at = now
         self.pinged = False
         """Since it was last heard from."""
@@ -64,8 +72,9 @@ class Connection:
         if self.parked > MAX_PARKED:
             self.reject(Error("busy", f"over {MAX_PARKED} requests are waiting"))
 
-    def ping(self) -> None:
+    def ping(self, now: int) -> None:
         if not self.pinged:
+            self.clock.pinged(now)
             self.pinged = self.owes_pong = True
             self.send(Ping())
 
@@ -93,8 +102,12 @@ class Connection:
                 if line.strip() or not self.app:
                     self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
                 continue
-            self.clock.sent_at(request.now, now)
             self.heard_at, self.pinged = now, False
+            is_suspect = self.clock.heard(request.now, now)
+            if type(request) is Pong:
+                self.clock.ponged(request.now)
+            if is_suspect:
+                self.ping(now)
             yield request, line
         if len(self._partial) > MAX_REQUEST_BYTES:
             self._within_limits(self._partial, now)

@@ -1,7 +1,6 @@
 """Turning a safe commit into the pairs that an application is sent."""
 
 from entlink.model.names import pair_prefix
-from entlink.model.time import MAX_DRIFT
 from entlink.node.end import End
 from entlink.node.history.order import Order
 from entlink.node.service.connection import Connection
@@ -27,7 +26,8 @@ def pairs_for(
     prefix = pair_prefix(end.link, commit.epoch, commit.nonce)
     pairs = (order.name, start, prefix, commit.seqs[skip:], list(commit.bells[skip:]))
     if outcomes := order.outcomes.get(commit.stamp):
-        return MeasuredPairs(*pairs, list(outcomes.bases[skip:]), list(outcomes.bits[skip:]))
+        readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
+        return MeasuredPairs(*pairs, *readings, end.config.calibration.fidelity)
     if not order.stored:
         return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
@@ -35,18 +35,19 @@ def pairs_for(
     if limit <= now or not end.clock.known:
         end.memory.abandon(commit)
         return LostPairs(*pairs)
-    if (now - connection.heard_at) * MAX_DRIFT > (limit - now) / 2:
-        connection.ping()  # its clock may have drifted through most of the time that is left
+    drift = connection.clock.drift
+    if (now - connection.heard_at) * drift > (limit - now) / 4:
+        connection.ping(now)  # its clock may have drifted through half of the time that is left
         return None
     del order.hand_over_by[commit.stamp]  # a qubit is handed over once
     end.memory.hand_to(commit, connection.client)
     calibration, client_clock = end.config.calibration, connection.clock
-    born = [client_clock.at_least(end.clock.local_before(at)) for at in commit.attempts[skip:]]
-    life_ns = int(calibration.life_ns(order.record.ticket.terms.min_fidelity) * (1 - MAX_DRIFT))
+    born = client_clock.births([end.clock.local_before(at) for at in commit.attempts[skip:]], now)
+    life_ns = int(calibration.life_ns(order.record.ticket.terms.min_fidelity) * (1 - drift))
     return StoredPairs(
         *pairs,
         deliver_by=min(client_clock.at_least(limit), born[0] + life_ns),
         born=born,
         fidelity=calibration.fidelity,
-        decay_ms=calibration.decay_ms * (1 - MAX_DRIFT),
+        decay_ms=calibration.decay_ms * (1 - drift),
     )

@@ -108,7 +108,7 @@ class Reaches:
     def _ping(self, connection: Connection, now: int) -> None:
         timing = self._timings[connection]
         timing.pinged_at, timing.next_at = now, NEVER
-        connection.ping()
+        connection.ping(now)
 
     def _watch(self, pinged_at: int) -> None:
         self.wake_at = min(self.wake_at, pinged_at + _UNREAD_NS + 1)

@@ -135,7 +135,7 @@ class Readers:
             past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
             connection.send(client.Incoming(*offer, *past))
             if order.stored and now - connection.heard_at > _STALE_CLOCK_NS:
-                connection.ping()
+                connection.ping(now)
         reader.announced = True
         return True
 

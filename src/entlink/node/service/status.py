@@ -19,7 +19,13 @@ def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
 
 
 def status(
-    end: End, order: Order, now: int, *, ref: int | None = None, holding: bool = False
+    end: End,
+    order: Order,
+    now: int,
+    *,
+    ref: int | None = None,
+    holding: bool = False,
+    attended: bool = False,
 ) -> Status:
     record = order.record
     state, reason = outcome(end, order)
@@ -42,4 +48,5 @@ def status(
         doubted=record.doubted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
+        attended=attended,
     )

@@ -10,6 +10,7 @@ import signal
 from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
+from entlink.clock import now_ns
 from entlink.libc import TimerFd
 from entlink.model.time import NEVER
 
@@ -27,6 +28,7 @@ class Loop:
         self._handlers: dict[int, Handler] = {}
         self._timer = TimerFd()
         self._timer_at = NEVER
+        self._only_timer = [(self._timer.fd, EPOLLIN)]
         # Edge-triggered, which saves reading it.
         self.watch(self._timer.fd, self._timer_fired, EPOLLIN | EPOLLET)
 
@@ -57,8 +59,12 @@ class Loop:
             self._timer_at = until
             self._timer.set(until)
         self.turns += 1
+        ready = self._epoll.poll(None, MAX_EVENTS)
+        while ready == self._only_timer and now_ns() < until:
+            self._timer.set(until)
+            ready = self._epoll.poll(None, MAX_EVENTS)
         handlers = self._handlers
-        for fd, events in self._epoll.poll(None, MAX_EVENTS):
+        for fd, events in ready:
             if handler := handlers.get(fd):
                 handler(events)
 

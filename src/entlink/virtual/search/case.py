@@ -63,6 +63,8 @@ class Case(Struct, frozen=True):
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
         if self.workers > 1:
             yield f"each node has {self.workers} workers"
+        if not self.timing.steady_clients:
+            yield "the applications read their machines' system clocks"
         if self.listed_runs:
             yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
         yield from map(str, self.links)

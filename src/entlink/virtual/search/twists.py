@@ -55,6 +55,19 @@ def _planned_changes(rng: Random, case: Case) -> Case:
     return replace(case, strikes=(*case.strikes, *strikes))
 
 
+def _slews(rng: Random, case: Case) -> Case:
+    """Time daemons correct the system clocks, which the applications read in most such cases."""
+    strikes = []
+    for _ in range(rng.randint(1, 4)):
+        link, request = _pick(rng, case)
+        for_s, rate = round(log_uniform(rng, 0.01, 10), 4), rng.choice((-0.1, -0.0833, -0.01, 0.1))
+        at_s = round(max(_soon_after(rng, request) - rng.uniform(0, 1.5 * for_s), 0), 5)
+        fault = Fault(at_s, "slew", rng.choice((link.a, link.b)), for_s, rate)
+        strikes.append(Strike(fault, ON_TIME))
+    timing = replace(case.timing, steady_clients=rng.random() < 0.2)
+    return replace(case, strikes=(*case.strikes, *strikes), timing=timing)
+
+
 def _burst(rng: Random, case: Case) -> Case:
     """Many copies of one order, from both ends at once."""
     _, first = _pick(rng, case)
@@ -103,5 +116,5 @@ def _soon_after(rng: Random, request: Request) -> float:
 
 
 TWISTS: tuple[Callable[[Random, Case], Case], ...] = (
-    _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes,
+    _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes, _slews,
 )  # fmt: skip

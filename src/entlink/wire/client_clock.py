@@ -1,0 +1,58 @@
+"""What a node knows of a client's clock, and when it must ask for a fresh reading."""
+
+from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
+from entlink.wire.clock import RemoteClock
+
+SUSPECT_NS = 5 * MS
+"""A line that seems this late may instead come from a clock that has fallen behind."""
+CHECK_EVERY_NS = SECOND
+
+
+class ClientClock(RemoteClock):
+    """It may be slewed at any moment, unless `hello` says that it is steady and nothing belies it.
+
+    Each request bounds it from below, and each `pong` from above.
+    """
+
+    __slots__ = ("_check_from", "_oldest_ping_at", "_pings")
+
+    def __init__(self) -> None:
+        super().__init__(steady=False)
+        self._pings = self._oldest_ping_at = 0  # of those that are unanswered
+        self._check_from = -NEVER
+
+    def pinged(self, now: int) -> None:
+        if not self._pings:
+            self._oldest_ping_at = now
+        self._pings += 1
+
+    def ponged(self, reading: int) -> None:
+        """Call after `heard`."""
+        if self._pings:
+            self._pings -= 1
+            self.received_at(self._oldest_ping_at, reading)
+
+    def heard(self, reading: int, now: int) -> bool:
+        """A request has this reading. Returns whether a ping should put the bounds to the test."""
+        self.sent_at(reading, now)
+        if self._floor_ns - (reading - now) < SUSPECT_NS or now < self._check_from:
+            return False
+        self._check_from = now + CHECK_EVERY_NS
+        return True
+
+    def births(self, attempts: list[int], now: int) -> list[int]:
+        """Readings from which pairs that are sent `now` age, if `decay_ms` is short by `drift`.
+
+        `at_least` would allow for a slew twice over in the age that they already have.
+        """
+        reading, scale = self.at_least(now), (1 + MAX_DRIFT) * (1 - self.drift)
+        return [reading - int((now - at) * scale) - 1 for at in attempts]
+
+    def expected_at(self, reading: int) -> int:
+        """As `local_after`, if no slew intervenes. It is for deadlines, which may be days away."""
+        local = reading - self._floor_ns
+        return local + int(abs(local - self._floor_at) * MAX_DRIFT / (1 - MAX_DRIFT)) + 1
+
+    def _reconcile(self) -> None:
+        self.trust(steady=False)
+        super()._reconcile()
