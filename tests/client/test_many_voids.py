@@ -122,8 +122,9 @@ def test_the_command_line_prints_each_void_once(cluster, capsys):
 def test_qlink_expires_every_pair_that_either_end_lost(cluster):
     def usable(responses):
         errors = [r for r in responses if isinstance(r, qlink.ResError)]
-        expired = {n for e in errors for n in range(e.sequence_number_low, e.sequence_number_high)}
-        return {r.sequence_number for r in responses if not isinstance(r, qlink.ResError)} - expired
+        expired = [range(e.sequence_number_low, e.sequence_number_high) for e in errors]
+        numbers = {r.sequence_number for r in responses if not isinstance(r, qlink.ResError)}
+        return {number for number in numbers if not any(number in span for span in expired)}
 
     request = qlink.ReqMeasureDirectly(**COMMON, max_time=60, number=PAIRS)
     ours, theirs = with_adapters(cluster, lambda *ends: exchange(*ends, request))

@@ -8,6 +8,7 @@ import qlink_interface as qlink
 
 from entlink import AsyncClient
 from entlink.client.qlink import QlinkAdapter
+from tests.support.cluster import FAST
 
 NODES = {1: "a", 2: "b"}
 COMMON = {"remote_node_id": 2, "purpose_id": 7, "minimum_fidelity": 0.9, "time_unit": 2}
@@ -48,7 +49,11 @@ def test_create_and_keep_and_its_errors(cluster):
             pair = creator.claim(a.logical_qubit_id)
             assert pair.id == receiver.claim(b.logical_qubit_id).id
             assert a.bell_state is b.bell_state is qlink.BellState[pair.bell.name]
-            assert (a.create_id, a.sequence_number, 7) == (b.create_id, pair.position, b.purpose_id)
+            assert (a.create_id, a.sequence_number, 7) == (
+                b.create_id,
+                b.sequence_number,
+                b.purpose_id,
+            )
             assert qlink.get_creator_node_id(1, a) == qlink.get_creator_node_id(2, b) == 1
             assert min(a.goodness, b.goodness) >= 0.9
 
@@ -83,3 +88,26 @@ def test_measured_outcomes_fit_the_named_bell_states(cluster, local, true_axis):
     ]
     assert len(fits) > 120
     assert sum(fits) / len(fits) > 0.92
+
+
+def test_no_request_or_pair_shares_its_number_with_another_even_after_a_restart(cluster):
+    async def scenario(creator, receiver):
+        requests = qlink.ReqCreateAndKeep, qlink.ReqMeasureDirectly, qlink.ReqMeasureDirectly
+        return [await exchange(creator, receiver, r(**COMMON, number=3)) for r in requests]
+
+    exchanges = with_adapters(cluster, scenario)
+    cluster.kill_and_restart("a")
+    exchanges += with_adapters(cluster, scenario)
+    ours, theirs = (
+        [(r.create_id, r.sequence_number) for ends in exchanges for r in ends[end]]
+        for end in (0, 1)
+    )
+    assert ours == theirs
+    assert len({create_id for create_id, _ in ours}) == 6
+    assert len({number for _, number in ours}) == 18
+
+
+def test_a_measured_pairs_goodness_is_an_estimate_and_not_the_minimum(cluster):
+    request = qlink.ReqMeasureDirectly(remote_node_id=2, purpose_id=7, number=3)
+    ours, theirs = with_adapters(cluster, lambda *ends: exchange(*ends, request))
+    assert [response.goodness for response in ours + theirs] == [FAST.fidelity] * 6

@@ -103,7 +103,7 @@ class LibraryApplication(Application):
         except (entlink.Refused, entlink.Unanswered):
             self.record.write("retry", order=name, placed=False)
         else:
-            self.record.write("retry", order=name, placed=True)
+            self.record.write("retry", order=name, placed=not again.resumed)
             again.cancel()
 
     async def _resume_streams(self) -> None:

@@ -24,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--deadline-ms", type=float, default=10_000, metavar="MS", help="default: 10000")
     add("--together", action="store_true", help="hand over all the stored pairs at once")
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
-    add("--id", help="makes it safe to repeat the command (default: random)")
+    add("--id", help="lets a repeated command carry on with the order (default: random)")
     add("--quote", action="store_true", help="only ask what the link would answer")
 
 
@@ -56,6 +56,13 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
     except Unanswered as failure:
         printer.say("unanswered", str(failure), order=failure.order, reason=failure.reason)
         return 1
-    text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
-    printer.say("acknowledged", text, order=order.name, chance=order.chance)
-    return int(not printer.follow(client, order).fulfilled)
+    if order.resumed:
+        printer.say("resumed", f"{order.name} was placed earlier", order=order.name)
+    else:
+        text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
+        printer.say("acknowledged", text, order=order.name, chance=order.chance)
+    try:
+        return int(not printer.follow(client, order).fulfilled)
+    finally:
+        if args.id is None:  # so that no later command would resume it
+            order.cancel()

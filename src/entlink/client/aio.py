@@ -86,6 +86,7 @@ class AsyncClient(BaseClient):
     correct = _method(calls.correct)
     quote = _method(calls.quote)
     look_up = _method(calls.look_up)
+    open_orders = _method(calls.open_orders)
     cancel = _method(calls.cancel)
     links = _method(calls.links)
     inspect = _method(calls.inspect)
@@ -114,19 +115,19 @@ class AsyncClient(BaseClient):
             raise
         return self
 
-    async def close(self) -> None:
-        """Cancel the orders that this client still holds, and hang up."""
+    async def close(self, *, detach: bool = False) -> None:
+        """Cancel the orders that this client holds, and hang up. `detach` spares measured ones."""
         if self._session:
             try:
-                await self._connection.close()
+                await self._connection.close(detach=detach)
             finally:
                 self._wake(None)
 
     async def __aenter__(self) -> Self:
         return await self.connect()
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, error: type[BaseException] | None, *_: object) -> None:
+        await self.close(detach=error is not None)
 
     def _act(self, action: Callable[[], object]) -> None:
         action()

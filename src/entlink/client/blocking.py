@@ -7,6 +7,7 @@ application computes. Calls run in the caller's thread, under a lock, and any th
 import asyncio
 import atexit
 import functools
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
@@ -95,6 +96,7 @@ class Client(BaseClient):
     correct = _method(calls.correct)
     quote = _method(calls.quote)
     look_up = _method(calls.look_up)
+    open_orders = _method(calls.open_orders)
     cancel = _method(calls.cancel)
     links = _method(calls.links)
     inspect = _method(calls.inspect)
@@ -110,6 +112,7 @@ class Client(BaseClient):
         super().__init__(credential, timeout_s, on_event)
         self._news = threading.Condition()
         self._thread: threading.Thread | None = None
+        self._detaches = False
 
     def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -125,13 +128,14 @@ class Client(BaseClient):
         except Exception:
             self._thread.join()
             raise
-        atexit.register(self.close)  # or the last verdicts would die with the thread
+        atexit.register(self._close_at_exit)  # or the last verdicts would die with the thread
         return self
 
-    def close(self) -> None:
-        """Cancel the orders that this client still holds, and hang up."""
+    def close(self, *, detach: bool = False) -> None:
+        """Cancel the orders that this client holds, and hang up. `detach` spares measured ones."""
         if self._thread and self._session:
-            atexit.unregister(self.close)
+            atexit.unregister(self._close_at_exit)
+            self._detaches |= detach
             self._in_loop(self._closing.set)
             if threading.current_thread() is not self._thread:
                 self._thread.join()
@@ -139,8 +143,11 @@ class Client(BaseClient):
     def __enter__(self) -> Self:
         return self.connect()
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
+        self.close(detach=error is not None)
+
+    def _close_at_exit(self) -> None:
+        self.close(detach=hasattr(sys, "last_value"))  # which an uncaught exception sets
 
     async def _serve(self, connected: Future[None]) -> None:
         self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
@@ -154,7 +161,7 @@ class Client(BaseClient):
             connected.set_result(None)
             await self._closing.wait()
         if self._session:
-            await self._connection.close()
+            await self._connection.close(detach=self._detaches)
             with self._news:
                 self._wake(None)
 

@@ -4,6 +4,8 @@ import math
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from entlink.client.errors import (
     ClientClosed,
     HeldElsewhere,
     InvalidRequest,
+    NodeBusy,
     NodeUnreachable,
     ProtocolError,
     Refused,
@@ -26,7 +29,7 @@ from entlink.client.reader import BaseOrder, Reader, Steps, T
 from entlink.client.session import Question, Session, error_for
 from entlink.client.stream import Cursor
 from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
-from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Terms
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER, SECOND
 from entlink.wire import client_messages as wire
@@ -34,6 +37,9 @@ from entlink.wire import client_messages as wire
 DEFAULT_TIMEOUT_S = 5.0
 MAX_UNRECEIVED = 4_096
 """Incoming orders that wait for `receive`. Past this, the oldest is forgotten."""
+RECONNECT_S = 0.5
+"""An order's earlier client gets this long to redial, and its node to see that it has hung up."""
+ASK_AGAIN_S = 0.1
 
 Pairs = StoredPair | Iterable[StoredPair]
 
@@ -159,28 +165,66 @@ def create(
     id: str | None = None,
     auto_ack: bool = True,
 ) -> Steps[Reader[Any]]:
-    """Place an order on ready-made terms, such as a counter-offer's."""
+    """Place an order on ready-made terms, such as a counter-offer's.
+
+    If an earlier client of this application placed this `id`, the result is that order.
+    """
     order = client.session.place(peer, receiver, terms, now_ns(), id=id, bases=bases)
     reader: Reader[Block] = Reader(client.session, order, auto_ack=auto_ack)
     try:
         while order.chance is None and not order.is_over:
             yield reader.wait()
     except GeneratorExit:  # the caller gave up, and nobody will read the order
-        client.session.cancel(order, now_ns())
+        client.session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
         raise Refused(order.name, order.declined)
     if order.declined:
-        raise HeldElsewhere(order.declined)
+        return (yield from _inherit(client, order, order.declined, auto_ack))
     if order.chance is None and order.outcome:
         raise client.session.rejection or Unanswered(order.name, order.outcome.reason)
     return reader
 
 
+def _inherit(
+    client: BaseClient, order: Order, status: wire.Status, auto_ack: bool
+) -> Steps[Reader[Any]]:
+    """Carry on with an earlier client's measured order. Of any other, only the outcome is left."""
+    is_measured = order.terms.mode == "measure"
+    if is_measured and status.bases != order.stream.bases:
+        raise Refused(order.name, Quote(0.0, Reason.ID_IN_USE))
+    if status.state == "running":
+        yield from _pause(RECONNECT_S)
+        status = yield from _caught_up_status(client, order.name)
+        if status.state == "running" and status.attended:
+            raise HeldElsewhere(status)
+    if is_measured and not status.attended:
+        return (yield from resume(client, Cursor(order.name, order.peer), auto_ack=auto_ack))
+    if status.state == "running":
+        yield from cancel(client, order.name)
+    while status.state == "running":
+        yield from _pause(ASK_AGAIN_S)
+        status = yield from _caught_up_status(client, order.name)
+    order.recall(status, now_ns())
+    return Reader(client.session, order, auto_ack=auto_ack)
+
+
 def resume(
-    client: BaseClient, /, cursor: Cursor, *, auto_ack: bool = True
+    client: BaseClient, /, cursor: Cursor | str, *, auto_ack: bool = True
 ) -> Steps[Reader[MeasuredBlock]]:
-    """Carry on with a measured order, at either end, whose earlier client is gone."""
+    """Carry on with a measured order, at either end, whose earlier client is gone.
+
+    Given only its name or ID, that is from the last acknowledgement that the node has.
+    """
+    if isinstance(cursor, str):
+        status = yield from _caught_up_status(client, cursor)
+        if status.state == "unknown" or status.peer is None:
+            raise InvalidRequest(f"there is no order {status.order} to resume")
+        if status.terms and status.terms.mode == "keep":
+            raise InvalidRequest(f"{status.order} is for stored pairs, which cannot be resumed")
+        cursor = Cursor(status.order, status.peer)
+    elif not isinstance(cursor, Cursor):
+        raise InvalidRequest(f"expected a cursor or an order's name, not a {type(cursor).__name__}")
     order = client.session.resume(_on_this_clock(cursor), now_ns())
     reader: Reader[MeasuredBlock] = Reader(client.session, order, auto_ack=auto_ack)
     give_up_at = _after(client.timeout_s)
@@ -317,6 +361,19 @@ def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.St
     return _ask(client, wire.LookUp, wire.Status, order=_name_of(client, order))
 
 
+def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wire.Status]]:
+    """This application's orders that are running, or have measured pairs left for this end.
+
+    They are those on the link to `peer`, or on all. Raises `NodeBusy` if one is catching up.
+    """
+    peers = [peer] if peer else [link.peer for link in (yield from links(client))]
+    found: list[wire.Status] = []
+    for each in peers:
+        ask = partial(_ask, client, wire.GetOrders, wire.Orders, peer=each)
+        found += (yield from _patiently(client, ask)).orders
+    return found
+
+
 def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[None]:
     """Cancel an order by its name or ID, whichever client holds it.
 
@@ -361,6 +418,32 @@ def _answer(client: BaseClient, ref: int, expected: type[T]) -> Steps[T]:
     if not isinstance(answer, expected):
         raise ProtocolError(f"the node answered with {type(answer).__name__}")
     return answer
+
+
+def _caught_up_status(client: BaseClient, order: str) -> Steps[wire.Status]:
+    def ask() -> Steps[wire.Status]:
+        status = yield from look_up(client, order)
+        if status.state == "catching_up":
+            raise NodeBusy(f"{status.order} may be on a link that is catching up")
+        return status
+
+    return _patiently(client, ask)
+
+
+def _patiently(client: BaseClient, ask: Callable[[], Steps[T]]) -> Steps[T]:
+    """A node that has restarted with its application needs a moment to catch up."""
+    give_up_at = _after(client.timeout_s)
+    while now_ns() < give_up_at:
+        with suppress(NodeBusy):
+            return (yield from ask())
+        yield from _pause(ASK_AGAIN_S)
+    return (yield from ask())
+
+
+def _pause(seconds: float) -> Steps[None]:
+    until = _after(seconds)
+    while now_ns() < until:
+        yield None, until
 
 
 def _on_this_clock(cursor: Cursor) -> Cursor:

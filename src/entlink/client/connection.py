@@ -84,11 +84,11 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
             raise NodeUnreachable(f"cannot reach node {who.node} at {who.host}:{who.port}: {why}")
         session.ensure_open()
 
-    async def close(self) -> None:
-        """Cancel the orders that this client holds, and wait briefly to have that recorded."""
+    async def close(self, *, detach: bool = False) -> None:
+        """Close the session, and wait briefly to have its verdicts recorded."""
         session = self.session
         with self._lock:
-            session.close(now_ns())
+            session.close(now_ns(), detach=detach)
         self.flush()
         try:
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)

@@ -62,7 +62,7 @@ class Unanswered(EntlinkError):
 
 
 class HeldElsewhere(EntlinkError):
-    """Another client placed or holds this order. `status` is what a look-up would say."""
+    """Another client still holds this order. `status` is what a look-up would say."""
 
     def __init__(self, status: Status) -> None:
         super().__init__(status)

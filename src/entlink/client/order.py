@@ -31,8 +31,8 @@ class Order:
         "_clock", "_complete_through", "_deadline", "_ending", "_fail_at", "_known_deadline",
         "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "active_at",
         "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
-        "more_may_follow", "name", "outcome", "peer", "resuming", "scheduled_at", "stream",
-        "submitted_ns", "unrecorded", "voids",
+        "more_may_follow", "name", "outcome", "peer", "resumed", "resuming", "scheduled_at",
+        "stream", "submitted_ns", "unrecorded", "voids",
     )  # fmt: skip
 
     def __init__(
@@ -54,6 +54,8 @@ class Order:
         self.holding = False
         """Whether the outcome is this client's to decide."""
         self.resuming = self.cancelling = self.detached = False
+        self.resumed = False
+        """Whether an earlier client placed it, or this one resumed it."""
         self.unrecorded = False
         """Whether the nodes have yet to record this client's verdict."""
         self.active_at = -NEVER
@@ -116,7 +118,7 @@ class Order:
         terms = self.stream.terms
         return terms is not None and terms.mode == "keep"
 
-    # The three ways to begin
+    # The ways to begin
 
     def place(self, request: wire.Order, now: int) -> None:
         self._request = request
@@ -131,13 +133,24 @@ class Order:
         self.stream.doubted |= incoming.doubted
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
-        self.resuming = True
+        self.resuming = self.resumed = True
         self.stream.skip_to(cursor.through, cursor.lost, cursor.settled)
         self.voids.add(cursor.void)
         self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
             self._known_deadline = cursor.deadline
         self.repeat(now)
+
+    def recall(self, status: wire.Status, now: int) -> None:
+        """It is an earlier client's, and has ended so."""
+        self.resumed, self.chance = True, status.chance
+        match status.state:
+            case "fulfilled" | "failed" | "unconfirmed":
+                self.outcome = Outcome(status.state, status.reason, now)
+            case _ if status.refusal:
+                self.outcome = Outcome("failed", status.refusal.reason, now)
+            case _:
+                self.outcome = Outcome("unconfirmed", Reason.HISTORY_LOST, now)
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""

@@ -18,7 +18,7 @@ from entlink.client.blocks import MeasuredBlock, StoredBlock, StoredPair
 from entlink.client.errors import InvalidRequest, Refused, Unanswered
 from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs, uncovered
+from entlink.model.runs import Runs
 
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
@@ -51,7 +51,8 @@ _ERROR_CODES: dict[Reason | None, str] = {
     Reason.HANDOVER_MISSED: "EXPIRE",
     Reason.NO_SUCH_LINK: "CREATE",
 }
-_ORDER_NAME = re.compile(r".*/qlink:(\d+):(\d+):\w+")
+_ORDER_NAME = re.compile(r".*/qlink:(\d+):(\d+)(:\w+)?")  # 0.1.0 added a token
+_NOT_HEX = re.compile(r"[^0-9a-f]")
 
 Responses = AsyncIterator[list[Any]]
 """Pairs that are delivered together come in one list, so that none waits after its delivery."""
@@ -83,19 +84,18 @@ class QlinkAdapter:
         self._receiver_basis = receiver_basis
         self._hold_ms = hold_ms
         self._welcome: set[tuple[str, int]] = set()
-        self._create_ids = itertools.count()
         self._qubit_ids = itertools.count()
         self._handles: OrderedDict[int, StoredPair] = OrderedDict()
 
     async def create(self, request: Any) -> Responses:
         """The responses to a create request. It has succeeded if they end with no `ResError`."""
-        create_id, peer = next(self._create_ids), self._node_name(request.remote_node_id)
+        create_id, peer = secrets.randbits(63), self._node_name(request.remote_node_id)
         if not self._supports(request):
             yield [self._error(create_id, "UNSUPP")]
             return
         measures = isinstance(request, qlink.ReqMeasureDirectly)
         bases = _local_bases(request) if measures else _bases("NONE")
-        order_id = f"qlink:{request.purpose_id}:{create_id}:{secrets.token_hex(8)}"
+        order_id = f"qlink:{request.purpose_id}:{create_id}"
         try:
             order = await self._client.create(
                 peer, self._remote_app, self._terms(request), bases=[*bases.values()], id=order_id
@@ -169,11 +169,12 @@ class QlinkAdapter:
         try:
             async for block in order:
                 if block.lost:
-                    responses = [self._expiry(create_id, range(block.position, block.end))]
+                    ids = block.ids
+                    responses = [self._expiry(create_id, _number(ids[0]), _number(ids[-1]))]
                 elif isinstance(block, StoredBlock):
                     responses = self._kept(block, common)
                 else:
-                    responses = _measured(block, common, order.terms, basis_names)
+                    responses = _measured(block, common, basis_names)
                 void = order.take_void(forget=True)
                 responses += self._expiries(create_id, void, told)
                 told = void or told  # only the last run can grow
@@ -197,7 +198,7 @@ class QlinkAdapter:
             response = qlink.ResCreateAndKeep(
                 **common,
                 directionality_flag=not block.at_requester,
-                sequence_number=pair.position,
+                sequence_number=_number(pair.id),
                 goodness=pair.fidelity,
                 bell_state=qlink.BellState[pair.bell.name],
                 logical_qubit_id=qubit_id,
@@ -207,12 +208,17 @@ class QlinkAdapter:
         return responses
 
     def _expiries(self, create_id: int, void: Runs, told: Runs) -> list[Any]:
-        return [self._expiry(create_id, fresh) for run in void for fresh in uncovered(run, told)]
+        """A run that has grown is told from where it had ended."""
+        told_until = {run.position: _number(run.last_pair) + 1 for run in told}
+        spans = [
+            (told_until.get(r.position, _number(r.first_pair)), _number(r.last_pair)) for r in void
+        ]
+        return [self._expiry(create_id, first, last) for first, last in spans if first <= last]
 
-    def _expiry(self, create_id: int, positions: range) -> Any:
+    def _expiry(self, create_id: int, first: int, last: int) -> Any:
         error = self._error(create_id, "EXPIRE")
         error.use_sequence_number_range = True
-        error.sequence_number_low, error.sequence_number_high = positions.start, positions.stop
+        error.sequence_number_low, error.sequence_number_high = first, last + 1
         return error
 
     def _error(self, create_id: int, code: str) -> Any:
@@ -225,15 +231,18 @@ class QlinkAdapter:
         return self._nodes[number]
 
 
-def _measured(
-    block: MeasuredBlock, common: dict[str, int], terms: Terms, basis_names: list[str]
-) -> list[Any]:
+def _number(pair_id: str) -> int:
+    """The digits of a pair's ID, less its link's name. They increase as the IDs do."""
+    return int(_NOT_HEX.sub("", pair_id.partition("/")[2]), 16)
+
+
+def _measured(block: MeasuredBlock, common: dict[str, int], basis_names: list[str]) -> list[Any]:
     return [
         qlink.ResMeasureDirectly(
             **common,
             directionality_flag=not block.at_requester,
-            sequence_number=pair.position,
-            goodness=terms.min_fidelity,
+            sequence_number=_number(pair.id),
+            goodness=block.fidelity,
             bell_state=qlink.BellState[pair.bell.name],
             measurement_outcome=pair.outcome,
             measurement_basis=qlink.MeasurementBasis[basis_names[basis]],

@@ -114,6 +114,11 @@ class BaseOrder(Generic[B]):
         return self._order.chance
 
     @property
+    def resumed(self) -> bool:
+        """Whether it came from `resume` or a repeated ID, so that earlier pairs may be gone."""
+        return self._order.resumed
+
+    @property
     def void(self) -> tuple[Lost, ...]:
         """The pairs that the other application has so far reported lost."""
         return self._order.void

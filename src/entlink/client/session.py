@@ -250,6 +250,11 @@ class Session:
             self._send_cancel(order, now)
         self._orders.review(order)
 
+    def abandon(self, order: Order, now: int) -> None:
+        """Give up placing it. Unlike `cancel`, this spares an earlier client's order of that ID."""
+        order.end("failed", Reason.CANCELLED, now)
+        self._orders.review(order)
+
     def detach(self, order: Order, now: int) -> None:
         """Leave a measured order running, for another client to resume."""
         order.detach(now)
@@ -271,8 +276,14 @@ class Session:
         """Stop waiting for an answer. An `accept` still stands."""
         self._questions.pop(ref, None)
 
-    def close(self, now: int) -> None:
-        """Cancel the orders that this client holds. The host then lingers until `settled`."""
+    def close(self, now: int, *, detach: bool = False) -> None:
+        """Cancel the orders that this client holds. The host then lingers until `settled`.
+
+        With `detach`, the measured ones are left running.
+        """
+        for order in list(self._orders.open.values()) if detach else ():
+            if order.holding and order.terms.mode == "measure" and not order.cancelling:
+                self.detach(order, now)
         self._shut(Reason.CANCELLED, now)
         self._orders.restart_verdicts()
         self._repeat_verdicts(now)
