@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import cpu_s, pss_bytes
@@ -48,9 +48,12 @@ def watch(layout: Layout, service: Supervisor, options: list[str], seconds: floa
             f"dashboard {' '.join(options)}: service {theirs:.3f} cores, "
             f"itself {own:.3f} cores and {pss_bytes(pid) / 1e6:.0f} MB"
         )
+        headers = {"Authorization": f"Bearer {layout.dashboard_token.read_text().strip()}"}
         for path in ("metrics", "api/network"):
             before_s = cpu_s(pid)
-            sizes = [len(urlopen(url + path).read()) for _ in range(REPEATS)]
+            sizes = [
+                len(urlopen(Request(url + path, headers=headers)).read()) for _ in range(REPEATS)
+            ]
             each_ms = 1000 * (cpu_s(pid) - before_s) / REPEATS
             print(f"  /{path}: {each_ms:.0f} ms of CPU, {sizes[-1] / 1000:.0f} kB")
 

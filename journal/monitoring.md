@@ -39,3 +39,14 @@ loaded runs:
   a link that served since the last poll: 484 links at 2 s.
 - I had drawn all trouble at full strength. In a run in which 80 nodes stopped answering, their 500
   links made the map one red mass. Past 40, troubled links fade too, and the nodes remain.
+
+## Later choices
+
+- **A token in a header, not a cookie.** Browsers send a cookie for `localhost` to every port, so any
+  local user's server would get it.
+- **Refusals by kind, not in one list.** One list of 256 a link is emptied by a flood in three seconds,
+  and the modest application's refusal is the one that an operator is asked about.
+- **`prometheus_client`** writes the metro's 1.5 MB in 0.34 s, where our own code took 0.08 s. At one
+  scrape in 15 s that is 2% of a core of the dashboard, and no node imports it.
+- **Waits.** Interpolating in a bucket gave a p99 of 497 ms for waits of 201 ms. Each link's sum of waits
+  bounds its longest from below, and the estimate is capped at that.

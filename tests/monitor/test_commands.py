@@ -1,4 +1,4 @@
-"""`entlink status` and `entlink explain`, against real processes."""
+"""`entlink status`, `refusals` and `explain`, against real processes."""
 
 import json
 
@@ -44,6 +44,8 @@ def test_a_silent_node_is_reported_not_waited_for(cluster, run, fault):
     status, overview = run("status", "--json")
     assert status == 1
     assert {"c": "down", "b:c": "down", "a": "idle"}.items() <= states(overview).items()
+    assert "b:c down 0 ? ? ? ? c does not answer" in run("status", "c", "--timeout", "1")[1]
+    assert run("refusals", "--timeout", "1")[1].endswith("do not answer: c")
     assert run("status", "c", "--timeout", "0.1")[0] == 3
     eventually(lambda: run("status", "a")[0] == 0)
     cluster.supervisor.resume("c")
@@ -77,6 +79,33 @@ def test_explain_tells_of_refusals(alice, run):
         alice.create_keep("b", "alice", pairs=1, **PATIENT)
     story = run("explain", unwelcome.value.order, "--json")[1]
     assert (story["outcome"], story["reason"]) == ("refused", "not_accepting")
+
+
+def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
+    def groups(*words):
+        listed = run("refusals", *words, "--json")[1]["groups"]
+        return {(group["app"], group["reason"]): group for group in listed}
+
+    assert "No node has refused" in run("refusals")[1]
+    status, said = run("order", "a/alice", "--as", "b/bob", "-n", "2", "--together")
+    name = said.removesuffix("`").split()[-1]
+    assert status == 1 and "(not_accepting)" in run("explain", name)[1]
+    order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
+    order.cancel()
+    eventually(lambda: groups("failed"))
+    for _ in range(300):
+        with pytest.raises(Refused):
+            alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+
+    flood = groups("a/alice", "refused", "b:a").values()
+    assert sum(group["count"] for group in flood) == 300
+    assert max(len(group["recent"]) for group in flood) == 16
+    (failed,) = groups()["alice", "cancelled"]["recent"]
+    assert (failed["order"], failed["chance"]) == (order.name, order.chance)
+    text = run("refusals", "bob")[1]
+    assert f"{name} refused: not_accepting 0% 2 stored pairs together" in text
+    assert "alice" not in text
+    assert "b/bob a:b refused: not_accepting 1" in run("status")[1]
 
 
 def test_explain_follows_an_order_to_its_failure(alice, run):

@@ -1,6 +1,8 @@
 """The dashboard's process, against a real network."""
 
 import asyncio
+import socket
+from contextlib import ExitStack
 from urllib.parse import urlsplit
 
 import pytest
@@ -9,7 +11,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from entlink import Refused
 from entlink.cli import main
 from entlink.monitor import watch
-from tests.support.monitor import eventually
+from tests.support.monitor import eventually, running_dashboard
 
 PATIENT = {"min_fidelity": 0.5, "deadline_ms": 600_000}
 
@@ -37,13 +39,54 @@ def test_metrics_count_what_the_application_saw(alice, dashboard):
     eventually(lambda: refusals in scrape(dashboard))
     values = scrape(dashboard)
     assert values[refusals] == 1
+    assert values["entlink_application_orders_refused_total", "alice", *refusals[1:]] == 1
     assert values["entlink_orders_fulfilled_total", "a:b", "a"] == 3
     assert values["entlink_orders_fulfilled_total", "a:b", "b"] == 0
     buckets = [
-        n for key, n in values.items() if key[:2] == ("entlink_order_wait_seconds_bucket", "a")
+        n for key, n in values.items() if key[::2] == ("entlink_order_wait_seconds_bucket", "a")
     ]
     assert buckets == sorted(buckets)
     assert buckets[-1] == values["entlink_order_wait_seconds_count", "a"] == 3
+
+
+def test_without_the_token_nothing_is_learnt_about_orders(cluster, alice, dashboard):
+    def visible():
+        lines = dashboard.get("metrics", signed_in=False)[1].splitlines()
+        return [line for line in lines if "_seconds" not in line]
+
+    eventually(lambda: dashboard.get("healthz", signed_in=False)[0] == 200)
+    before = visible()
+    assert 'entlink_node_up{node="a"} 1.0' in before
+    order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
+    with pytest.raises(Refused) as refused:
+        alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+    eventually(lambda: refused.value.order in dashboard.get("api/refusals")[1])
+    assert order.name in dashboard.get("api/links/a:b")[1]
+    eventually(lambda: visible() == before)
+    for path in ("api/network", "api/links/a:b", "api/refusals", "%61pi/refusals"):
+        assert dashboard.get(path, signed_in=False)[0] == 401
+    assert dashboard.get("metrics", Authorization="Bearer wrong")[0] == 401
+    assert cluster.layout.dashboard_token.stat().st_mode & 0o077 == 0
+
+
+def test_silent_visitors_keep_nobody_out(dashboard):
+    address = urlsplit(dashboard.url)
+    with ExitStack() as stack:
+        for _ in range(100):
+            stack.enter_context(socket.create_connection((address.hostname, address.port)))
+        assert dashboard.get("api/network")[0] == 200
+
+
+def test_a_restart_between_two_polls_is_an_event(cluster):
+    with running_dashboard(cluster.layout, "--interval", "1") as dashboard:
+
+        def restarts():
+            events = dashboard.json("api/network")["events"]
+            return [event["subject"] for event in events if event["kind"] == "restarted"]
+
+        for count in (1, 2):
+            cluster.kill_and_restart("c")
+            eventually(lambda n=count: restarts() == ["c"] * n)
 
 
 def test_health_follows_a_node_down_and_up(cluster, dashboard):
@@ -57,6 +100,8 @@ def test_health_follows_a_node_down_and_up(cluster, dashboard):
     assert dashboard.json("api/links/b:c")["ends"][1] == {"node": "c", "held_qubits": None}
     cluster.supervisor.start("c")
     eventually(lambda: dashboard.get("healthz")[0] == 200)
+    kinds = [e["kind"] for e in dashboard.json("api/network")["events"] if e["subject"] == "c"]
+    assert (kinds[0], kinds[-1]) == ("serving", "down") and "restarted" in kinds
 
 
 def test_a_removed_link_leaves_the_dashboard(cluster, dashboard):

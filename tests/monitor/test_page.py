@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from entlink import Refused
 from entlink.scenario.blocks import metro
 from tests.support.monitor import PATIENCE_S
 
@@ -36,13 +37,17 @@ def page(dashboard):
     assert urls and all(url.startswith(dashboard.url) for url in urls)
 
 
+def sign_in(page, dashboard):
+    page.goto(f"{dashboard.url}#token={dashboard.token}")
+
+
 def click_on(page, name):
     box = page.locator(f'#map [data-name="{name}"]').evaluate("e => e.getBoundingClientRect()")
     page.mouse.click(box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
 
 
 def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, dashboard, page):
-    page.goto(dashboard.url)
+    sign_in(page, dashboard)
     expect(page.locator("#health")).to_have_text("All links serving")
     expect(page.locator("#map circle")).to_have_count(3)
 
@@ -64,6 +69,56 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     page.get_by_label("Find a node or link").fill("c:b")
     page.keyboard.press("Enter")
     expect(page.locator("#focus .why")).to_have_text("c does not answer")
+    expect(page.locator("#ranking td")).to_have_text(["b:c", "down", *["unknown"] * 3])
+    expect(page.locator("#focus dd")).to_have_text(["unknown"] * 4)
+
+    cluster.supervisor.start("c")
+    expect(page.locator("#health")).to_have_text("All links serving · 1 restart in the last 5 min")
+    expect(page.locator("#events .pill.restarted")).to_have_count(1)
+
+
+def test_an_operator_signs_in_and_finds_out_who_was_refused(alice, dashboard, page):
+    with pytest.raises(Refused) as refused:
+        alice.create_keep("b", "bob", pairs=21, together=True, min_fidelity=0.5, deadline_ms=9000)
+    page.goto(dashboard.url)
+    page.get_by_label("Paste the token").fill(dashboard.token)
+    page.keyboard.press("Enter")
+    expect(page.locator("#setbacks td code")).to_have_text(["a/alice", refused.value.order])
+    expect(page.locator("#setbacks .why")).to_have_text("refused: too_few_qubits")
+    page.get_by_label("Filter by application").fill("bob")
+    expect(page.locator("#setbacks .scroll")).to_have_text("None")
+    page.get_by_label("Find a node or link").fill("<i>z")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("alert")).to_have_text("No node or link is called “<i>z”")
+
+
+def test_the_ranking_holds_still_under_the_pointer_and_shows_whole_names(dashboard, page):
+    long = f"a:{'b' * 64}"
+    answer = dashboard.json("api/network")
+    answer["overview"]["links"][0]["name"] = long
+    answer["overview"]["nodes"].append({"name": long[2:], "state": "idle"})
+    page.route("**/api/network", lambda route: route.fulfill(json=answer))
+
+    def publish(ours, theirs):
+        answer["rates"] = {long: {"fulfilled": ours}, "b:c": {"fulfilled": theirs}}
+        answer["time_s"] += 1
+
+    publish(2, 1)
+    sign_in(page, dashboard)
+    names, rates = page.locator("#ranking td a"), page.locator("#ranking td:nth-child(3)")
+    expect(names).to_have_text([long, "b:c"])
+    assert names.first.evaluate("e => e.scrollWidth <= e.clientWidth")
+    names.first.hover()
+    publish(3, 9)
+    expect(rates).to_have_text(["3", "9"])
+    names.first.evaluate("e => getSelection().selectAllChildren(e)")
+    page.mouse.move(0, 0)
+    publish(3, 8)
+    expect(rates).to_have_text(["3", "8"])
+    assert page.evaluate("getSelection().toString().trim()") == long
+    page.evaluate("getSelection().empty()")
+    publish(3, 7)
+    expect(names).to_have_text(["b:c", long])
 
 
 def test_a_metro_stays_readable_and_text_stays_text(dashboard, page):
@@ -75,7 +130,7 @@ def test_a_metro_stays_readable_and_text_stays_text(dashboard, page):
     answer["overview"]["nodes"][7] |= {"state": "disk_trouble", "why": markup}
     answer["overview"]["links"] = [{"name": link.name, "state": "idle"} for link in links]
     page.route("**/api/network", lambda route: route.fulfill(json=answer))
-    page.goto(dashboard.url)
+    sign_in(page, dashboard)
     expect(page.locator("#map line")).to_have_count(1200)
 
     def boxes(selector):

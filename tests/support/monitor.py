@@ -13,8 +13,8 @@ from entlink.wire.client_messages import LinkReport, Report
 PATIENCE_S = 60
 
 
-def link_report(peer, state="idle", *, counters=None, waits=None, open_orders=0):
-    return LinkReport(peer, state, False, 1, open_orders, counters or {}, waits or {})
+def link_report(peer, state="idle", *, counters=None, waits=None, open_orders=0, sum_ms=0):
+    return LinkReport(peer, state, False, 1, open_orders, counters or {}, waits or {}, sum_ms)
 
 
 def report(node, *links, uptime_s=10.0, draining=False, disk_trouble=None):
@@ -31,12 +31,14 @@ def eventually(condition):
 
 
 class Dashboard:
-    def __init__(self, url):
-        self.url = url
+    def __init__(self, url, token):
+        self.url, self.token = url, token
         self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
-    def get(self, path, **headers):
+    def get(self, path, *, signed_in=True, **headers):
         """The status and the body."""
+        if signed_in:
+            headers.setdefault("Authorization", f"Bearer {self.token}")
         request = urllib.request.Request(self.url + path, headers=headers)
         try:
             with self._opener.open(request) as response:
@@ -56,7 +58,8 @@ def running_dashboard(layout, *options):
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen([*command, *options], **pipes) as process:
         try:
-            dashboard = Dashboard(process.stdout.readline().split()[-1])
+            url = process.stdout.readline().split()[-1]
+            dashboard = Dashboard(url, layout.dashboard_token.read_text().strip())
             eventually(lambda: dashboard.get("api/network")[0] == 200)
             yield dashboard
         finally:

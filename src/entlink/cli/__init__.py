@@ -31,6 +31,7 @@ COMMANDS = {
     },
     "Watch a running network": {
         "status": "show the state of every node and link",
+        "refusals": "list recent refusals and failures, by application, link and reason",
         "explain": "tell an order's story: why it was refused, or why it failed",
         "dashboard": "serve a live page, Prometheus metrics and a health check",
     },

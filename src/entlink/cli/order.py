@@ -48,7 +48,7 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
     try:
         order = client.create(peer, receiver, terms, bases=args.bases, id=args.id)
     except Refused as refusal:
-        printer.quote(refusal.quote, terms)
+        printer.quote(refusal.quote, terms, refusal.order)
         return 1
     except HeldElsewhere as known:
         printer.say("known", str(known), order=known.status.order, state=known.status.state)

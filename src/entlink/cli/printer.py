@@ -32,7 +32,7 @@ class Printer:
     def say(self, kind: str, text: str, **fields: object) -> None:
         self._write([_json(kind, fields) if self._as_json else text])
 
-    def quote(self, quote: Quote, asked: Terms) -> None:
+    def quote(self, quote: Quote, asked: Terms, order: str | None = None) -> None:
         verdict = f"refused: {quote.reason}" if quote.reason else "would be admitted"
         lines = [f"{verdict}, with a chance of {quote.chance:.4g}"]
         if quote.reason:
@@ -43,8 +43,10 @@ class Printer:
             confidence = offer.terms.confidence
             change = "" if confidence == asked.confidence else f", at confidence {confidence:g}"
             lines.append(f"  or ask for {offer.terms}{change} (chance {offer.chance:.4g})")
+        if order:
+            lines.append(f"  an operator can run `entlink explain {order}`")
         kind = "refused" if quote.reason else "quote"
-        self.say(kind, "\n".join(lines), **msgspec.structs.asdict(quote))
+        self.say(kind, "\n".join(lines), order=order, **msgspec.structs.asdict(quote))
 
     def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:
         """Print an order's pairs and its outcome. Stored qubits are released at once."""

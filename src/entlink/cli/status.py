@@ -10,6 +10,7 @@ import asyncio
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.options import layout_of
 from entlink.monitor.overview import survey
+from entlink.monitor.setbacks import groups_in
 from entlink.monitor.table import MAX_ROWS, as_text
 from entlink.runtime.linux import raise_open_file_limit
 
@@ -27,7 +28,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     raise_open_file_limit()
-    overview = asyncio.run(survey(layout_of(args), args.nodes, args.timeout))
+    overview, readings = asyncio.run(survey(layout_of(args), args.nodes, args.timeout))
     everything = args.all or bool(args.nodes)
-    print(as_json(overview) if args.json else as_text(overview, everything=everything))
+    links = {link.name for link in overview.links}
+    groups = [group for group in groups_in(readings) if group.link in links]
+    print(as_json(overview) if args.json else as_text(overview, groups, everything=everything))
     return EXIT_STATUS[overview.health]

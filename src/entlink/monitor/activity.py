@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from entlink.model.names import link_name
+from entlink.monitor.events import has_restarted
 from entlink.monitor.overview import by_reason
-from entlink.wire.client_messages import WAIT_BUCKETS, Report
+from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Report
 
 Rates = dict[str, float]
 """Events a second, by counter or by bucket. Zeros are left out."""
@@ -20,6 +21,8 @@ class Activity:
 
     by_link: dict[str, Rates] = field(default_factory=dict)
     waits: Rates = field(default_factory=dict)
+    long_wait_ms: float = 0
+    """One of those waits was at least so long."""
 
 
 class Sample(Struct, frozen=True):
@@ -27,28 +30,44 @@ class Sample(Struct, frozen=True):
 
     time_s: float
     """Since 1970."""
+    known: bool
+    """False if no node gave a rate."""
     fulfilled: float
     pairs: float
     refused: Rates
     failed: Rates
     wait_ms: tuple[float, float, float] | None
-    """The median, and the 90th and 99th percentiles, of fulfilled stored orders."""
+    """The median, and the 90th and 99th percentiles, of fulfilled stored orders.
+
+    They are estimates, but none is above the longest real wait.
+    """
 
 
-def between(old: Report, new: Report) -> Activity:
+def between(old: Report, new: Report, *, restarted: bool = False) -> Activity:
     """The node's own clock times the interval, so a late answer does not distort a rate."""
-    restarted = new.uptime_s <= old.uptime_s
+    restarted = restarted or has_restarted(old, new)
     seconds = new.uptime_s if restarted else new.uptime_s - old.uptime_s
     earlier = {} if restarted else {link.peer: link for link in old.links}
-    by_link, waits = {}, []
+    by_link, waits, long_wait_ms = {}, [], 0.0
     for link in new.links if seconds > 0 else ():
         before = earlier.get(link.peer)
+        if before and link.wait_ms_sum < before.wait_ms_sum:
+            before = None  # the link alone has restarted
         if before is None or before.counters != link.counters:
-            rates = _growth(before.counters if before else {}, link.counters, seconds)
-            by_link[link_name(new.node, link.peer)] = rates
-            buckets = before.wait_ms_buckets if before else {}
-            waits.append(_growth(buckets, link.wait_ms_buckets, seconds))
-    return Activity(by_link, add_up(waits))
+            counts = _growth(before.counters if before else {}, link.counters)
+            by_link[link_name(new.node, link.peer)] = {k: n / seconds for k, n in counts.items()}
+            if buckets := _growth(before.wait_ms_buckets if before else {}, link.wait_ms_buckets):
+                waits.append({edge: n / seconds for edge, n in buckets.items()})
+                sum_ms = link.wait_ms_sum - (before.wait_ms_sum if before else 0)
+                long_wait_ms = max(long_wait_ms, _longest_at_least(buckets, sum_ms))
+    return Activity(by_link, add_up(waits), long_wait_ms)
+
+
+def _longest_at_least(buckets: Mapping[str, int], sum_ms: float) -> float:
+    """The waits of the top bucket must make up what the others cannot."""
+    *others, top = sorted(buckets, key=float)
+    rest_ms = sum_ms - sum(float(edge) * buckets[edge] for edge in others)
+    return max((0, *WAIT_EDGES_MS)[WAIT_BUCKETS.index(top)], rest_ms / buckets[top])
 
 
 def add_up(parts: Iterable[Rates]) -> Rates:
@@ -63,15 +82,16 @@ def sample(time_s: float, activities: Iterable[Activity]) -> Sample:
     rates = add_up(rates for activity in activities for rates in activity.by_link.values())
     waits = add_up(activity.waits for activity in activities)
     buckets = [(float(edge), waits.get(edge, 0.0)) for edge in WAIT_BUCKETS]
+    reached_ms = max((activity.long_wait_ms for activity in activities), default=0)
+    p50, p90, p99 = (min(quantile(buckets, share), reached_ms) for share in (0.5, 0.9, 0.99))
     return Sample(
         time_s,
+        bool(activities),
         rates.get("fulfilled", 0.0),
         rates.get("pairs", 0.0),
         by_reason(rates, "refused"),
         by_reason(rates, "failed"),
-        (quantile(buckets, 0.5), quantile(buckets, 0.9), quantile(buckets, 0.99))
-        if waits
-        else None,
+        (p50, p90, p99) if waits else None,
     )
 
 
@@ -88,11 +108,11 @@ def quantile(buckets: list[tuple[float, float]], fraction: float) -> float:
     return lower
 
 
-def _growth(old: Mapping[str, int], new: Mapping[str, int], seconds: float) -> Rates:
+def _growth(old: Mapping[str, int], new: Mapping[str, int]) -> dict[str, int]:
     """A counter that has fallen has started again from zero."""
-    rates = {}
+    growth = {}
     for key, count in new.items():
         before = old.get(key, 0)
         if grown := count - before if count >= before else count:
-            rates[key] = grown / seconds
-    return rates
+            growth[key] = grown
+    return growth

@@ -1,147 +1,130 @@
-"""A snapshot in Prometheus's text format, version 0.0.4."""
+"""A snapshot as Prometheus's metrics."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from typing import get_args
 
+from prometheus_client import Metric, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
+from prometheus_client.registry import Collector
+
 from entlink.model.names import link_name
 from entlink.monitor.overview import SERVING, by_reason
+from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import Snapshot
-from entlink.wire.client_messages import WAIT_BUCKETS, LinkReport, LinkState, Report
+from entlink.wire.client_messages import WAIT_BUCKETS, LinkState, Report
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
-_Series = tuple[str, float]
-"""What follows the family's name, and a value."""
+_Series = tuple[list[str], float]
+"""The labels' values, and the metric's."""
 
 _COUNTERS = {
-    "acknowledged": ("orders_acknowledged", "Orders admitted."),
-    "fulfilled": ("orders_fulfilled", "Orders fulfilled."),
-    "pairs": ("pairs", "Pairs sent to requesting applications."),
-    "datagrams_rejected": ("datagrams_rejected", "Datagrams that a channel turned away."),
+    "acknowledged": ("orders_acknowledged_total", "Orders admitted."),
+    "fulfilled": ("orders_fulfilled_total", "Orders fulfilled."),
+    "pairs": ("pairs_total", "Pairs sent to requesting applications."),
+    "datagrams_rejected": ("datagrams_rejected_total", "Datagrams that a channel turned away."),
 }
 
 
-def exposition(snapshot: Snapshot) -> str:
+class _Figures(Collector):
+    def __init__(self, families: Iterable[Metric]) -> None:
+        self._families = families
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families
+
+
+def exposition(snapshot: Snapshot, *, traffic: bool) -> bytes:
+    """Without `traffic`, nothing in it depends on anybody's orders."""
     reports = [reading for reading in snapshot.readings.values() if isinstance(reading, Report)]
-    lines = [*_states(snapshot), *_nodes(reports), *_link_ends(reports)]
-    return "\n".join(lines) + "\n"
+    families = [*_health(snapshot, reports)]
+    if traffic:
+        families += [*_load(snapshot), *_nodes(reports), *_link_ends(reports)]
+    return generate_latest(_Figures(families))
 
 
-def _states(snapshot: Snapshot) -> Iterator[str]:
+def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
     overview = snapshot.overview
-    links, census = overview.links, Counter(link.state for link in overview.links)
-    yield from _gauge(
-        "healthy", "1 if every node and link serves.", [("", overview.health == "ok")]
+    yield _family(
+        "healthy", "1 if every node and link serves.", "", [([], overview.health == "ok")]
     )
-    yield from _gauge(
-        "snapshot_timestamp_seconds", "When these figures were gathered.", [("", snapshot.time_s)]
+    yield _family(
+        "snapshot_timestamp_seconds", "When these figures were read.", "", [([], snapshot.time_s)]
     )
-    yield from _gauge(
-        "node_up",
-        "1 if the node answered its last poll.",
-        ((_labels(node=node.name), node.state != "down") for node in overview.nodes),
-    )
-    yield from _gauge(
-        "links",
-        "Links in each state.",
-        ((_labels(state=state), census[state]) for state in get_args(LinkState)),
-    )
-    yield from _gauge(
-        "link_up",
-        "1 if the link is idle, busy or overloaded.",
-        ((_labels(link=link.name), link.state in SERVING) for link in links),
-    )
-    yield from _gauge(
-        "link_state",
-        "1 for the link's present state.",
-        ((_labels(link=link.name, state=link.state), 1) for link in links),
-    )
-    yield from _gauge(
-        "link_open_orders",
-        "Orders admitted and not yet ended.",
-        ((_labels(link=link.name), link.open_orders) for link in links),
-    )
+    nodes = (([node.name], node.state != "down") for node in overview.nodes)
+    yield _family("node_up", "1 if the node answered its last poll.", "node", nodes)
+    links = (([link.name], link.state in SERVING) for link in overview.links)
+    yield _family("link_up", "1 if the link is idle, busy or overloaded.", "link", links)
+    uptimes = (([r.node], r.uptime_s) for r in reports)
+    yield _family("node_uptime_seconds", "Since the node started.", "node", uptimes)
+    draining = (([r.node], r.draining) for r in reports)
+    yield _family("node_draining", "1 if told to refuse new orders.", "node", draining)
+    disks = (([r.node], r.disk_trouble is not None) for r in reports)
+    yield _family("node_disk_trouble", "1 if the node cannot write to its disk.", "node", disks)
 
 
-def _nodes(reports: list[Report]) -> Iterator[str]:
-    nodes = [(_labels(node=report.node), report) for report in reports]
-    yield from _gauge(
-        "node_uptime_seconds", "Since the node started.", ((k, r.uptime_s) for k, r in nodes)
-    )
-    yield from _gauge("node_clients", "Client connections.", ((k, r.clients) for k, r in nodes))
-    yield from _gauge(
-        "node_draining", "1 if told to refuse new orders.", ((k, r.draining) for k, r in nodes)
-    )
-    yield from _gauge(
-        "node_disk_trouble",
-        "1 if the node cannot write to its disk.",
-        ((k, r.disk_trouble is not None) for k, r in nodes),
-    )
-    yield from _counter(
-        "node_syncs", "Syncs of the log.", ((k, r.counters.get("syncs", 0)) for k, r in nodes)
-    )
-    yield from _family(
-        "order_wait_seconds",
-        "histogram",
-        "From submission to verdict, of fulfilled stored orders placed at this node.",
-        (series for report in reports for series in _waits(report.node, report.links)),
-    )
-
-
-def _link_ends(reports: list[Report]) -> Iterator[str]:
-    """Each end has its own series, so that a restart looks like a counter's reset."""
-    ends = [
-        ({"link": link_name(report.node, link.peer), "node": report.node}, link)
-        for report in reports
-        for link in report.links
-    ]
-    labelled = [(_labels(**labels), link) for labels, link in ends]
-    yield from _gauge(
-        "held_qubits", "Qubits that applications hold.", ((k, e.held_qubits) for k, e in labelled)
-    )
-    for key, (name, meaning) in _COUNTERS.items():
-        yield from _counter(name, meaning, ((k, e.counters.get(key, 0)) for k, e in labelled))
-    for kind in ("refused", "failed"):
-        yield from _counter(
-            f"orders_{kind}",
-            f"Orders {kind}, by reason.",
+def _load(snapshot: Snapshot) -> Iterator[Metric]:
+    links = snapshot.overview.links
+    census = Counter(link.state for link in links)
+    counts = (([state], census[state]) for state in get_args(LinkState))
+    yield _family("links", "Links in each state.", "state", counts)
+    states = (([link.name, link.state], 1) for link in links)
+    yield _family("link_state", "1 for the link's present state.", "link state", states)
+    queues = (([link.name], link.open_orders) for link in links if link.open_orders is not None)
+    yield _family("link_open_orders", "Orders admitted and not yet ended.", "link", queues)
+    groups = groups_in(snapshot.readings)
+    for outcome in ("refused", "failed"):
+        yield _family(
+            f"application_orders_{outcome}_total",
+            f"Orders {outcome}, by application and reason.",
+            "application link node reason",
             (
-                (_labels(**labels, reason=reason), count)
-                for labels, link in ends
-                for reason, count in by_reason(link.counters, kind).items()
+                ([g.app, g.link, g.node, str(g.reason)], g.count)
+                for g in groups
+                if g.outcome == outcome
             ),
         )
 
 
-def _waits(node: str, links: list[LinkReport]) -> Iterator[_Series]:
-    counts = [sum(link.wait_ms_buckets.get(edge, 0) for link in links) for edge in WAIT_BUCKETS]
-    for edge, count in zip(WAIT_BUCKETS, accumulate(counts), strict=True):
-        upper = edge if edge == "+Inf" else str(float(edge) / 1000)
-        yield f"_bucket{_labels(node=node, le=upper)}", count
-    yield f"_sum{_labels(node=node)}", sum(link.wait_ms_sum for link in links) / 1000
-    yield f"_count{_labels(node=node)}", sum(counts)
+def _nodes(reports: list[Report]) -> Iterator[Metric]:
+    clients = (([r.node], r.clients) for r in reports)
+    yield _family("node_clients", "Client connections.", "node", clients)
+    syncs = (([r.node], r.counters.get("syncs", 0)) for r in reports)
+    yield _family("node_syncs_total", "Syncs of the log.", "node", syncs)
+    meaning = "From submission to verdict, of fulfilled stored orders placed at this node."
+    waits = HistogramMetricFamily("entlink_order_wait_seconds", meaning, labels=["node"])
+    edges = [edge if edge == "+Inf" else str(float(edge) / 1000) for edge in WAIT_BUCKETS]
+    for report in reports:
+        links = report.links
+        counts = (sum(link.wait_ms_buckets.get(edge, 0) for link in links) for edge in WAIT_BUCKETS)
+        buckets = list(zip(edges, accumulate(counts), strict=True))
+        waits.add_metric([report.node], buckets, sum(link.wait_ms_sum for link in links) / 1000)
+    yield waits
 
 
-def _gauge(name: str, meaning: str, series: Iterable[_Series]) -> Iterator[str]:
-    return _family(name, "gauge", meaning, series)
+def _link_ends(reports: list[Report]) -> Iterator[Metric]:
+    """Each end has its own series, so that a restart looks like a counter's reset."""
+    ends = [([link_name(r.node, end.peer), r.node], end) for r in reports for end in r.links]
+    held = ((labels, end.held_qubits) for labels, end in ends)
+    yield _family("held_qubits", "Qubits that applications hold.", "link node", held)
+    for key, (name, meaning) in _COUNTERS.items():
+        counts = ((labels, end.counters.get(key, 0)) for labels, end in ends)
+        yield _family(name, meaning, "link node", counts)
+    for outcome in ("refused", "failed"):
+        counts = (
+            ([*labels, reason], count)
+            for labels, end in ends
+            for reason, count in by_reason(end.counters, outcome).items()
+        )
+        meaning = f"Orders {outcome}, by reason."
+        yield _family(f"orders_{outcome}_total", meaning, "link node reason", counts)
 
 
-def _counter(name: str, meaning: str, series: Iterable[_Series]) -> Iterator[str]:
-    return _family(f"{name}_total", "counter", meaning, series)
-
-
-def _family(name: str, kind: str, meaning: str, series: Iterable[_Series]) -> Iterator[str]:
-    yield f"# HELP entlink_{name} {meaning}"
-    yield f"# TYPE entlink_{name} {kind}"
-    for rest, value in series:
-        yield f"entlink_{name}{rest} {value:.15g}"
-
-
-def _labels(**labels: str) -> str:
-    return "{" + ",".join([f'{key}="{_escape(value)}"' for key, value in labels.items()]) + "}"
-
-
-def _escape(value: str) -> str:
-    return value.replace("\\", r"\\").replace('"', r"\"").replace("\n", r"\n")
+def _family(name: str, meaning: str, labels: str, series: Iterable[_Series]) -> Metric:
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = kind(f"entlink_{name}", meaning, labels=labels.split())
+    for values, value in series:
+        family.add_metric(values, value)
+    return family

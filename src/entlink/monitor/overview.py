@@ -37,9 +37,12 @@ class LinkView(Struct, frozen=True):
     name: str
     state: LinkState
     why: str | None
-    open_orders: int
+    open_orders: int | None
+    """None if neither end has said."""
     counters: dict[str, int]
     """Both ends' counters added up, each since its own node started."""
+    silent: list[str]
+    """Ends that were asked and have not reported, so that the counters lack their part."""
 
 
 class Overview(Struct, frozen=True):
@@ -57,7 +60,9 @@ class Overview(Struct, frozen=True):
         return Overview(_health(nodes, links), nodes, links, [])
 
 
-async def survey(layout: Layout, nodes: Collection[str], timeout_s: float) -> Overview:
+async def survey(
+    layout: Layout, nodes: Collection[str], timeout_s: float
+) -> tuple[Overview, dict[str, Reading]]:
     """Ask once about these nodes and their links; with no nodes, about the whole network."""
     network = load_network(layout)
     asked = watched_nodes(layout, network)
@@ -70,8 +75,9 @@ async def survey(layout: Layout, nodes: Collection[str], timeout_s: float) -> Ov
     if nodes:
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
         asked = [node for node in asked if node in near or node in nodes]
-    overview = assess(network, await ask_each(layout, asked, Probe.inspect, timeout_s))
-    return overview.around(nodes) if nodes else overview
+    readings = await ask_each(layout, asked, Probe.inspect, timeout_s)
+    overview = assess(network, readings)
+    return overview.around(nodes) if nodes else overview, readings
 
 
 def assess(
@@ -116,11 +122,12 @@ def _link(
     counters: Counter[str] = Counter()
     for report in filter(None, ends.values()):
         counters.update(report.counters)
-    open_orders = next((report.open_orders for report in ends.values() if report), 0)
+    open_orders = next((report.open_orders for report in ends.values() if report), None)
     state, why = _link_state(ends, readings)
     if working and state == "idle":
         state = "busy"
-    return LinkView(name, state, why, open_orders, dict(counters))
+    silent = [node for node, report in ends.items() if report is None]
+    return LinkView(name, state, why, open_orders, dict(counters), silent)
 
 
 def _link_state(

@@ -1,6 +1,7 @@
 """Asks nodes questions as their operator. A silent node is an answer too, not an error."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import aclosing
 from typing import TypeVar
@@ -31,6 +32,7 @@ class Probe:
 
     def __init__(self, layout: Layout, node: str, timeout_s: float) -> None:
         self._credential = layout.credential(node, OPERATOR)
+        self._stopped = layout.hold(node, "stopped")
         self._timeout_s = timeout_s
         self._client: AsyncClient | None = None
         self._turn = asyncio.Lock()
@@ -59,7 +61,8 @@ class Probe:
                 return await question(self._client)
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
-                return NoAnswer(str(error))
+                held = os.path.exists(self._stopped)
+                return NoAnswer("an operator has stopped it" if held else str(error))
 
 
 def watched_nodes(layout: Layout, network: Network) -> list[str]:

@@ -11,7 +11,10 @@ import msgspec
 from entlink.monitor import metrics
 from entlink.monitor.detail import LinkDetail
 from entlink.monitor.overview import SERVING, VERSION, Overview
+from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import Snapshot, TooManyDetails
+
+MAX_GROUPS = 100
 
 _CONTENT_TYPES = {
     ".html": "text/html; charset=utf-8",
@@ -40,22 +43,30 @@ class Routes:
         }
         self._assets["/"] = self._assets["/index.html"]
 
-    def get(self, path: str) -> Response:
+    def get(self, path: str, *, trusted: bool) -> Response:
+        """A request that is not `trusted` learns what serves, and nothing about any order."""
         if asset := self._assets.get(path):
             return asset
+        if path.startswith("/api/") and not trusted:
+            return error(HTTPStatus.UNAUTHORIZED, "this needs the dashboard's token")
         snapshot = self._snapshot()
         if snapshot is None:
             return error(HTTPStatus.SERVICE_UNAVAILABLE, "the first round of polls is not over")
         match path.split("/")[1:]:
             case ["metrics"]:
-                text = metrics.exposition(snapshot)
-                return Response(HTTPStatus.OK, metrics.CONTENT_TYPE, text.encode())
+                text = metrics.exposition(snapshot, traffic=trusted)
+                return Response(HTTPStatus.OK, metrics.CONTENT_TYPE, text)
             case ["healthz"]:
                 return _health(snapshot.overview)
             case ["healthz", node] if node in snapshot.readings:
                 return _health(snapshot.overview.around([node]))
             case ["api", "network"]:
                 return _network(snapshot)
+            case ["api", "refusals", *words]:
+                groups = groups_in(snapshot.readings, "/".join(words).split())
+                return _json(
+                    {"version": VERSION, "count": len(groups), "groups": groups[:MAX_GROUPS]}
+                )
             case ["api", "links", link]:
                 return self._link(link)
         return error(HTTPStatus.NOT_FOUND, f"there is nothing at {path}")
@@ -83,6 +94,7 @@ def _network(snapshot: Snapshot) -> Response:
             "overview": snapshot.overview,
             "rates": snapshot.rates,
             "history": snapshot.history,
+            "events": snapshot.events,
         }
     )
 

@@ -1,6 +1,8 @@
 """Serves a watcher over HTTP, on the standard library's server."""
 
 import asyncio
+import hmac
+import socket
 import sys
 import threading
 from collections.abc import Callable
@@ -27,7 +29,9 @@ _HEADERS = {
 }
 
 
-async def serve(watcher: Watcher, host: str, port: int, announce: Callable[[str], object]) -> None:
+async def serve(
+    watcher: Watcher, host: str, port: int, token: str, announce: Callable[[str], object]
+) -> None:
     """Poll and answer until cancelled. `announce` is given the page's address."""
     loop = asyncio.get_running_loop()
 
@@ -35,7 +39,7 @@ async def serve(watcher: Watcher, host: str, port: int, announce: Callable[[str]
         return asyncio.run_coroutine_threadsafe(watcher.detail(link), loop).result()
 
     try:
-        server = _Server(host, port, Routes(lambda: watcher.snapshot, detail))
+        server = _Server(host, port, token, Routes(lambda: watcher.snapshot, detail))
     except OSError as failure:
         raise NetworkError(f"cannot listen on {host} port {port}: {failure.strerror}") from failure
     with server:
@@ -53,24 +57,32 @@ class _Server(ThreadingTCPServer):
     daemon_threads = True
     request_queue_size = MAX_CONNECTIONS
 
-    def __init__(self, host: str, port: int, routes: Routes) -> None:
+    def __init__(self, host: str, port: int, token: str, routes: Routes) -> None:
         self.address_family = family_of(host)
         super().__init__((host, port), _Handler)
         address, port = self.socket.getsockname()[:2]
         self.url = f"http://[{address}]:{port}/" if ":" in address else f"http://{address}:{port}/"
         self.routes = routes
+        self.token = token.encode()
         self.stopping = False
         self.is_local = is_loopback(address)
-        self._seats = threading.BoundedSemaphore(MAX_CONNECTIONS)
+        self._open: dict[socket.socket, None] = {}
+        self._lock = threading.Lock()
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
-        return self._seats.acquire(blocking=False)
+        """An answer takes milliseconds, so the oldest connection is the one to give way."""
+        with self._lock:
+            if len(self._open) >= MAX_CONNECTIONS:
+                del self._open[oldest := next(iter(self._open))]
+                with suppress(OSError):
+                    oldest.shutdown(socket.SHUT_RDWR)
+            self._open[request] = None
+        return True
 
-    def process_request_thread(self, request: Any, client_address: Any) -> None:
-        try:
-            super().process_request_thread(request, client_address)
-        finally:
-            self._seats.release()
+    def shutdown_request(self, request: Any) -> None:
+        with self._lock:
+            self._open.pop(request, None)
+        super().shutdown_request(request)
 
     def handle_error(self, request: Any, client_address: Any) -> None:
         # A closed tab is no news, and nor is a request cut short by this process's exit.
@@ -99,6 +111,8 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Type", content_type)
         self.send_header("Content-Length", str(len(body)))
+        if status == HTTPStatus.UNAUTHORIZED:
+            self.send_header("WWW-Authenticate", "Bearer")
         for name, value in _HEADERS.items():
             self.send_header(name, value)
         self.end_headers()
@@ -108,7 +122,12 @@ class _Handler(BaseHTTPRequestHandler):
         # Or any web page could read a local dashboard, by pointing a name of its own at it.
         if self.server.is_local and not is_loopback(_host_of(self.headers.get("Host", ""))):
             return error(HTTPStatus.FORBIDDEN, "call this dashboard localhost, or by its address")
-        return self.server.routes.get(unquote(self.path.partition("?")[0]))
+        # Not a cookie, which a browser would give to any user's server on another port.
+        scheme, _, token = self.headers.get("Authorization", "").partition(" ")
+        trusted = scheme.lower() == "bearer"
+        if trusted and not hmac.compare_digest(token.strip().encode(), self.server.token):
+            return error(HTTPStatus.UNAUTHORIZED, "that is not the dashboard's token")
+        return self.server.routes.get(unquote(self.path.partition("?")[0]), trusted=trusted)
 
 
 def _host_of(header: str) -> str:

@@ -6,10 +6,13 @@ from typing import TypeVar, get_args
 
 from entlink.monitor.columns import columns
 from entlink.monitor.overview import SERVING, LinkView, NodeState, NodeView, Overview, by_reason
+from entlink.monitor.setbacks import Group
+from entlink.monitor.wording import percent
 from entlink.wire.client_messages import LinkState
 
 MAX_ROWS = 20
 """Of each table, unless all are asked for."""
+MAX_GROUPS_IN_STATUS = 5
 
 View = TypeVar("View", NodeView, LinkView)
 
@@ -17,7 +20,7 @@ _NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "")
 _LINK_HEADINGS = ("LINK", "STATE", "OPEN", "FULFILLED", "REFUSED", "FAILED", "PAIRS", "")
 
 
-def as_text(overview: Overview, *, everything: bool = False) -> str:
+def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: bool = False) -> str:
     nodes = _chosen(overview.nodes, get_args(NodeState), everything)
     links = _chosen(overview.links, get_args(LinkState), everything)
     summary = [
@@ -34,7 +37,47 @@ def as_text(overview: Overview, *, everything: bool = False) -> str:
     ]
     if len(nodes) < len(overview.nodes) or len(links) < len(overview.links):
         sections.append(["Only what stands out is listed. For more, name a node or add --all."])
+    if groups:
+        more = "These are the latest refusals and failures. For more, run `entlink refusals`."
+        sections.append([*_groups(groups[:MAX_GROUPS_IN_STATUS]), more])
+    return _joined(sections)
+
+
+def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -> str:
+    """With `each`, the orders follow their groups."""
+    limit = None if everything else MAX_ROWS
+    orders = [(order, group) for group in groups for order in group.recent if each]
+    orders.sort(key=lambda pair: pair[0].age_s)
+    rows = [
+        [_duration(o.age_s), o.order, _fate(group), percent(o.chance), str(o.terms)]
+        for o, group in orders[:limit]
+    ]
+    meanings = {group.reason: group.meaning for group in groups[:limit] if group.meaning}
+    is_cut = not everything and max(len(groups), len(orders)) > MAX_ROWS
+    sections = [
+        _groups(groups[:limit]),
+        columns(("AGO", "ORDER", "OUTCOME", "CHANCE", "TERMS"), rows),
+        [f"{reason}: {meaning}." for reason, meaning in meanings.items()],
+        ["Only the latest are listed. For more, narrow it down or add --all."] if is_cut else [],
+    ]
+    return _joined(sections)
+
+
+def _joined(sections: list[list[str]]) -> str:
     return "\n\n".join("\n".join(lines) for lines in sections if lines)
+
+
+def _groups(groups: Sequence[Group]) -> list[str]:
+    rows = []
+    for group in groups:
+        latest = next(((_duration(last.age_s), last.order) for last in group.recent), ("-", ""))
+        who = f"{group.node}/{group.app}"
+        rows.append([who, group.link, _fate(group), f"{group.count:,}", *latest])
+    return columns(("APPLICATION", "LINK", "OUTCOME", "ORDERS", "AGO", "LATEST"), rows)
+
+
+def _fate(group: Group) -> str:
+    return f"{group.outcome}: {group.reason}"
 
 
 def _chosen(views: list[View], states: Sequence[str], everything: bool) -> list[View]:
@@ -63,13 +106,14 @@ def _node_row(node: NodeView) -> list[str]:
 def _link_row(link: LinkView) -> list[str]:
     counters = link.counters
     counts = (
-        link.open_orders,
         counters.get("fulfilled", 0),
         sum(by_reason(counters, "refused").values()),
         sum(by_reason(counters, "failed").values()),
         counters.get("pairs", 0),
     )
-    return [link.name, _words(link.state), *(f"{count:,}" for count in counts), link.why or ""]
+    queue = "?" if link.open_orders is None else f"{link.open_orders:,}"
+    cells = ["?" if link.silent else f"{count:,}" for count in counts]
+    return [link.name, _words(link.state), queue, *cells, link.why or ""]
 
 
 def _words(state: str) -> str:

@@ -12,6 +12,7 @@ from entlink.model.names import ends_of
 from entlink.monitor import activity
 from entlink.monitor.activity import Activity, Rates, Sample
 from entlink.monitor.detail import LinkDetail, link_detail
+from entlink.monitor.events import Event, Events, has_restarted
 from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import Probe, Reading, watched_nodes
 from entlink.runtime.config.layout import Layout
@@ -41,6 +42,7 @@ class Snapshot(Struct, frozen=True):
     """By link, for those on which anything happened."""
     history: tuple[Sample, ...]
     readings: dict[str, Reading]
+    events: tuple[Event, ...]
 
 
 class TooManyDetails(Exception):
@@ -62,6 +64,7 @@ class Watcher:
         self._readings: dict[str, Reading] = {}
         self._activities: dict[str, Activity] = {}
         self._history: deque[Sample] = deque(maxlen=HISTORY_SAMPLES)
+        self._events = Events()
         self._details: dict[str, asyncio.Task[LinkDetail]] = {}
 
     @property
@@ -113,13 +116,17 @@ class Watcher:
     async def _poll(self, node: str, probe: Probe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
+            old, answered_s = None, 0.0
             while True:
-                new, old = await probe.inspect(), self._readings.get(node)
-                self._readings[node] = new
-                if isinstance(old, Report) and isinstance(new, Report):
-                    self._activities[node] = activity.between(old, new)
-                else:
-                    self._activities.pop(node, None)
+                asked_s = time.monotonic()
+                new = self._readings[node] = await probe.inspect()
+                self._activities.pop(node, None)
+                if isinstance(new, Report):
+                    if old:
+                        restarted = has_restarted(old, new, asked_s - answered_s)
+                        self._events.compare_reports(old, new, restarted, time.time())
+                        self._activities[node] = activity.between(old, new, restarted=restarted)
+                    old, answered_s = new, time.monotonic()
                 await asyncio.sleep(self.interval_s)
 
     def _publish(self) -> None:
@@ -132,8 +139,9 @@ class Watcher:
                 rates[link] = activity.add_up((rates[link], part)) if link in rates else part
         working = {link for link, own in rates.items() if "acknowledged" in own or "pairs" in own}
         overview = assess(self._network, self._readings, working)
-        history, readings = tuple(self._history), dict(self._readings)
-        self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, history, readings)
+        self._events.follow(overview, now_s)
+        past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
+        self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, *past)
 
     def _follow_network_file(self) -> None:
         try:

@@ -34,7 +34,7 @@ def _request(story: Story) -> Iterable[str]:
         whom = f"{status.receiver} at {peer}" if status.receiver else peer
         yield f"{app} at {node} asked {whom} for {status.terms}."
         if story.outcome != "refused" and status.chance is not None:
-            yield f"It was admitted with a chance of {_percent(status.chance)}."
+            yield f"It was admitted with a chance of {percent(status.chance)}."
 
 
 def _fate(story: Story) -> Iterable[str]:
@@ -69,8 +69,7 @@ def _to_make_up(status: Status) -> int:
 def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
     if quote.chance > 0 or quote.counter_offers:
         yield (
-            f"Its chance was {_percent(quote.chance)}, "
-            f"and it asked for {_percent(terms.confidence)}."
+            f"Its chance was {percent(quote.chance)}, and it asked for {percent(terms.confidence)}."
         )
     if quote.retry_after_ms is None:
         yield "The same order is not worth trying again."
@@ -79,7 +78,7 @@ def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
     if quote.counter_offers:
         yield "The link offered instead:"
     for offer in quote.counter_offers:
-        yield f"- {offer.terms} (chance {_percent(offer.chance)})"
+        yield f"- {offer.terms} (chance {percent(offer.chance)})"
 
 
 def _account(end: Testimony) -> str:
@@ -113,7 +112,7 @@ def _runs(runs: tuple[Lost, ...]) -> str:
     return first if first == last else f"from {first} to {last}"
 
 
-def _percent(chance: float) -> str:
+def percent(chance: float) -> str:
     """Rounded, but never to a certainty that was not given."""
     if 0 < chance < 0.001:
         return "under 0.1%"

@@ -28,8 +28,57 @@ export const words = (identifier) => identifier.replaceAll("_", " ");
 
 export const pill = (state) => html("span", { class: `pill ${state}` }, words(state));
 
+export const quiet = (text) => html("p", { class: "quiet" }, text);
+
+export const anchor = (name) => html("a", { href: `#${name}`, draggable: false }, name);
+
 export function figure(label, value, unit = "") {
   return html("div", {}, html("dt", {}, label), html("dd", {}, value, html("small", {}, unit)));
+}
+
+/** Gives `parent` these children by changing what it has, so that nothing jumps under the pointer.
+ * Text that is selected, or that may be about to be, stays as it is. */
+export function patch(parent, ...children) {
+  if (parent.matches(":active")) return;
+  const selection = getSelection();
+  const isSelected = (node) => !selection.isCollapsed && selection.containsNode(node, true);
+  const old = [...parent.childNodes];
+  old.slice(children.length).forEach((node) => isSelected(node) || node.remove());
+  children.forEach((fresh, index) => {
+    const node = old[index];
+    if (!node) return parent.append(fresh);
+    if (node.isEqualNode(fresh)) return;
+    if (node.nodeName !== fresh.nodeName || node.nodeType === Node.TEXT_NODE) {
+      return isSelected(node) || node.replaceWith(fresh);
+    }
+    if (node.matches("tr, .order") && isSelected(node)) return;
+    for (const name of node.getAttributeNames()) fresh.hasAttribute(name) || node.removeAttribute(name);
+    for (const { name, value } of fresh.attributes) {
+      if (name === "style") node.style.cssText = value;
+      else node.setAttribute(name, value);
+    }
+    patch(node, ...fresh.childNodes);
+  });
+}
+
+/** Keeps a list's rows in their places while somebody points at it, or selects or tabs in it. */
+export class SteadyList {
+  #shown = new Map();
+  #topic = null;
+
+  constructor(element, keyOf) {
+    Object.assign(this, { element, keyOf });
+  }
+
+  /** The items to draw. Another `topic` is another list, which may start afresh. */
+  arrange(items, topic, limit) {
+    const fresh = new Map(items.map((item) => [this.keyOf(item), item])), selection = getSelection();
+    const selecting = !selection.isCollapsed && selection.containsNode(this.element, true);
+    const held = selecting || this.element.matches(":hover, :has(:focus-visible)");
+    const all = held && topic === this.#topic ? new Map([...this.#shown, ...fresh]) : fresh;
+    [this.#shown, this.#topic] = [new Map([...all].slice(0, limit)), topic];
+    return [...this.#shown.values()];
+  }
 }
 
 /** Rows are [attributes, cells]. */

@@ -1,11 +1,12 @@
 // Fetches the network's state, and keeps the page in step with it. The address's fragment names the
 // chosen node or link, so a view can be bookmarked.
 
-import { byId, hideTip, html, set, showTip, words } from "./dom.js";
+import { byId, hideTip, html, patch, set, showTip, words } from "./dom.js";
+import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
-import { LINK_STATES, update } from "./network.js";
+import { LINK_STATES, RECENT_S, search, update } from "./network.js";
 import { clock, number, plural } from "./numbers.js";
-import { linkPanel, nodePanel, ranking, summary } from "./panels.js";
+import { linkPanel, nodePanel, showRanking, summary } from "./panels.js";
 import { Trends } from "./trends.js";
 
 const REFRESH_MS = 1000;
@@ -20,6 +21,7 @@ let network = null;
 let shownAt = null;
 let detail = null;
 let only = null;
+let events = [];
 
 const trends = new Trends();
 const map = new NetworkMap(byId("map"), {
@@ -41,26 +43,47 @@ const chips = LINK_STATES.map((state) => {
 
 const selected = () => network?.named.get(location.hash.slice(1)) ?? null;
 
+/** An error has the `status` of the answer, if there was one. */
 async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.token)}` };
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
   const body = await response.json();
-  if (!response.ok) throw new RangeError(body.error);
+  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
 }
 
 async function refreshNetwork() {
+  if (!sessionStorage.token) return;
   let answer;
   try {
     answer = await get("api/network");
-  } catch (error) {
-    const waiting = error instanceof RangeError;
-    showHealth(waiting ? "idle" : "down", waiting ? "Polling the nodes" : "The dashboard does not answer");
+  } catch ({ status }) {
+    if (status === 401) return signIn("", "That is not the token");
+    showHealth(status ? "idle" : "down", status ? "Polling the nodes" : "The dashboard does not answer");
     document.body.classList.add("stale");
     return;
   }
   document.body.classList.remove("stale");
-  showHealth(...HEALTH[answer.overview.health]);
   if (answer.time_s !== shownAt) showNetwork(answer);
+  const { health } = answer.overview, [colour, text] = HEALTH[health], { length } = network.restarts;
+  if (!length) return showHealth(colour, text);
+  const unrest = `${plural(length, "restart")} in the last ${RECENT_S / 60} min`;
+  showHealth(health === "ok" ? "overloaded" : colour, `${text} · ${unrest}`);
+}
+
+function signIn(token, complaint = "Not signed in") {
+  sessionStorage.token = token;
+  byId("sign-in").hidden = Boolean(token);
+  document.querySelector("main").hidden = !token;
+  showHealth("idle", token ? "Connecting" : complaint);
+}
+
+/** The address that the command prints holds the token, which must not stay in the history. */
+function takeToken() {
+  const [, token] = location.hash.match(/^#token=(.*)/) ?? [];
+  if (token === undefined) return;
+  history.replaceState(null, "", location.pathname);
+  signIn(token);
 }
 
 function showNetwork(answer) {
@@ -69,7 +92,7 @@ function showNetwork(answer) {
   if (network !== earlier) {
     byId("names").replaceChildren(...[...network.named.keys()].map((value) => html("option", { value })));
   }
-  shownAt = answer.time_s;
+  [shownAt, events] = [answer.time_s, answer.events];
   byId("freshness").textContent = [
     plural(answer.overview.nodes.length, "node"),
     plural(network.links.length, "link"),
@@ -78,6 +101,8 @@ function showNetwork(answer) {
   ].join(" · ");
   trends.show(answer.history);
   render();
+  refreshSetbacks();
+  if (network !== earlier) checkAddress();
 }
 
 function showHealth(colour, text) {
@@ -87,10 +112,30 @@ function showHealth(colour, text) {
 async function refreshLink() {
   const link = selected();
   if (!link || link.links) return;
-  const answer = await get(`api/links/${encodeURIComponent(link.name)}`).catch(() => null);
+  const failed = ({ message }) => ({ failure: `Could not ask its ends: ${message}` });
+  const answer = await get(`api/links/${encodeURIComponent(link.name)}`).catch(failed);
   if (link !== selected()) return;
   detail = answer;
   renderFocus();
+}
+
+const filter = () => `${selected()?.name ?? ""} ${byId("filter").value}`.trim();
+
+async function refreshSetbacks() {
+  const asked = filter();
+  const answer = await get(`api/refusals/${encodeURIComponent(asked)}`).catch(() => null);
+  if (asked === filter()) showSetbacks(answer, asked);
+}
+
+function find(text) {
+  const names = text && network ? search(network, text) : [];
+  if (names.length === 1) [location.hash, byId("find").value] = [names[0], ""];
+  const complaint = names.length ? `${names.length} names contain` : "No node or link is called";
+  byId("missing").textContent = text && names.length !== 1 ? `${complaint} “${text}”` : "";
+}
+
+function checkAddress() {
+  find(selected() ? "" : location.hash.slice(1));
 }
 
 function render() {
@@ -103,7 +148,8 @@ function render() {
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";
   byId("ranking").querySelector("h2").textContent = title;
-  byId("ranking").querySelector(".scroll").replaceChildren(ranking(network, item, only));
+  showRanking(network, item, only);
+  showEvents(events, item);
   renderFocus();
 }
 
@@ -111,10 +157,7 @@ function renderFocus() {
   const item = selected(), panel = byId("focus");
   panel.hidden = !item;
   if (!item) return;
-  const scrolled = panel.querySelector(".queue")?.scrollTop ?? 0;
-  const fresh = detail?.link.name === item.name ? detail : null;
-  panel.replaceChildren(...(item.links ? nodePanel(item) : linkPanel(item, fresh)));
-  panel.querySelector(".queue")?.scrollTo(0, scrolled);
+  patch(panel, ...(item.links ? nodePanel(item) : linkPanel(item, detail)));
 }
 
 /** A hidden tab asks for nothing. */
@@ -127,14 +170,26 @@ async function repeat(refresh) {
 
 byId("legend").append(...chips.map(({ chip }) => chip));
 byId("fit").addEventListener("click", () => map.fit());
-byId("find").addEventListener("change", ({ target }) => {
-  const name = target.value.trim().split(":").sort().join(":");
-  if (network?.named.has(name)) [location.hash, target.value] = [name, ""];
+byId("find").addEventListener("change", ({ target }) => find(target.value.trim()));
+byId("find").addEventListener("input", () => find(""));
+byId("filter").addEventListener("input", refreshSetbacks);
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(byId("token").value.trim());
+  refreshNetwork();
 });
 addEventListener("hashchange", () => {
+  takeToken();
+  detail = null;
+  byId("focus").replaceChildren();
+  if (!network) return;
+  checkAddress();
   render();
   refreshLink();
+  refreshSetbacks();
 });
 addEventListener("keydown", ({ key }) => key === "Escape" && (location.hash = ""));
+signIn(sessionStorage.token ?? "");
+takeToken();
 repeat(refreshNetwork);
 repeat(refreshLink);

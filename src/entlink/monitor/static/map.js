@@ -73,12 +73,12 @@ export class NetworkMap {
     const near = new Set(focus ? (focus.links ?? [focus]).flatMap((l) => [l, l.a, l.b]) : []);
     this.#drawLinks(near, Boolean(focus?.links), crowded);
     for (const node of nodes) {
-      const marked = isTrouble(node) || near.has(node);
+      const marked = isTrouble(node) || node.restarted || near.has(node);
       set(this.#shapes.get(node), {
         cx: node.px,
         cy: node.py,
         r: Math.max(node.radius, marked ? 4.5 : 0),
-        class: `${node.state}${near.has(node) ? " near" : ""}`,
+        class: `${node.state}${node.restarted ? " restarted" : ""}${near.has(node) ? " near" : ""}`,
       });
     }
     this.#drawLabels(near, crowded ? LABELS * zoom ** 2 : Infinity, width, height);
@@ -113,7 +113,7 @@ export class NetworkMap {
   }
 
   #drawLabels(near, quota, width, height) {
-    const urgency = (node) => (near.has(node) ? 2 : Number(isTrouble(node)));
+    const urgency = (node) => (near.has(node) ? 2 : Number(isTrouble(node) || node.restarted));
     const wanted = this.#network.nodes
       .filter(({ px, py }) => px > 0 && px < width && py > 0 && py < height)
       .sort((a, b) => urgency(b) - urgency(a) || b.links.length - a.links.length);

@@ -3,17 +3,21 @@
 import { total } from "./numbers.js";
 
 export const LINK_STATES = ["idle", "busy", "overloaded", "dark", "catching_up", "down"];
+export const RECENT_S = 300;
 const UNTROUBLED = ["idle", "busy", "overloaded", "unwatched"];
 
 export const isTrouble = (item) => !UNTROUBLED.includes(item.state);
 
 /** Brings `network` up to date. It is replaced only if nodes or links have come or gone. */
-export function update(network, { overview, rates }) {
+export function update(network, { overview, rates, events, time_s }) {
   const unwatched = overview.unwatched.map((name) => ({ name, state: "unwatched" }));
   const views = [...overview.nodes, ...unwatched, ...overview.links];
   const shape = views.map((view) => view.name).join();
   if (network?.shape !== shape) network = build(shape, views);
   for (const view of views) Object.assign(network.named.get(view.name) ?? {}, view);
+  network.restarts = events.filter((e) => e.kind === "restarted" && e.time_s > time_s - RECENT_S);
+  const restarted = new Set(network.restarts.map((event) => event.subject));
+  for (const node of network.nodes) node.restarted = restarted.has(node.name);
   for (const link of network.links) {
     const own = rates[link.name] ?? {};
     link.fulfilled = own.fulfilled ?? 0;
@@ -21,6 +25,15 @@ export function update(network, { overview, rates }) {
     link.refused = total(own, "refused");
   }
   return network;
+}
+
+/** The nodes and links that some typed text may mean: one, if it is somebody's name. */
+export function search(network, text) {
+  const name = text.split(":").map((end) => end.trim()).sort().join(":");
+  if (network.named.has(name)) return [name];
+  const names = [...network.named.keys()], folded = name.toLowerCase();
+  const same = names.filter((each) => each.toLowerCase() === folded);
+  return same.length ? same : names.filter((each) => each.toLowerCase().includes(folded));
 }
 
 function build(shape, views) {

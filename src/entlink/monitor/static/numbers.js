@@ -17,6 +17,12 @@ export function duration(ms) {
   return `${number(ms / length)} ${unit}`;
 }
 
+/** Rounded, but never to a certainty that was not given. */
+export function percent(chance) {
+  if (chance > 0 && chance < 0.001) return "<0.1%";
+  return chance > 0.999 && chance < 1 ? ">99.9%" : `${Number((100 * chance).toFixed(1))}%`;
+}
+
 export const clock = (time_s) => new Date(time_s * 1000).toLocaleTimeString("en-GB");
 
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -1,11 +1,14 @@
 // The side of the page: the chosen node or link, and the links most worth a look.
 
-import { figure, html, pill, table } from "./dom.js";
+import { SteadyList, anchor, byId, figure, html, patch, pill, quiet, table } from "./dom.js";
 import { LINK_STATES, isTrouble } from "./network.js";
-import { duration, number, plural, total } from "./numbers.js";
+import { duration, number, percent, plural, total } from "./numbers.js";
 
 const MAX_RANKED = 50;
 const MAX_QUBITS_DRAWN = 128;
+const UNKNOWN = "unknown";
+
+const ranked = new SteadyList(byId("ranking").querySelector(".scroll"), (item) => item.name);
 
 export function summary(item) {
   const facts = item.links
@@ -15,21 +18,23 @@ export function summary(item) {
 }
 
 /** Trouble first, the worst at the top; then the busiest. */
-export function ranking(network, selected, only) {
+export function showRanking(network, selected, only) {
   const links = (selected?.links ?? network.links).filter((link) => !only || link.state === only);
   const nodes = selected?.links || only ? [] : network.nodes.filter(isTrouble);
   const badness = (link) => (isTrouble(link) ? LINK_STATES.indexOf(link.state) : 0);
   const demand = (link) => link.fulfilled + link.refused;
   links.sort((a, b) => badness(b) - badness(a) || demand(b) - demand(a) || b.pairs - a.pairs);
-  const rows = [...nodes, ...links].slice(0, MAX_RANKED).map((item) => [
+  const topic = `${selected?.links ? selected.name : ""} ${only}`;
+  const rate = (item, value) => (item.silent?.length ? UNKNOWN : value ? number(value) : "–");
+  const rows = ranked.arrange([...nodes, ...links], topic, MAX_RANKED).map((item) => [
     { class: item === selected ? "chosen" : "", title: item.why ?? "" },
     [
-      html("a", { href: `#${item.name}` }, item.name),
+      anchor(item.name),
       pill(item.state),
-      ...[item.fulfilled, item.refused, item.pairs].map((rate) => (rate ? number(rate) : "–")),
+      ...[item.fulfilled, item.refused, item.pairs].map((value) => rate(item, value)),
     ],
   ]);
-  return table(["", "State", "Fulfilled/s", "Refused/s", "Pairs/s"], rows);
+  patch(ranked.element, table(["", "State", "Fulfilled/s", "Refused/s", "Pairs/s"], rows));
 }
 
 export function nodePanel(node) {
@@ -39,39 +44,43 @@ export function nodePanel(node) {
       "dl",
       {},
       figure("Links", number(node.links.length)),
-      figure("Clients", node.clients == null ? "–" : number(node.clients)),
-      figure("Up for", node.uptime_s == null ? "–" : duration(1000 * node.uptime_s)),
+      figure("Clients", node.clients == null ? UNKNOWN : number(node.clients)),
+      figure("Up for", node.uptime_s == null ? UNKNOWN : duration(1000 * node.uptime_s)),
     ),
   ];
 }
 
-/** `detail` is null until the link's ends have answered. */
+/** `detail` is null until the link's ends have answered, or has only a `failure`. */
 export function linkPanel(link, detail) {
-  if (!detail) return [heading(link), html("p", { class: "quiet" }, "Asking both ends")];
+  if (!detail?.link) return [heading(link), quiet(detail?.failure ?? "Asking both ends")];
   const { calibration, ends, queue, spare_fidelities: spare } = detail;
-  const { counters, open_orders } = detail.link;
+  const { counters, open_orders, silent } = detail.link;
+  const count = (value) => (silent.length ? UNKNOWN : number(value));
+  const ages = [link.a, link.b].filter((end) => end.uptime_s != null);
+  const since = ages.map((end) => `${duration(1000 * end.uptime_s)} at ${end.name}`).join(" and ");
   const hardware = [
     `${number(calibration.km)} km`,
     plural(calibration.emitters, "emitter"),
     `fidelity ${calibration.fidelity}`,
     `decay ${duration(calibration.decay_ms)}`,
   ];
-  const nothing = html("p", { class: "quiet" }, "Nothing is waiting at this moment.");
+  const nothing = quiet(open_orders === null ? "Neither end answers." : "Nothing is waiting at this moment.");
   const keys = ["held", "spare", "free"].map((use) => html("span", { class: `key ${use}` }, use));
   return [
     heading(link),
-    html("p", { class: "quiet" }, hardware.join(" · ")),
+    quiet(hardware.join(" · ")),
     html(
       "dl",
-      { title: "Since the nodes started" },
-      figure("Fulfilled", number(counters.fulfilled ?? 0)),
-      figure("Refused", number(total(counters, "refused"))),
-      figure("Failed", number(total(counters, "failed"))),
-      figure("Pairs", number(counters.pairs ?? 0)),
+      {},
+      figure("Fulfilled", count(counters.fulfilled ?? 0)),
+      figure("Refused", count(total(counters, "refused"))),
+      figure("Failed", count(total(counters, "failed"))),
+      figure("Pairs", count(counters.pairs ?? 0)),
     ),
+    quiet(silent.length ? "" : `Counted over the last ${since}`),
     html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
     html("div", { class: "memory" }, ends.flatMap((end) => memory(end, spare, calibration))),
-    html("h3", {}, `Queue: ${plural(open_orders, "open order")}`),
+    html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
     html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
   ];
 }
@@ -83,8 +92,8 @@ function heading({ name, state, why }) {
 }
 
 function memory({ node, held_qubits: held }, spare, { qubits, fidelity }) {
-  const name = html("a", { href: `#${node}` }, node);
-  if (held === null) return [name, html("span", { class: "quiet" }, "not known")];
+  const name = anchor(node);
+  if (held === null) return [name, html("span", { class: "quiet" }, UNKNOWN)];
   const drawn = Math.min(qubits, MAX_QUBITS_DRAWN);
   const cells = Array.from({ length: drawn }, (_, cell) => {
     const qubit = Math.floor((cell * qubits) / drawn), left = spare[qubit - held];
@@ -115,7 +124,7 @@ function order(status) {
   const facts = `${number(made)} of ${number(terms.pairs)} ${kind}`;
   return html(
     "div",
-    { class: "order", title: `Admitted with a chance of ${(100 * chance).toFixed(1)}%` },
+    { class: "order", title: `Admitted with a chance of ${percent(chance)}` },
     html("code", {}, name),
     html("span", { class: "quiet" }, `${facts} · ${duration(remaining_ms)} left`),
     html("progress", { value: made, max: terms.pairs, class: terms.mode }),

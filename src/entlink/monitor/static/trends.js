@@ -1,7 +1,7 @@
 // The headline figures and the three charts, from the history of the whole network.
 
 import { Chart } from "./chart.js";
-import { byId, figure, words } from "./dom.js";
+import { byId, figure, patch, words } from "./dom.js";
 import { number, sum } from "./numbers.js";
 
 const NAMED_REASONS = 3;
@@ -16,6 +16,7 @@ const REASON_COLOURS = {
 };
 
 const all = (rates) => sum(Object.values(rates));
+const ifKnown = (read) => (sample) => (sample.known ? read(sample) : null);
 
 export class Trends {
   #goodput = new Chart(byId("goodput"), "Goodput", "orders/s", { filled: true });
@@ -24,7 +25,7 @@ export class Trends {
 
   show(history) {
     const times = history.map((sample) => sample.time_s);
-    const series = (name, colour, read) => ({ name, colour, values: history.map(read) });
+    const series = (name, colour, read) => ({ name, colour, values: history.map(ifKnown(read)) });
     this.#goodput.show(times, [
       series("fulfilled", "busy", (sample) => sample.fulfilled),
       series("failed", "down", (sample) => all(sample.failed)),
@@ -53,12 +54,14 @@ function commonestReasons(history) {
   return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
 }
 
-function showFigures({ fulfilled, pairs, refused, failed, wait_ms }) {
+function showFigures({ known, fulfilled, pairs, refused, failed, wait_ms }) {
   const ended = fulfilled + all({ ...failed, cancelled: 0 });
-  byId("figures").replaceChildren(
-    figure("Fulfilled", number(fulfilled), "orders/s"),
-    figure("Delivered", number(pairs), "pairs/s"),
-    figure("Refused", number(all(refused)), "orders/s"),
+  const rate = (label, value, unit) => (known ? figure(label, number(value), unit) : figure(label, "unknown"));
+  patch(
+    byId("figures"),
+    rate("Fulfilled", fulfilled, "orders/s"),
+    rate("Delivered", pairs, "pairs/s"),
+    rate("Refused", all(refused), "orders/s"),
     figure("Promises kept", ended ? String(Math.floor((1000 * fulfilled) / ended) / 10) : "–", "%"),
     figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),
   );

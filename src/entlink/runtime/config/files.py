@@ -25,14 +25,18 @@ class _AnyVersion(msgspec.Struct):
     version: int
 
 
-def read(path: Path, kind: type[T], *, private: bool = False) -> T:
+def read_bytes(path: Path, *, private: bool = False) -> bytes:
     try:
         with path.open("rb") as file:
             if private and os.fstat(file.fileno()).st_mode & (stat.S_IRWXG | stat.S_IRWXO):
                 raise NetworkError(f"{path} holds secrets but is open to others: chmod 600 it")
-            data = file.read()
+            return file.read()
     except OSError as error:
         raise NetworkError(f"cannot read {path}: {error.strerror}") from error
+
+
+def read(path: Path, kind: type[T], *, private: bool = False) -> T:
+    data = read_bytes(path, private=private)
     try:
         try:
             content = msgspec.json.decode(data, type=kind)

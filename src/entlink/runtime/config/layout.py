@@ -26,6 +26,10 @@ class Layout:
     def credential(self, node: str, app: str) -> Path:
         return self.directory / "credentials" / node / f"{app}.json"
 
+    @property
+    def dashboard_token(self) -> Path:
+        return self.directory / "dashboard.token"
+
     def node_disk(self, node: str) -> Path:
         return self.directory / "data" / node
 

@@ -1,0 +1,76 @@
+"""Recent refusals and failures, by application, link and reason."""
+
+import math
+from collections.abc import Collection, Iterable, Mapping
+
+from msgspec import Struct
+
+from entlink.model.names import ends_of, link_name
+from entlink.model.orders import Reason
+from entlink.monitor.meanings import MEANINGS
+from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.wire.client_messages import LinkReport, Report, Setback
+
+
+class Group(Struct, frozen=True):
+    """The orders of `app` at `node` that ended in the same way, since that node started."""
+
+    node: str
+    app: str
+    link: str
+    outcome: str
+    reason: Reason | None
+    meaning: str | None
+    count: int
+    recent: list[Setback]
+    """Newest first."""
+
+    def matches(self, words: Iterable[str]) -> bool:
+        own = self.app, f"{self.node}/{self.app}", self.outcome, self.reason, *ends_of(self.link)
+        return all(word in own or link_name(*ends_of(word)) == self.link for word in words)
+
+
+def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> list[Group]:
+    """Those that match all the words, the most recent first."""
+    groups = [
+        group
+        for reading in readings.values()
+        if isinstance(reading, Report)
+        for link in reading.links
+        for group in _groups_of(reading.node, link)
+        if group.matches(words)
+    ]
+    return sorted(groups, key=lambda group: group.recent[0].age_s if group.recent else math.inf)
+
+
+async def gather(
+    layout: Layout, words: Collection[str], timeout_s: float
+) -> tuple[list[Group], list[str]]:
+    """The matching groups, and the silent nodes. With words, a group has all its recent orders."""
+
+    async def ask(probe: Probe) -> Reading:
+        report = await probe.inspect()
+        if words and isinstance(report, Report):
+            for link in report.links:
+                if any(group.matches(words) for group in _groups_of(report.node, link)):
+                    closer = await probe.inspect(link.peer)
+                    if isinstance(closer, NoAnswer):
+                        return closer
+                    same = (each.setbacks for each in closer.links if each.peer == link.peer)
+                    link.setbacks = next(same, [])
+        return report
+
+    readings = await ask_each(layout, watched_nodes(layout, load_network(layout)), ask, timeout_s)
+    silent = [node for node, reading in readings.items() if isinstance(reading, NoAnswer)]
+    return groups_in(readings, words), silent
+
+
+def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:
+    for each in link.setbacks:
+        meaning = MEANINGS.get(each.reason) if each.reason else None
+        name = link_name(node, link.peer)
+        yield Group(
+            node, each.app, name, each.outcome, each.reason, meaning, each.count, each.recent
+        )

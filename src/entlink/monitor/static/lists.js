@@ -1,0 +1,54 @@
+// The foot of the page: whose orders were refused or failed, and what has happened.
+
+import { SteadyList, anchor, byId, html, patch, pill, quiet, table } from "./dom.js";
+import { clock, duration, number, percent } from "./numbers.js";
+
+const MAX_ROWS = 500;
+
+const scroller = (id) => byId(id).querySelector(".scroll");
+const setbacks = new SteadyList(scroller("setbacks"), (g) => [g.node, g.app, g.link, g.outcome, g.reason].join());
+const events = new SteadyList(scroller("events"), (e) => [e.time_s, e.subject, e.kind].join());
+
+/** `answer` is null if there was none. */
+export function showSetbacks(answer, filter) {
+  const { groups = [], count = 0 } = answer ?? {};
+  const notes = [
+    filter && `for ${filter}`,
+    count > groups.length && `the latest ${groups.length} of ${number(count)} kinds`,
+    "since each answering node started",
+  ];
+  byId("setbacks").querySelector("small").textContent = notes.filter(Boolean).join(" · ");
+  const rows = setbacks.arrange(groups, filter, MAX_ROWS).map((group) => {
+    const [last] = group.recent;
+    const fate = `${group.outcome}: ${group.reason ?? "no reason given"}`;
+    const cells = [
+      html("code", {}, `${group.node}/${group.app}`),
+      anchor(group.link),
+      html("span", { class: `why ${group.outcome}`, title: group.meaning ?? "" }, fate),
+      number(group.count),
+      ...(last
+        ? [duration(1000 * last.age_s), html("code", {}, last.order), asked(last.terms), percent(last.chance)]
+        : ["long", "–", "–", "–"]),
+    ];
+    return [{}, cells];
+  });
+  const headings = ["Application", "Link", "Outcome", "Orders", "Ago", "Latest", "It asked for", "Chance"];
+  patch(setbacks.element, rows.length ? table(headings, rows) : quiet(answer ? "None" : "Unknown"));
+}
+
+/** All of them, or those that concern the `selected` node or link. */
+export function showEvents(all, selected) {
+  const near = selected && [selected, ...(selected.links ?? [selected.a, selected.b])];
+  const names = new Set(near?.map((item) => item.name));
+  const own = all.filter((event) => !selected || names.has(event.subject));
+  const rows = events.arrange(own, selected?.name, MAX_ROWS).map(({ time_s, subject, kind, detail }) => [
+    {},
+    [clock(time_s), anchor(subject), html("div", {}, pill(kind), detail && html("small", {}, detail))],
+  ]);
+  patch(events.element, rows.length ? table(["Time", "Where", "What"], rows) : quiet("None"));
+}
+
+function asked({ mode, pairs, together, min_fidelity, deadline_ms }) {
+  const kind = mode === "measure" ? "measured" : together ? "together" : "stored";
+  return `${number(pairs)} ${kind}, fidelity ${min_fidelity}, in ${duration(deadline_ms)}`;
+}
