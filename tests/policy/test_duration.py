@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from entlink.policy.duration import Wait, quantile, risk
+from entlink.policy.duration import Wait, quantile, risk, stages_hazard
 
 
 def poisson_below(count, mean):
@@ -44,3 +44,14 @@ def test_what_is_left_of_a_wait_agrees_with_its_risks(elapsed):
     m1, m2, m3 = (sum(n * time ** (n - 1) * p * step for time, p in tail) for n in (1, 2, 3))
     expected = m1, m2 - m1**2, m3 - 3 * m1 * m2 + 2 * m1**3
     assert wait.left(elapsed) == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize("count", [1, 2, 7, 100])
+@pytest.mark.parametrize("of_mean", [0.3, 0.8, 1, 1.0001, 1.5])
+def test_stages_have_their_true_chances_at_both_ends(count, of_mean):
+    summed = stages_hazard([1.0] * count, count * of_mean)
+    assert math.exp(-summed) == pytest.approx(poisson_below(count, count * of_mean), rel=0.01)
+    # The last of `count` emitters, each of which succeeds once.
+    limit = of_mean * sum(1 / rate for rate in range(1, count + 1))
+    summed = stages_hazard(range(1, count + 1), limit)
+    assert -math.expm1(-summed) == pytest.approx((-math.expm1(-limit)) ** count, rel=0.02)

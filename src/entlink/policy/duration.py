@@ -61,6 +61,46 @@ def _occasional_wait(skew: float) -> tuple[float, float]:
     return chance, 1 / math.sqrt(chance * (2 - chance))
 
 
+def stages(rates: Sequence[float]) -> Cumulants:
+    """Exponential stages with these rates, one after another."""
+    mean = variance = third = 0.0
+    for rate in rates:
+        stage = 1 / rate
+        mean += stage
+        variance += stage * stage
+        third += 2 * stage * stage * stage
+    return mean, variance, third
+
+
+def stages_hazard(rates: Sequence[float], limit: float) -> float:
+    """−ln of the chance that `stages` outlast `limit`.
+
+    A gamma is far off where they seldom finish. This is the saddle-point expansion, to second
+    order, which is within about 1% at both ends.
+    """
+    tilt = min(rates) - 1 / limit
+    for _ in range(20):  # Newton's method, for the tilted rates whose mean is `limit`
+        mean, variance, third = stages([rate - tilt for rate in rates])
+        if mean < limit * (1 + 1e-7):
+            break
+        tilt -= (mean / limit - 1) * mean / variance
+    spread = math.sqrt(variance)
+    if abs(tilt) * spread < 0.003:  # the terms below cancel at the mean
+        tilt = math.copysign(0.003 / spread, tilt)
+        _, variance, third = stages([rate - tilt for rate in rates])
+        spread = math.sqrt(variance)
+    exponent = fourth = 0.0
+    for rate in rates:
+        x = tilt / (rate - tilt)
+        exponent += x - (math.log1p(x) if x > -0.5 else math.log(rate / (rate - tilt)))
+        fourth += 6 / ((rate - tilt) * spread) ** 4
+    skew = math.copysign(third / variance / spread, tilt)
+    u, w = abs(tilt) * spread, math.sqrt(2 * exponent)
+    terms = (1 + fourth / 8 - 5 * skew**2 / 24) / u - skew / (2 * u * u) - u**-3 - 1 / w + w**-3
+    tail = math.erfc(w / math.sqrt(2)) / 2 + math.exp(-exponent) / math.sqrt(2 * math.pi) * terms
+    return -math.log(max(tail, 1e-300)) if tilt > 0 else -math.log1p(-max(tail, 0))
+
+
 class Wait:
     """A duration whose hazard is constant between knots, and is `final_hazard` after the last.
 

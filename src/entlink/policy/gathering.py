@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import islice
 
-from entlink.policy.duration import FOREVER, Cumulants, Wait, gamma_at
+from entlink.policy.duration import FOREVER, Cumulants, Wait, gamma_at, stages
 
 Knots = list[tuple[float, float]]
 
@@ -51,7 +51,7 @@ class Gathering:
         if usable_ns < 1 or min(rates) < 1 / FOREVER:
             self._life, self._cold = math.inf, Wait([(0.0, 0.0)], 0.0)
             return
-        knots, hazard = filling_knots(rates, self._life)
+        knots, hazard = _filling_knots(rates, self._life)
         summed = knots[-1][1] + hazard * (self._life - knots[-1][0])
         if self._pairs > 1 and summed < _OUT_OF_REACH:
             steady, hazard = self._steady_knots(after_first_life=True)
@@ -125,17 +125,12 @@ class Gathering:
         return [(0.0, 0.0), *knots], per_life / life
 
 
-def filling_knots(rates: Sequence[float], until: float) -> tuple[Knots, float]:
+def _filling_knots(rates: Sequence[float], until: float) -> tuple[Knots, float]:
     """The knots before `until` of a sum of exponential stages, and the hazard that follows."""
     knots, slowest = [(0.0, 0.0)], min(rates)
     if len(rates) == 1:
         return knots, slowest
-    mean = variance = third = 0.0
-    for rate in rates:
-        stage = 1 / rate
-        mean += stage
-        variance += stage * stage
-        third += 2 * stage * stage * stage
+    mean, variance, third = stages(rates)
     spread = math.sqrt(variance)
     skew, hazard = third / variance / spread, 0.0
     for score, summed in _SCORES:
@@ -159,7 +154,7 @@ def _rates_beside_dead(rates: Sequence[float], dead_ns: float) -> Iterator[float
             if weight < 1e-4:
                 break
             rate, fullest = rates[taken] if taken < len(rates) else 0.0, weight / (1 + weight)
-            mean += (rate - mean) * fullest
+            mean = mean / (1 + weight) + rate * fullest
         return mean
 
     usable, high = 0, mean_rate(0)

@@ -1,0 +1,176 @@
+"""Settings for links that trade rate against fidelity. Times are in nanoseconds.
+
+A set is only as good as its oldest pair, so a later pair needs no longer life than that one has
+left. The memory therefore works in rounds: a first half opens one, the setting rises while it runs,
+and all its halves expire together at its end. Nothing expires within a round and none remembers
+the last, which gives a closed form (benchmarks/policy/tuning.py, journal/tunable-links.md).
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy import duration
+from entlink.policy.duration import FOREVER, Cumulants, Wait
+from entlink.policy.gathering import Gathering
+
+_MIN_FRESH = 0.501
+_ROUNDING = 1e-9
+_ROUNDS_TRACED = 8
+_PROBES = 12
+_GOLDEN = (math.sqrt(5) - 1) / 2
+
+
+class Tunable(NamedTuple):
+    """A link's hardware, at the setting 1."""
+
+    emitters: int
+    attempt_hz: float
+    success_prob: float
+    fidelity: float
+    best_fidelity: float
+    decay_ms: float
+
+    def life_ns(self, setting: float, min_fidelity: float) -> float:
+        """How long a pair of this setting stays at or above a `min_fidelity` that it reaches."""
+        if min_fidelity <= 0.25:
+            return NEVER
+        fresh = self.best_fidelity - setting * (self.best_fidelity - self.fidelity)
+        growth = (fresh - 0.25) / (min_fidelity - 0.25 + _ROUNDING / 2)
+        return min(self.decay_ms * MS * math.log(growth), NEVER)
+
+    def highest_setting(self, min_fidelity: float, life_ns: float) -> float:
+        """The fastest whose pairs last `life_ns`, or 0: the best for single and measured pairs."""
+        growth = math.exp(min(life_ns / (self.decay_ms * MS), 700))
+        fresh = max(0.25 + (min_fidelity - 0.25) * growth + _ROUNDING, _MIN_FRESH)
+        cost = max(self.best_fidelity - self.fidelity, _ROUNDING * self.success_prob)
+        return min(max(self.best_fidelity - fresh, 0) / cost, 1 / self.success_prob)
+
+
+class Ramp(NamedTuple):
+    """What each end's hardware runs.
+
+    An empty memory attempts at `first`. From its first success the setting rises in a straight
+    line, to `last` after `usable_ns`, when all its halves expire. If `first` is `last` there are no
+    rounds, and each half expires `usable_ns` after its own success.
+    """
+
+    first: float
+    last: float
+    usable_ns: int
+
+    def work_by(self, time: float) -> float:
+        """How long the setting 1 would need for what a round has done after `time`."""
+        return time * (self.first + (self.last - self.first) * time / (2 * self.usable_ns))
+
+    def time_for(self, work: float) -> float:
+        rise = 2 * (self.last - self.first) * work / self.usable_ns
+        return 2 * work / (self.first + math.sqrt(self.first**2 + rise))
+
+
+class Rounds:
+    """A `Gathering` for a rising `Ramp`, given the rates at the setting 1.
+
+    Its halves are reset `dead_ns` after a round. A memory that has been idle for longer than a
+    round is at an unknown point of one, and counts as at the worst: just expired.
+    """
+
+    def __init__(self, rates: Sequence[float], ramp: Ramp, dead_ns: float) -> None:
+        self._rates, self._ramp, self._dead = rates, ramp, dead_ns
+        opening, cycle = rates[0] * ramp.first, ramp.usable_ns + dead_ns
+        steps = 12 + int(3 * math.sqrt(len(rates)))
+        step, filling = cycle / steps, duration.stages(rates[1:])
+        summed = duration.stages_hazard(rates[1:], ramp.work_by(ramp.usable_ns))
+        # The chance that a round has no set yet: a gamma's shape, scaled to end at the true value.
+        works = (ramp.work_by(min(step * (i + 1), ramp.usable_ns)) for i in range(steps))
+        shape = [-math.log(max(duration.risk(*filling, work), 1e-300)) for work in works]
+        opened = [1.0, *(math.exp(-summed * (h / shape[-1] if shape[-1] else 1)) for h in shape)]
+        # The same from an empty memory follows it with an exponential lag, and a failed round
+        # leads back to an empty memory.
+        stays, lag = math.exp(-opening * step), -math.expm1(-opening * step) / (opening * step)
+        knots, empty, fails = [(0.0, 0.0)], 1.0, math.exp(-summed)
+        for i in range(1, steps * _ROUNDS_TRACED + 1):
+            empty = stays * empty + (lag - stays) * opened[i - 1] + (1 - lag) * opened[i]
+            opened.append(fails * empty)
+            knots.append((i * step, max(-math.log(max(empty, 1e-300)), knots[-1][1])))
+            if empty < 1e-6:
+                break
+        # In the long run, a hazard h makes up for each failure: fails × E[exp(h × round)] = 1.
+        y = 0.0  # −ln(1 − h / opening), by Newton's method
+        for _ in range(8):
+            short = summed - y + opening * cycle * math.expm1(-y)
+            y += short / (1 + opening * cycle * math.exp(-y))
+        self._wait = Wait(knots, -opening * math.expm1(-y))
+
+    def risk(self, limit: float, elapsed: float = 0.0, idle_ns: float = 0.0) -> float:
+        delay, time, chance = self._state(elapsed, idle_ns)
+        return chance * self._wait.risk(limit - delay, time) if limit >= delay else 1.0
+
+    def left(self, elapsed: float = 0.0, idle_ns: float = 0.0) -> Cumulants:
+        delay, time, chance = self._state(elapsed, idle_ns)
+        mean, variance, third = self._wait.left(time, chance)
+        return delay + mean, variance, third
+
+    def time_to_make(self, halves: int) -> float:
+        """The `idle_ns` that this many halves of the running round are worth."""
+        ramp, work = self._ramp, sum(1 / rate for rate in self._rates[1:halves])
+        opening = min(halves, 1) / (self._rates[0] * ramp.first)
+        return min(opening + ramp.time_for(work), ramp.usable_ns)
+
+    def _state(self, elapsed: float, idle_ns: float) -> tuple[float, float, float]:
+        """A delay before the wait, how far along that is, and the chance that it is not over."""
+        if idle_ns > self._ramp.usable_ns:
+            return self._dead, 0.0, 1.0
+        idle_ns = max(idle_ns, 0)
+        if elapsed > 0:
+            return 0.0, idle_ns + elapsed, 1.0
+        return 0.0, idle_ns, self._wait.risk(idle_ns, 0)
+
+
+def tune(
+    link: Tunable, free: int, pairs: int, min_fidelity: float, margin_ns: float, dead_ns: float = 0
+) -> tuple[Ramp, Gathering | Rounds] | None:
+    """The ramp with the least mean time to a set, and that time. None if no setting will do.
+
+    Each pair stays above `min_fidelity` for `margin_ns` after it expires, and keeps its qubit
+    for `dead_ns`. The ramp is safe throughout, as the highest setting is concave in the life.
+    """
+    last = link.highest_setting(min_fidelity, margin_ns + 1)
+    if pairs > free or last <= 0:
+        return None
+    emitter_rate = link.attempt_hz * link.success_prob / SECOND
+    every = [min(link.emitters, free - taken) * emitter_rate for taken in range(free)]
+    rates, fastest = every[:pairs], [rate * last for rate in every]
+    usable_ns = max(int(link.life_ns(last, min_fidelity) - margin_ns), 1)
+    constant = Gathering(fastest[:pairs], usable_ns, usable_ns + dead_ns, fastest[pairs:])
+    mean, variance, _ = duration.stages(rates[1:])
+    spread = math.sqrt(variance)
+    longest = min(link.life_ns(0, min_fidelity) - margin_ns, 2 * (mean + 15 * spread) / last)
+    if longest <= usable_ns:
+        return Ramp(last, last, usable_ns), constant
+
+    def probe(log_ns: float) -> tuple[float, Ramp]:
+        length = int(math.exp(log_ns))
+        ramp = Ramp(link.highest_setting(min_fidelity, margin_ns + length), last, length)
+        if not 0 < ramp.first < last:
+            return math.inf, ramp
+        work = ramp.work_by(length)
+        wins = max(-math.expm1(-duration.stages_hazard(rates[1:], work)), 1e-300)
+        # A round ends with its set or its time. Near enough, the work that a set takes is normal.
+        z = (work - mean) / spread
+        cut = math.exp(-z * z / 2) / math.sqrt(2 * math.pi) - z * math.erfc(z / math.sqrt(2)) / 2
+        busy = ramp.time_for(max(mean - spread * cut, 0)) + (1 - wins) * dead_ns
+        return (1 / (rates[0] * ramp.first) + busy) / wins, ramp
+
+    low, high = math.log(max(usable_ns, min(mean / last, longest / 8))), math.log(longest)
+    inner = low + _GOLDEN * (high - low)
+    best = probe(inner)
+    for _ in range(_PROBES):  # golden-section search; of two hopeless rounds the longer is better
+        other = low + high - inner
+        if ((found := probe(other))[0], -other) < (best[0], -inner):
+            inner, other, best = other, inner, found
+        low, high = (other, high) if other < inner else (low, other)
+    if best[0] >= min(constant.left()[0], FOREVER):
+        return Ramp(last, last, usable_ns), constant
+    return best[1], Rounds(rates, best[1], dead_ns)
