@@ -93,7 +93,7 @@ def test_a_cancel_does_not_overtake_its_order(cluster, client, peer):
 def test_what_a_client_says_just_before_it_hangs_up_is_heard(cluster, client):
     for order_id in "12":
         client.answer_to(order_line(client, order_id, "a", pairs=5000))
-    verdict = {"order": "m/raw/2", "peer": "a", "outcome": "failed", "reason": "deadline"}
+    verdict = {"order": "m/raw/2", "peer": "a", "outcome": "failed", "reason": "cancelled"}
     client.write(
         client.line("cancel", ref=1, order="m/raw/1")
         + client.line("look_up", ref=2, order="m/raw/2")
@@ -101,10 +101,10 @@ def test_what_a_client_says_just_before_it_hangs_up_is_heard(cluster, client):
     )
     client.close()
     cluster.run(0.1)
-    assert cluster.app("a", "raw").ask(wire.LookUp, order="m/raw/2").reason == "deadline"
+    assert cluster.app("a", "raw").ask(wire.LookUp, order="m/raw/2").reason == "cancelled"
     cluster.run(3)  # until its node gives up on the first order's verdict
     found = [cluster.app("a", "raw").ask(wire.LookUp, order=f"m/raw/{n}") for n in "12"]
-    assert [status.reason for status in found] == ["cancelled", "deadline"]
+    assert [status.reason for status in found] == ["cancelled", "cancelled"]
 
 
 @pytest.mark.parametrize("peer", PEERS)

@@ -182,7 +182,7 @@ def test_a_client_cannot_make_a_record_grow_without_end(cluster, client):
     client.write(order(client, terms=terms(pairs=3000)))
     cluster.run(20)
     for start in range(0, 3000, 500):
-        runs = [(position, start + 500 - position) for position in range(start, start + 500)]
+        runs = [(position, 1) for position in range(start, start + 500, 2)]
         lost = [{"position": p, "count": n, "first_pair": "", "last_pair": ""} for p, n in runs]
         client.send("ack", order="a/raw/o", through=start + 500, lost=lost)
     cluster.run(1)

@@ -5,7 +5,7 @@ import pytest
 from entlink.node.history import rules
 from entlink.virtual.cluster import Cluster
 from tests.support.books import copy
-from tests.support.raw_client import RawClient, terms
+from tests.support.raw_client import RawClient, pair_ids, terms
 from tests.support.restarts import PEER, shrink_bounds
 from tests.support.virtual import link
 
@@ -110,9 +110,13 @@ def test_a_settlement_that_a_new_client_has_heard_of_outlasts_a_power_cut(ends):
 
 
 def test_runs_that_neither_a_client_nor_two_old_disks_list_fail_the_order(ends):
+    ends.cluster.inject("kill", "*", for_s=0.01)
+    ends.cluster.run(1)
+    holder = RawClient(ends.cluster, PEER[ends.loser], "app")
+    holder.send("resume", order=ends.name, peer=ends.loser, through=0)
     assert ends.resume(through=30, settled=20)["state"] == "unknown"
     ends.cluster.run(1)
-    assert ends.requester.of_type("ended")[0]["reason"] == "history_lost"
+    assert holder.of_type("ended")[0]["reason"] == "history_lost"
 
 
 def heir_to_an_unshared_settlement(ends, comes_by):
@@ -155,7 +159,9 @@ def test_a_new_client_skips_no_run_that_one_disk_alone_has_settled(ends, comes_b
 def test_it_is_answered_once_both_disks_have_the_settlement(ends, comes_by):
     heir = heir_to_an_unshared_settlement(ends, comes_by)
     ends.cluster.run(2)
-    assert cursor_of(heir) == {"through": 30, "lost": lost_at(25), "settled": 20}
+    pair = pair_ids(ends.receiver)[25]
+    lost = [{"position": 25, "count": 1, "first_pair": pair, "last_pair": pair}]
+    assert cursor_of(heir) == {"through": 30, "lost": lost, "settled": 20}
     assert ends.record("a").holder == "raw", "a receiver's wait is no take-over"
 
 

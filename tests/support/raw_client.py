@@ -52,5 +52,14 @@ class RawClient:
         self.closed = True
 
 
+def pair_ids(client):
+    """By position, every pair that the client has been sent, lost ones too."""
+    return {
+        block["position"] + index: f"{block['prefix']}{seq:012x}"
+        for block in client.events
+        for index, seq in enumerate(block.get("seqs", ()))
+    }
+
+
 def terms(mode="measure", pairs=10, deadline_ms=60_000, **others):
     return {"mode": mode, "pairs": pairs, "min_fidelity": 0.9, "deadline_ms": deadline_ms} | others

@@ -91,6 +91,7 @@ class End:
 
     def take(self, order: Order, commit: Commit, now: int) -> None:
         """A commit has just been made: look after this end's part of its pairs."""
+        order.withheld.add(commit.stamp)
         if order.stored:
             self._ledger.begin_sync()  # they are decaying
             self.memory.hold(order, commit, now)

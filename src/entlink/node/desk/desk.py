@@ -72,7 +72,8 @@ class Desk:
     def unpark(self, link: Link, now: int) -> None:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         for connection, request in self.parking.take_ready(link):
-            self.handle(connection, request, now)
+            if not connection.closed:  # a reload may have taken its application away
+                self.handle(connection, request, now)
 
     def hang_up(self, connection: Connection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
@@ -199,13 +200,13 @@ class Desk:
             connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
         elif (link := self._links.use(name)) is None:
             connection.send(client.Results(ref, [None] * len(request.actions)))
-        elif not link.end.memory.operate(
+        elif error := link.end.memory.operate(
             (connection.app, connection.client, ref),
             request.actions,
             lambda results: connection.send(client.Results(ref, results)),
             now,
         ):
-            connection.send(client.Error("busy", "the device has too many actions waiting", ref))
+            connection.send(error)
 
 
 def _by_link(pairs: Iterable[str]) -> dict[str, list[str]]:

@@ -1,5 +1,7 @@
 """New orders and quotes: answered at once if this end can, or else put to the link's lead."""
 
+from msgspec.structs import replace
+
 from entlink.model.names import link_name, order_name
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
@@ -30,9 +32,10 @@ class Ordering:
             connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
             return
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
+        deadline = min(request.submitted, request.now) + request.terms.deadline_ns
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
-            _place_again(link, order, connection, ticket, request.submitted, now)
+            _place_again(link, order, connection, ticket, deadline, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
         elif quote := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
@@ -42,8 +45,8 @@ class Ordering:
         elif name not in link.placing.asked and (reason := link.readiness.trouble(now)):
             link.tally.refuse(connection, ticket, refusal(reason), now)
         else:
-            asking = _request(link, connection, ticket, request.submitted, connection.client)
-            link.placing.ask(asking, connection, None, now)
+            asking = _request(link, connection, ticket, deadline, connection.client, now)
+            link.placing.ask(asking, connection, None, deadline, now)
 
     def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
@@ -55,8 +58,9 @@ class Ordering:
             self._quotes += 1
             name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
             ticket = self._ticket(name, connection, request.terms, "", ())
-            asking = _request(link, connection, ticket, request.now, None)
-            link.placing.ask(asking, connection, request.ref, now)
+            deadline = request.now + request.terms.deadline_ns
+            asking = _request(link, connection, ticket, deadline, None, now)
+            link.placing.ask(asking, connection, request.ref, deadline, now)
 
     def _ticket(
         self,
@@ -77,22 +81,23 @@ def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int)
 
 
 def _place_again(
-    link: Link, order: Order, connection: Connection, ticket: Ticket, submitted: int, now: int
+    link: Link, order: Order, connection: Connection, ticket: Ticket, deadline: int, now: int
 ) -> None:
     """The link already has an order of this name."""
     placed = order.record.ticket
-    if (placed.receiver, placed.terms) != (ticket.receiver, ticket.terms):
+    if replace(placed, weight=ticket.weight) != ticket:
         connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
     elif order.record.holder != connection.client:
         connection.send(status(link.end, order, now, attended=order in link.readers))
     else:
-        link.restate(order, submitted + ticket.terms.deadline_ns, connection.clock, now)
+        order.seen_unfulfilled = True  # its holder has yet to hear the answer
+        link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection)
 
 
 def _request(
-    link: Link, connection: Connection, ticket: Ticket, submitted: int, holder: str | None
+    link: Link, connection: Connection, ticket: Ticket, deadline: int, holder: str | None, now: int
 ) -> Request:
     clock, terms = link.end.clock, ticket.terms
-    gives_up = deadlines.gives_up(terms, submitted + terms.deadline_ns, connection.clock)
+    gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
     return Request(ticket, clock.at_least(gives_up), holder, clock.name)

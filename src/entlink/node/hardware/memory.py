@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec import msgpack
+
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.runs import Runs, covers
@@ -55,11 +57,17 @@ class Hold:
     waived_by: tuple[int, ...] = ()
     """The sides that have lost its pairs for good."""
 
+    def is_with(self, app: str) -> bool:
+        """An application can act on its qubits only once they have been sent to it."""
+        return self.order.app == app and bool(self.sent_to)
+
 
 @dataclass(slots=True, eq=False)
 class _Operation:
     """One request's rotations and measurements."""
 
+    digest: int
+    """Of the actions that were asked for."""
     command: Operate
     measured: list[str]
     answer: Callable[[Results], None]
@@ -188,19 +196,18 @@ class Memory:
         actions: Sequence[client.Rotation | client.Measurement],
         answer: Callable[[Results], None],
         now: int,
-    ) -> bool:
-        """`key` is (application, client, ref): a repeat is answered, not done again.
-
-        Returns False if too many operations are waiting for the device.
-        """
+    ) -> client.Error | None:
+        """`key` is (application, client, ref): a repeat is answered, not done again."""
+        (app, _, ref), digest = key, hash(msgpack.encode(actions))
         if earlier := self._recent.get(key):
+            if earlier.digest != digest:
+                return client.Error("invalid", "this `ref` was used for other actions", ref)
             earlier.answer = answer
             if earlier.results is not None:
                 answer(earlier.results)
-            return True
+            return None
         if len(self._pending) >= _MAX_PENDING_OPERATIONS:
-            return False
-        app, _, _ = key
+            return client.Error("busy", "the device has too many actions waiting", ref)
         commands: list[Rotate | Measure] = []
         measured = []
         for action in actions:
@@ -212,12 +219,12 @@ class Memory:
                 if half != _NO_HALF:
                     measured.append(action.pair)
         self._last_operation += 1
-        operation = _Operation(Operate(self._last_operation, commands), measured, answer)
+        operation = _Operation(digest, Operate(self._last_operation, commands), measured, answer)
         self._pending[self._last_operation] = operation
         self._recent.put(key, operation, now)
         self._device.send(operation.command)
         self._express.flush(self._device, now)
-        return True
+        return None
 
     def forget_operations(self, retention_ns: int, now: int) -> None:
         self._recent.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
@@ -238,7 +245,7 @@ class Memory:
 
     def _half(self, app: str, pair: str) -> int:
         hold = self._by_pair.get(pair)
-        return hold.halves[pair] if hold and hold.order.app == app else _NO_HALF
+        return hold.halves[pair] if hold and hold.is_with(app) else _NO_HALF
 
     def _reclaim(self, stamp: int, now: int) -> None:
         """Until its time, an overdue hold may be waiting for an acknowledgement sent lazily."""
@@ -255,7 +262,7 @@ class Memory:
         halves = []
         for pair in pairs:
             hold = self._by_pair.get(pair)
-            if hold and (app is None or app == hold.order.app):
+            if hold and (app is None or hold.is_with(app)):
                 del self._by_pair[pair]
                 halves.append(hold.halves.pop(pair))
                 if not hold.halves:

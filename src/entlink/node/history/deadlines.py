@@ -25,7 +25,7 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
         order.expires, order.doubt_ns = clock.local_before(record.deadline), 0
         return
     if order.expires is None:
-        latest = _latest(order, now)
+        latest = _latest(record.ticket.terms, now)
         order.expires = min(clock.local_before(record.deadline), latest - 1)
         order.doubt_ns = latest - order.expires
     order.timed_for, order.due = 0, clock.at_most(order.expires + order.doubt_ns)
@@ -35,14 +35,14 @@ def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) ->
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.doubt_ns:
         return False
-    stated = gives_up(order.record.ticket.terms, deadline, client_clock)
-    order.expires, order.doubt_ns = min(stated, _latest(order, now)), 0
+    order.expires = gives_up(order.record.ticket.terms, deadline, client_clock, now)
+    order.doubt_ns = 0
     return True
 
 
-def gives_up(terms: Terms, deadline: int, client_clock: ClientClock) -> int:
+def gives_up(terms: Terms, deadline: int, client_clock: ClientClock, now: int) -> int:
     """When a client with this deadline will have declared failure, on this node's clock."""
-    return client_clock.expected_at(deadline - terms.verdict_margin_ns)
+    return min(client_clock.expected_at(deadline - terms.verdict_margin_ns), _latest(terms, now))
 
 
 def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
@@ -61,21 +61,22 @@ def is_outdated(order: Order, clock: RemoteClock) -> bool:
 
 def remaining_ns(order: Order, now: int) -> int:
     """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
-    return 0 if order.expires is None else max(0, order.expires - now - _drift_ns(order))
+    drift_ns = _drift_ns(order.record.ticket.terms)
+    return 0 if order.expires is None else max(0, order.expires - now - drift_ns)
 
 
 def passed_at(order: Order) -> int:
     """When the deadline has surely passed."""
     if order.expires is None:
         return NEVER
-    margin_ns = order.record.ticket.terms.verdict_margin_ns
-    return order.expires + order.doubt_ns + margin_ns + _drift_ns(order)
+    terms = order.record.ticket.terms
+    return order.expires + order.doubt_ns + terms.verdict_margin_ns + _drift_ns(terms)
 
 
-def _latest(order: Order, now: int) -> int:
+def _latest(terms: Terms, now: int) -> int:
     """The order was submitted before now."""
-    return now + order.record.ticket.terms.deadline_ns + _drift_ns(order)
+    return now + terms.deadline_ns + _drift_ns(terms)
 
 
-def _drift_ns(order: Order) -> int:
-    return int(3 * MAX_DRIFT * order.record.ticket.terms.deadline_ns)
+def _drift_ns(terms: Terms) -> int:
+    return int(3 * MAX_DRIFT * terms.deadline_ns)

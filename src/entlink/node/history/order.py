@@ -7,6 +7,7 @@ from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
 
 class Order:
     __slots__ = (
+        "acknowledged",
         "app",
         "cancelled",
         "doubt_ns",
@@ -23,9 +24,11 @@ class Order:
         "record",
         "seen_unfulfilled",
         "side",
+        "stated_deadline",
         "stored",
         "timed_for",
         "vouched",
+        "withheld",
     )
 
     def __init__(self, record: Record, node: str) -> None:
@@ -42,6 +45,12 @@ class Order:
         """By commit stamp: this end's measurement results, until they are acknowledged."""
         self.hand_over_by: dict[int, int] = {}
         """By commit stamp: the local time before which stored pairs may be handed over."""
+        self.withheld: set[int] = set()
+        """The stamps of commits made while this process ran, whose pairs no client has had."""
+        self.acknowledged = False
+        """Whether this process has told the holder that the order is admitted."""
+        self.stated_deadline = 0
+        """On the holder's clock, if it has told this process."""
         self.cancelled: Reason | None = None
         """Why this end has asked the lead to fail the order."""
         self.expires: int | None = None
@@ -78,6 +87,11 @@ class Order:
         """How this end measures."""
         record = self.record
         return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
+
+    @property
+    def has_missed_pairs(self) -> bool:
+        """Whether either application has lost stored pairs, which are never made up."""
+        return self.stored and bool(self.cursor.lost or self.far_cursor.lost)
 
     @property
     def only_holder_knows(self) -> bool:

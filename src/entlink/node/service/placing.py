@@ -24,6 +24,8 @@ class _Asked:
     ref: int | None
     """The client's reference, for a quote."""
     give_up: Ring
+    deadline: int
+    """On the client's clock."""
 
 
 class Placing:
@@ -36,10 +38,12 @@ class Placing:
     def connections(self) -> list[Connection]:
         return [asked.connection for asked in self.asked.values() if asked.connection]
 
-    def ask(self, request: Request, connection: Connection, ref: int | None, now: int) -> None:
+    def ask(
+        self, request: Request, connection: Connection, ref: int | None, deadline: int, now: int
+    ) -> None:
         ticket = request.ticket
         give_up_at = now + min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
-        asked = _Asked(request, connection, ref, partial(self._give_up, ticket.name))
+        asked = _Asked(request, connection, ref, partial(self._give_up, ticket.name), deadline)
         if earlier := self.asked.get(ticket.name):
             if (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
                 self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -79,6 +83,7 @@ class Placing:
         if asked is None:
             return
         end, connection = self._end, asked.connection
+        order.stated_deadline = asked.deadline
         # Once the lead might be making pairs for it, the order can no longer be refused.
         if not end.leads or order.record.opened <= end.replica.safe_stamp or connection is None:
             self._close(order.name)

@@ -1,13 +1,14 @@
 """What applications report about one link's orders: cursors and resumptions."""
 
-from entlink.model.names import link_of, origin_of, pair_id, pair_prefix
+from entlink.model.names import origin_of
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import covers
 from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
-from entlink.node.limits import MAX_RECORDED_LOST_RUNS, WINDOW
+from entlink.node.limits import WINDOW
+from entlink.node.service import statements
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
@@ -16,8 +17,6 @@ from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
 from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
-
-_MAX_PAIR_ID_LENGTH = 200
 
 
 class Progress:
@@ -34,15 +33,12 @@ class Progress:
 
     def acknowledge(self, order: Order, client_id: str, ack: client.Ack | client.Resume) -> None:
         end, record, old = self._end, order.record, order.cursor
-        through = min(ack.through, record.committed)
+        through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
         if through <= old.through or _omits_unknown_runs(ack, order):
             return
-        lost = tuple(
-            run for run in ack.lost if _is_new(run, old.through, through, record.committed)
-        )
-        lost = lost[: max(0, MAX_RECORDED_LOST_RUNS - len(old.lost))]
         for_good = False
         if lost:
+            order.withheld -= {commit.stamp for commit in record.commits if commit.end <= through}
             for_good = not end.memory.may_be_elsewhere(order, lost, client_id)
             for commit in record.commits:
                 if covers(lost, commit.position):
@@ -59,8 +55,8 @@ class Progress:
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         record = order.record
-        if _knows_more(connection.client, request, order):  # so both disks are old
-            self._end.cancel(order, Reason.HISTORY_LOST)
+        if _knows_more(self._end.link, connection.client, request, order):
+            self._end.cancel(order, Reason.HISTORY_LOST if record.doubted else Reason.CANCELLED)
             connection.send(client.Status(order.name, "unknown"))
             return
         stranger = order.side == REQUESTER and record.holder != connection.client
@@ -73,7 +69,7 @@ class Progress:
         order = self._end.book.open.get(order.name, order)
         if not _may_have_been_fulfilled(order):
             order.seen_unfulfilled = True
-        elif stranger:
+        elif stranger and not record.verdict:
             connection.send(status(self._end, order, now))
             return
         self.claims[order.name] = (connection, request)
@@ -103,7 +99,12 @@ class Progress:
             answer = status(self._end, order, now, holding=holding)
             # The client counts from when it asked, which may be long ago.
             waited_ns = max(connection.clock.at_least(now) - request.now, 0)
-            answer.remaining_ms = (deadlines.remaining_ns(order, now) + waited_ns) / MS
+            remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
+            answer.remaining_ms = remaining_ns / MS
+            if holding and request.take_over:
+                order.stated_deadline = request.deadline or request.now + remaining_ns
+            elif holding and not order.stated_deadline:
+                order.stated_deadline = request.deadline or 0
             connection.send(answer)
             self._readers.attach(order, connection, resume_from=request.send_from)
 
@@ -144,7 +145,7 @@ def _omits_unknown_runs(ack: client.Ack | client.Resume, order: Order) -> bool:
     return ack.settled > order.cursor.through
 
 
-def _knows_more(client_id: str, request: client.Resume, order: Order) -> bool:
+def _knows_more(link: str, client_id: str, request: client.Resume, order: Order) -> bool:
     """Whether the client has seen pairs, or has taken the order over, unknown to the record."""
     record = order.record
     if max(request.through, request.send_from) > record.committed:
@@ -153,11 +154,8 @@ def _knows_more(client_id: str, request: client.Resume, order: Order) -> bool:
         return True
     if request.last_seen:
         position, pair = request.last_seen
-        for commit in record.commits:
-            if commit.position <= position < commit.end:
-                prefix = pair_prefix(link_of(pair), commit.epoch, commit.nonce)
-                if pair != pair_id(prefix, commit.seqs[position - commit.position]):
-                    return True
+        if statements.pair_at(link, record, position) not in (None, pair):
+            return True
     held = order.side == REQUESTER and request.deadline is not None and not request.take_over
     unheard_of = client_id != record.holder and client_id not in record.replaced
     return held and unheard_of and record.doubted and not record.verdict
@@ -167,11 +165,4 @@ def _may_have_been_fulfilled(order: Order) -> bool:
     """Old disks may have lost that verdict, which a new holder could contradict."""
     record = order.record
     has_all = order.cursor.through >= record.committed and rules.missing(record) <= 0
-    return record.doubted and has_all and not record.verdict
-
-
-def _is_new(run: Lost, acknowledged: int, through: int, committed: int) -> bool:
-    """Pairs that have been acknowledged as received cannot be called lost afterwards."""
-    well_formed = max(len(run.first_pair), len(run.last_pair)) <= _MAX_PAIR_ID_LENGTH
-    starts_in_range = 0 <= run.position < min(through, run.end)
-    return well_formed and starts_in_range and acknowledged < run.end <= committed
+    return record.doubted and has_all

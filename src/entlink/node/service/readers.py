@@ -128,6 +128,7 @@ class Readers:
             self._refuse(order, connection, Reason.LINK_DOWN if given_up else record.failure, now)
             return False
         if order.side == REQUESTER:
+            order.acknowledged = True
             self._tally.counters["acknowledged"] += 1
             connection.send(client.Acknowledged(order.name, record.chance))
         else:
@@ -162,6 +163,8 @@ class Readers:
                 if pairs is None:
                     return False
                 reader.connection.send(pairs)
+                if reader.sent <= commit.position and type(pairs) is not client.LostPairs:
+                    order.withheld.discard(commit.stamp)
                 reader.sent = commit.end
                 # Each pair is counted at one end only.
                 self._tally.counters["pairs"] += len(pairs.seqs) if order.side == REQUESTER else 0
@@ -213,6 +216,6 @@ def _say_whether_more_may_follow(order: Order, reader: _Reader, more: bool) -> N
 
 def _reason_to_give_up(order: Order) -> Reason | None:
     """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
-    if order.stored and (order.cursor.lost or order.far_cursor.lost):
+    if order.has_missed_pairs:
         return Reason.HANDOVER_MISSED
     return order.cancelled if order.far_cursor.through < order.record.committed else None

@@ -10,6 +10,7 @@ from entlink.node.limits import (
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
 )
+from entlink.node.service import statements
 from entlink.node.service.clients import Clients
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
@@ -44,12 +45,7 @@ class Verdicts:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST)
             connection.send(client.Recorded(order.name))
             return
-        sealed = record.ended and record.failure is None
-        if request.outcome == "fulfilled" and not (sealed or record.doubted):
-            end.cancel(order, Reason.HISTORY_LOST)  # it was never `complete`, by these disks
-            connection.send(client.Recorded(order.name))
-            return
-        verdict = Verdict(request.outcome, request.reason)
+        verdict = statements.verdict(order, request)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns

@@ -1,0 +1,103 @@
+"""What a node believes of all that a client says about an order.
+
+It passes on nothing that it knows to be false. What it cannot check, such as whether pairs that it
+sent were taken in time, or what happened before two old disks, is the application's word.
+"""
+
+from collections.abc import Iterator
+
+from entlink.model.names import pair_id, pair_prefix
+from entlink.model.orders import Lost, Reason
+from entlink.model.runs import Runs, uncovered, union
+from entlink.model.time import MAX_DRIFT
+from entlink.node.history.order import Order
+from entlink.node.limits import MAX_RECORDED_LOST_RUNS
+from entlink.wire import client_messages as client
+from entlink.wire.records import Record, Verdict
+
+
+def pair_at(link: str, record: Record, position: int) -> str | None:
+    """The pair's ID, unless both applications have acknowledged it."""
+    for commit in record.commits:
+        if commit.position <= position < commit.end:
+            prefix = pair_prefix(link, commit.epoch, commit.nonce)
+            return pair_id(prefix, commit.seqs[position - commit.position])
+    return None
+
+
+def progress(
+    link: str, order: Order, ack: client.Ack | client.Resume, safe_stamp: int
+) -> tuple[int, Runs]:
+    """How far the acknowledgement can be true, and the lost runs that it adds or extends."""
+    record, old = order.record, order.cursor
+    through = min(ack.through, record.committed)
+    if order.withheld:
+        claimed = union((), _clipped(ack.lost, old.through, through))
+        through = min([through, *_never_had(order, claimed, safe_stamp)])
+    if not ack.lost:
+        return through, ()
+    runs = union(old.lost, _clipped(ack.lost, old.through, through))
+    if len(runs) > MAX_RECORDED_LOST_RUNS:
+        through, runs = runs[MAX_RECORDED_LOST_RUNS].position, runs[:MAX_RECORDED_LOST_RUNS]
+    return through, tuple(_named(link, record, run) for run in runs if run.end > old.through)
+
+
+def verdict(order: Order, stated: client.Verdict) -> Verdict:
+    """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
+    if stated.outcome == "fulfilled":
+        if _can_be_fulfilled(order):
+            return Verdict("fulfilled")
+    elif stated.reason and _can_have_failed(order, stated.reason, stated.now):
+        return Verdict("failed", stated.reason)
+    missed = Reason.HANDOVER_MISSED if order.has_missed_pairs else None
+    return Verdict("failed", order.record.failure or missed or Reason.CANCELLED)
+
+
+def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
+    """Without their IDs. Pairs that were acknowledged as received cannot be lost afterwards."""
+    for run in runs:
+        first, last = max(run.position, start), min(run.end, end)
+        if first < last:
+            yield Lost(first, last - first, "", "")
+
+
+def _named(link: str, record: Record, run: Lost) -> Lost:
+    first = run.first_pair or pair_at(link, record, run.position) or ""
+    return Lost(run.position, run.count, first, pair_at(link, record, run.end - 1) or "")
+
+
+def _never_had(order: Order, lost: Runs, safe_stamp: int) -> Iterator[int]:
+    """Positions that no client can have received, or even have heard of."""
+    for commit in order.record.commits:
+        if commit.stamp in order.withheld and commit.end > order.cursor.through:
+            start = max(commit.position, order.cursor.through)
+            pairs = Lost(start, commit.end - start, "", "")
+            excused = lost if commit.stamp <= safe_stamp else ()
+            yield from (positions.start for positions in uncovered(pairs, excused))
+
+
+def _can_be_fulfilled(order: Order) -> bool:
+    record = order.record
+    if record.doubted and not order.seen_unfulfilled:
+        return True
+    sealed = record.ended and record.failure is None
+    complete = sealed and order.far_cursor.through >= record.committed
+    unsent = order.stored and any(commit.stamp in order.withheld for commit in record.commits)
+    return complete and not unsent and not order.has_missed_pairs
+
+
+def _can_have_failed(order: Order, reason: Reason, now: int) -> bool:
+    """`now` is on the holder's clock."""
+    record, terms = order.record, order.record.ticket.terms
+    if record.doubted or reason in (record.failure, order.cancelled, Reason.CANCELLED):
+        return True
+    match reason:
+        case Reason.DEADLINE | Reason.NODE_UNREACHABLE:
+            early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
+            return now >= order.stated_deadline - early_ns
+        case Reason.HANDOVER_MISSED:
+            unacknowledged = order.stored and order.cursor.through < record.committed
+            return unacknowledged or order.has_missed_pairs
+        case Reason.LINK_DOWN:  # the verdict on a refusal
+            return not order.acknowledged
+    return False
