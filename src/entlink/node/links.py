@@ -6,13 +6,14 @@ from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
 from entlink.node.end import End
 from entlink.node.express import Express
+from entlink.node.history.book import Book
 from entlink.node.history.log import Log
 from entlink.node.link import Link
 from entlink.node.service.clients import Clients
 from entlink.node.strain import Strain
 from entlink.node.turns import Turns
 from entlink.wire.channel import Channel
-from entlink.wire.records import Entry
+from entlink.wire.records import Entry, Filed, Forgotten
 
 
 class Links:
@@ -72,6 +73,8 @@ class Links:
         for name, entry in self._log.recover():
             if link := self._by_name.get(name):
                 link.end.book.apply(entry)
+            elif isinstance(entry, Filed):  # the link has been removed, and may be added again
+                Book(name, self._clients.config.name, self._log.ledger, {}).apply(entry)
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
@@ -81,6 +84,8 @@ class Links:
     def configure(self, config: NodeConfig, now: int) -> None:
         wanted = {link_name(config.name, end.peer): end for end in config.links}
         for name in [name for name in self._by_name if name not in wanted]:
+            for order in self._by_name[name].end.book.open:
+                self._log.append(name, Forgotten(order), urgent=True)  # or a restart revives it
             self._remove(name)
         for name, end in wanted.items():
             link = self._by_name.get(name)

@@ -1,9 +1,10 @@
 """A whole network in one process. The same seed gives the same history, byte for byte."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from random import Random
 
 from msgspec import json
+from msgspec.structs import replace
 
 from entlink.audit import records
 from entlink.audit.check import audit
@@ -13,6 +14,7 @@ from entlink.audit.script import links_of
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
 from entlink.hub.shares import MAX_WORKERS, workers_for
+from entlink.model.names import link_name
 from entlink.model.time import MS, SECOND
 from entlink.runtime.config.keyring import as_written, node_config, station_configs
 from entlink.runtime.config.network import OPERATOR, UNREADY_STATES
@@ -76,6 +78,7 @@ class Cluster:
         self.applications: dict[str, ApplicationProcess] = {}
         self._operators: dict[str, ApplicationProcess] = {}
         self._build(applications, policy, retention_s, checkpoint_bytes, workers)
+        self._configs = {name: node.config for name, node in self.nodes.items()}
         self.faults = Injector(
             loop,
             self.network,
@@ -117,6 +120,16 @@ class Cluster:
         """Strike now, or when the target next reaches `step`. A rollback waits `value` seconds."""
         at_s = self.now_s + (value if action == "rollback" else 0)
         self.faults.schedule(Fault(at_s, action, target, for_s, value), Moment(step=step))
+        self.run(0)
+
+    def reload(self, node: str, without: Collection[str] = ()) -> None:
+        """Give a node its first configuration, less the links and applications of these names."""
+        config = self._configs[node]
+        links = tuple(end for end in config.links if link_name(node, end.peer) not in without)
+        applications = {
+            name: app for name, app in config.applications.items() if name not in without
+        }
+        self.nodes[node].reload(replace(config, links=links, applications=applications))
         self.run(0)
 
     def confine(self, cpus: int, turn_ns: int) -> Cpus:

@@ -69,6 +69,11 @@ class NodeProcess(Process):
             disk.crash(self.rng)
         self.clock = self.new_clock()
 
+    def reload(self, config: NodeConfig) -> None:
+        """A node that is down reads it when it starts."""
+        self.config = config
+        self.post(self._reconfigure, config)
+
     def rekey(self) -> None:
         """Add a secret to each link and withdraw it, which ends every session but no process."""
         spare = (self.rng.randbytes(SECRET_BYTES),)

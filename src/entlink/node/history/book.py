@@ -10,6 +10,7 @@ from entlink.node.history import rules
 from entlink.node.history.order import Order
 from entlink.storage import interface as storage
 from entlink.wire.records import (
+    STAMP_BITS,
     Acked,
     Change,
     Entry,
@@ -50,6 +51,12 @@ class Book:
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         return Marks(self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry)
+
+    @property
+    def next_epoch(self) -> int:
+        """Past every stamp in the archive too, which outlives the log of a link that is removed."""
+        marks = self.marks
+        return max(self.epoch, max(marks.filed_through, marks.forgotten_through) >> STAMP_BITS) + 1
 
     def is_ahead_of(self, other: Marks) -> bool:
         """If so, it has every order of the other's that ever reached both disks.

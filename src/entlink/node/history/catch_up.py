@@ -53,7 +53,9 @@ class CatchUp:
     def receive(self, message: Summary | Backlog | Merged) -> None:
         match message:
             case Summary(marks, restarted):
-                self._theirs, self._sent_through = marks, marks.filed_through
+                self._theirs = marks
+                if _descends(marks, self._book.marks):
+                    self._sent_through = marks.filed_through
                 self._they_restarted = restarted
                 self._they_are_behind = restarted and self._book.is_ahead_of(marks)
                 if self.cold and not restarted:
@@ -97,8 +99,9 @@ class CatchUp:
         assert self._theirs is not None
         book, corrections = self._book, list[Filed | Forgotten]()
         # A running peer that has seen every filing is right: this end has lost a long order.
-        stale = self._they_restarted or self._theirs.filed_through < book.marks.filed_through
-        forgotten_through = book.marks.forgotten_through if stale else 0
+        theirs, mine = self._theirs, book.marks
+        missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
+        forgotten_through = mine.forgotten_through if self._they_restarted or missed_some else 0
         for entry in known:
             name = entry.record.ticket.name
             # It has been pruned from the archive, or the link went on without its only copy.
@@ -110,5 +113,10 @@ class CatchUp:
                 corrections.append(filed)  # whatever its position, they may lack it
             self._save(entry)
         # Their archive is all here now, or else forgotten. Only a running end's lineage is sure.
-        self._save(replace(self._theirs, lineage=0) if self._they_restarted else self._theirs)
+        self._save(replace(theirs, lineage=0) if self._they_restarted else theirs)
         self._corrections = corrections
+
+
+def _descends(marks: Marks, other: Marks) -> bool:
+    """Whether `marks` has seen the other's last cold epoch. Only then do their stamps compare."""
+    return not (marks.lineage and other.lineage) or other.lineage in marks.ancestry

@@ -48,7 +48,7 @@ class Epochs:
             if not (self.active and (renewed or used_up)) or end.replica.awaits_peer:
                 return False
         cold = catch_up.cold and not end.replica.in_step
-        self._current = Epoch(end.book.epoch + 1, int.from_bytes(self._random_bytes(8)), cold)
+        self._current = Epoch(end.book.next_epoch, int.from_bytes(self._random_bytes(8)), cold)
         self._stamp = (self._current.number << STAMP_BITS) + self._current.nonce % _FIRST_COUNTS
         self._hardware, self.active = hardware, False
         end.replica.publish(self._current)
