@@ -10,7 +10,8 @@ from msgspec import structs
 from entlink.audit import records as r
 from entlink.audit.evidence.links import MS, SECOND
 from entlink.audit.promises.chances import tail
-from tests.support.histories import KEY, LINK, SENSING
+from entlink.audit.report import Tally
+from tests.support.histories import KEY, LINK, PREFIX, SENSING
 
 
 def test_admission_below_the_confidence(run):
@@ -49,6 +50,12 @@ def test_failures_against_the_stated_chances(run, failures, found):
         (("loss", "*", 0, 100, 0.01), {"chances_overstated"}),
         (("loss", "*", 0, 100, 0.02), set()),
         (("dark", "a:b", 1, 1.1), set()),
+        (("cut", "a:b", 0, 0.9), {"chances_overstated"}),
+        (("skew", "a", 0, 100, 5000), {"chances_overstated"}),
+        (("duplicate", "*", 0, 100, 0.5), {"chances_overstated"}),
+        (("disk_slow", "*", 0, 100, 3), set()),
+        (("disk_slow", "*", -1.1, 100, 3), {"chances_overstated"}),
+        (("delay", "*", -1.1, 100, 3), {"chances_overstated"}),
         (("kill", "c", 0, 100), {"chances_overstated"}),
     ],
 )
@@ -56,6 +63,7 @@ def test_orders_that_a_fault_touched_are_left_out(run, fault, found):
     hundred_orders(run, 9)
     run.fault(*fault)
     assert run.found() == found
+    assert run.audit().chances.all == Tally(100, 9, pytest.approx(1))
 
 
 @pytest.mark.parametrize(
@@ -71,7 +79,7 @@ def test_an_order_that_was_cancelled_or_disturbed_is_left_out(run, excuse):
     hundred_orders(run, 9)
     run.history.append(excuse)
     assert run.found() == set()
-    assert 90 < run.audit().chances_tested < 100
+    assert run.audit().chances.tested.orders == 99
 
 
 def burst_fails(run, t, so_far, reason="deadline"):
@@ -144,15 +152,23 @@ def test_a_fault_excuses_a_standstill_only_while_it_lasts(run, dark_until_s, fou
     assert run.found() == found
 
 
+@pytest.mark.parametrize(("action", "value"), [("skew", 5000), ("delay", 3), ("disk_slow", 3)])
+def test_a_fault_that_leaves_the_link_serving_excuses_no_standstill(run, action, value):
+    key_order_with_a_gap(run, 20)
+    run.fault(action, "a", 0, 100, value)
+    assert run.found() == {"standstill"}
+
+
 def test_a_slow_reader_slows_its_own_order(run):
     key_order_with_a_gap(run, 20)
     run.history.append(r.NotReading(2 * SECOND, "b", "x", 22 * SECOND))
     assert run.found() == set()
 
 
-def test_brief_stalls_do_not_hide_a_standstill(run):
+def test_brief_stalls_and_cuts_do_not_hide_a_standstill(run):
     key_order_with_a_gap(run, 20)
     run.history += [r.Frozen(s * SECOND, "*", "*", s * SECOND + 2 * MS) for s in range(30)]
+    run.history += [r.Fault(s * SECOND, s * SECOND + 4 * MS, "cut", "a:b") for s in range(30)]
     assert run.found() == {"standstill"}
 
 
@@ -185,16 +201,24 @@ def test_a_measured_order_survives_a_restart_if_its_deadline_allows(run, pairs, 
 
 
 @pytest.mark.parametrize(
-    ("stall_ms", "reason", "found"),
-    [
-        (3, "deadline", {"chances_overstated"}),
-        (5, "deadline", set()),
-        (1, "handover_missed", set()),
-    ],
+    ("stall_ms", "doubtful", "found"),
+    [(3, False, {"chances_overstated"}), (5, False, set()), (5, True, {"chances_overstated"})],
 )
-def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, reason, found):
+def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, doubtful, found):
     for i in range(9):
-        t = SECOND + i * 300 * MS
-        run.failed_order(t, reason=reason)
-        run.history.append(r.Frozen(t + 50 * MS, "*", "*", t + (50 + stall_ms) * MS))
+        run.failed_order(t := SECOND + i * 200 * MS)
+        run.history.append(r.Frozen(t + 50 * MS, "*", "*", t + (50 + stall_ms) * MS, doubtful))
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(("stall_at_ms", "found"), [(50, {"chances_overstated"}), (181, set())])
+def test_only_a_stall_during_a_hand_over_excuses_its_miss(run, stall_at_ms, found):
+    for seq in range(1, 10):
+        name = run.submit(t := seq * 200 * MS, SENSING)
+        run.truth.append(r.Born(t + 180 * MS, PREFIX, seq, 0))
+        run.history += [
+            r.Lost(t + 184 * MS, node, "x", name, PREFIX, [seq], b"\0") for node in "ab"
+        ]
+        run.end(t + 185 * MS, name, "failed", "handover_missed")
+        run.history.append(r.Frozen(t + stall_at_ms * MS, "*", "*", t + (stall_at_ms + 2) * MS))
     assert run.found() == found

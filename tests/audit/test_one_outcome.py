@@ -49,6 +49,14 @@ def test_a_brief_stall_excuses_no_more_than_its_own_length(run):
     assert run.found() == {"late_outcome"}
 
 
+def test_a_stall_that_may_be_the_process_s_own_leaves_the_timing_undecided(run):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + 9 * MS)
+    run.history.append(r.Frozen(DEADLINE - 2 * MS, "*", "*", DEADLINE + 8 * MS, doubtful=True))
+    assert run.found() == {"timings_undecided?"}
+    assert run.audit().late_while_frozen == 0
+
+
 def test_another_process_s_freeze_excuses_nothing(run):
     run.failed_order()
     run.change(r.Outcome, "a", t=DEADLINE + 100 * MS)

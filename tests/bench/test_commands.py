@@ -68,6 +68,8 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
         Fault(0.9, "pause_station", "c:d", 0.1),
         Fault(1.1, "wipe_station", "c:d", 0.1),
         Fault(1.3, "dark", "c:d", 0.2),
+        Fault(1.6, "dim", "c:d", 0.2, 0.5),
+        Fault(1.7, "noisy", "c:d", 0.2, 0.01),
         Fault(1.5, "cut", "b:c", 0.2),
         *(Fault(0, action, "*", 2, 0.01) for action in ("loss", "duplicate", "reorder")),
         Fault(1, "delay", "c", 0.5, 3),

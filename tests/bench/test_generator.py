@@ -20,7 +20,8 @@ def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch
 
     async def lateness():
         late = []
-        pacer = generator._Generator(generator.Assignment(None, [], [], tmp_path, "", []), None)
+        assignment = generator.Assignment(None, [], [], tmp_path, "", [])
+        pacer = generator._Generator(assignment, None, SimpleNamespace(expect=lambda *_: None))
         player = SimpleNamespace(release_until=lambda _: setattr(player, "wake_at", NEVER))
         connection = SimpleNamespace(flush=lambda: late.append(clock.now - due))
         application = SimpleNamespace(player=player, connection=connection)

@@ -1,5 +1,7 @@
 """Shorthand for tests on the virtual cluster."""
 
+import pytest
+
 from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
@@ -31,6 +33,10 @@ def audited(cluster):
     assert [str(violation) for violation in report.violations] == []
     assert report.unverified == {}
     return report
+
+
+def breaks_promise_5(why):
+    return pytest.mark.xfail(reason=why, raises=AssertionError, strict=True)
 
 
 def recorded(cluster, kind, node=None, order=None):

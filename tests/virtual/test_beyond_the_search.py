@@ -47,7 +47,7 @@ def test_chances_hold_beside_an_application_that_never_releases():
         else:
             modest.append(cluster.app("a", "modest").order("b", SENSING))
     assert run_to_end(cluster, *modest).count("fulfilled") > len(modest) / 2
-    assert audited(cluster).chances_tested > 100
+    assert audited(cluster).chances.tested.orders > 100
 
 
 @pytest.mark.parametrize("absence", ["kill", "cut"])

@@ -14,15 +14,17 @@ from entlink.audit.evidence.disruptions import Disruptions
 from entlink.audit.evidence.files import read_history, read_truth
 from entlink.audit.evidence.history import History
 from entlink.audit.evidence.links import LinkPhysics
-from entlink.audit.evidence.stories import Story
+from entlink.audit.evidence.stories import End, Story
 from entlink.audit.evidence.truth import Truth
 from entlink.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
 from entlink.audit.promises.agreement import check_agreement
 from entlink.audit.promises.chances import check_chances
+from entlink.audit.promises.fairness import check_fairness
+from entlink.audit.promises.noise import check_noise
 from entlink.audit.promises.outcomes import check_outcome, check_unsubmitted
 from entlink.audit.promises.pairs import PairChecker, check_minimum_fidelity
 from entlink.audit.promises.progress import ProgressChecker
-from entlink.audit.records import HISTORY, TRUTH, Fault, HistoryRecord, TruthRecord
+from entlink.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
 from entlink.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
 from entlink.audit.shards import Shard, merge, split
@@ -49,13 +51,24 @@ def audit(
     nature = Truth(links, clocks, findings)
     nature.read(truth)
     pairs = PairChecker(nature, clocks, findings)
-    seen = History(pairs.add, clocks, findings)
+    noise_is_scheduled = any(fault.action == "noisy" for fault in faults)
+    noisy_batches: list[tuple[Story, End, Batch, int]] = []
+
+    def on_batch(story: Story, end: End, batch: Batch, origin: int) -> None:
+        pairs.add(story, end, batch, origin)
+        if noise_is_scheduled or "noisy" in seen.actions:
+            noisy_batches.append((story, end, batch, origin))  # until the faults' times are known
+
+    seen = History(on_batch, clocks, findings)
     seen.read(history)
     clocks.relate_to(seen.reference)
     pairs.finish()
     disruptions = Disruptions(seen, nature, faults, clocks)
+    for noisy in noisy_batches:
+        check_noise(*noisy, nature, disruptions, findings)
 
     orders = []
+    placed: defaultdict[str, list[Story]] = defaultdict(list)
     admitted: defaultdict[str, list[Story]] = defaultdict(list)
     for story in seen.stories.values():
         if story.terms is None:
@@ -65,6 +78,7 @@ def audit(
         check_minimum_fidelity(story, findings)
         check_outcome(story, disruptions, findings)
         orders.append(order_facts(story, clocks))
+        placed[story.link].append(story)
         if story.acknowledged_at is not None:
             admitted[story.link].append(story)
 
@@ -75,6 +89,7 @@ def audit(
     heralds = 0
     for name, link in nature.links.items():
         check_chances(link, admitted[name], disruptions, findings)
+        check_fairness(name, link.physics, placed[name], disruptions, findings)
         ProgressChecker(link.physics, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks
@@ -83,7 +98,10 @@ def audit(
         violations=findings.violations(),
         unverified=dict(findings.unverified),
         late_while_frozen=findings.late_while_frozen,
-        chances_tested=findings.chances_tested,
+        chances=findings.chances,
+        owed_orders=findings.owed_orders,
+        owed_unserved=findings.owed_unserved,
+        pairs_off_calibration=findings.pairs_off_calibration,
         orders=orders,
         started=disruptions.started,
         ended=disruptions.ended,

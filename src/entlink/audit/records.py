@@ -89,9 +89,11 @@ class Killed(_ByApplication):
 
 
 class Frozen(_ByApplication):
-    """The application's process did not run until `until`: a pause, or a measured stall."""
+    """The application's process was kept from running until `until`."""
 
     until: Nanoseconds
+    doubtful: bool = False
+    """It stood still, but perhaps by its own doing. That excuses nothing."""
 
 
 class NotReading(_ByApplication):

@@ -5,7 +5,7 @@ from collections import Counter
 from enum import StrEnum
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from entlink.audit.records import Asked, Fault, Offer
 
@@ -53,6 +53,7 @@ class Kind(StrEnum):
     CHANCES_OVERSTATED = "chances_overstated"
     STANDSTILL = "standstill"
     ABANDONED = "abandoned"
+    SHARE_DENIED = "share_denied"
 
     @property
     def promise(self) -> int:
@@ -80,6 +81,7 @@ class Doubt(StrEnum):
     RECEIVER_OUTCOME = "receiver_outcomes_outstanding"
     TIMING = "timings_undecided"
     ORDER_RECORDS = "orders_with_lost_records"
+    BUSY_NODE = "owed_orders_refused_for_cpu"
     SUBMISSION = "orders_not_submitted"
 
 
@@ -94,6 +96,43 @@ class Violation(Struct, frozen=True):
         return f"promise {self.promise}, {self.kind}: {self.order or self.link}: {self.detail}"
 
 
+class Tally(Struct):
+    """Admitted orders that ended without being cancelled."""
+
+    orders: int = 0
+    failed: int = 0
+    stated: float = 0.0
+    """The failures that their chances predict."""
+
+    def add(self, risk: float, failed: bool) -> None:
+        self.orders += 1
+        self.failed += failed
+        self.stated += risk
+
+    def __add__(self, other: "Tally") -> "Tally":
+        return Tally(
+            self.orders + other.orders, self.failed + other.failed, self.stated + other.stated
+        )
+
+    def __str__(self) -> str:
+        return f"{self.failed:,} of {self.orders:,} failed, against {self.stated:,.1f} stated"
+
+
+class Chances(Struct):
+    all: Tally = field(default_factory=Tally)
+    tested: Tally = field(default_factory=Tally)
+    """Those that nothing excuses."""
+    off_calibration: Tally = field(default_factory=Tally)
+    """Those excused only by hardware that had left its calibration too recently to be noticed."""
+
+    def __add__(self, other: "Chances") -> "Chances":
+        return Chances(
+            self.all + other.all,
+            self.tested + other.tested,
+            self.off_calibration + other.off_calibration,
+        )
+
+
 class Findings:
     """Collects what the checks find, keeping the first violation of each kind for each order."""
 
@@ -101,7 +140,8 @@ class Findings:
         self._violations: dict[tuple[Kind, str | None], Violation] = {}
         self.unverified: Counter[str] = Counter()
         self.late_while_frozen = 0
-        self.chances_tested = 0
+        self.chances = Chances()
+        self.owed_orders = self.owed_unserved = self.pairs_off_calibration = 0
 
     def violation(
         self, kind: Kind, detail: str, order: str | None = None, link: str | None = None
@@ -147,8 +187,12 @@ class Report(Struct):
     unverified: dict[str, int]
     late_while_frozen: int
     """Outcomes that came late only because the application's process was not running."""
-    chances_tested: int
-    """The admitted orders that nothing disturbed, on which the test of stated chances rests."""
+    chances: Chances
+    owed_orders: int
+    """The orders within their application's share, on which the test of fairness rests."""
+    owed_unserved: int
+    pairs_off_calibration: int
+    """Pairs that fell short only by noise that was too recent to be noticed."""
     orders: list[OrderFacts]
     started: int
     ended: int

@@ -12,7 +12,13 @@ _LONGEST_S = FOREVER / SECOND / 4
 def links_of(scenario: Scenario) -> dict[str, LinkPhysics]:
     return {
         link_between(row.a, row.b): LinkPhysics(
-            row.qubits, row.emitters, row.attempt_hz, row.success_prob, row.fidelity, row.decay_ms
+            row.qubits,
+            row.emitters,
+            row.attempt_hz,
+            row.success_prob,
+            row.fidelity,
+            row.decay_ms,
+            row.km,
         )
         for row in scenario.links
     }

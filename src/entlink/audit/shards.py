@@ -13,7 +13,7 @@ from entlink.audit import records
 from entlink.audit.evidence.files import whole_line_chunks
 from entlink.audit.evidence.links import link_between
 from entlink.audit.records import HistoryRecord, TruthRecord
-from entlink.audit.report import Report
+from entlink.audit.report import Chances, Report
 
 
 class Shard(Struct):
@@ -73,7 +73,10 @@ def merge(reports: Sequence[Report]) -> Report:
         violations=sorted(violations, key=lambda violation: violation.promise),
         unverified=dict(sum((Counter(report.unverified) for report in reports), Counter())),
         late_while_frozen=sum(report.late_while_frozen for report in reports),
-        chances_tested=sum(report.chances_tested for report in reports),
+        chances=sum((report.chances for report in reports), Chances()),
+        owed_orders=sum(report.owed_orders for report in reports),
+        owed_unserved=sum(report.owed_unserved for report in reports),
+        pairs_off_calibration=sum(report.pairs_off_calibration for report in reports),
         orders=[order for report in reports for order in report.orders],
         pairs_delivered=sum(report.pairs_delivered for report in reports),
         pairs_one_sided=sum(report.pairs_one_sided for report in reports),

@@ -4,7 +4,7 @@ from collections import Counter
 
 import msgspec
 
-from entlink.audit.report import Report
+from entlink.audit.report import Chances, Report
 
 PROMISES = (
     "same pair at both ends",
@@ -30,12 +30,30 @@ def as_text(report: Report) -> str:
             lines.append(f"  {kind}: {count:,}")
             examples = [v for v in broken if v.kind is kind][:EXAMPLES_PER_KIND]
             lines += (f"    {v.order or v.link}: {v.detail}" for v in examples)
-    lines.append(f"stated chances were tested on {report.chances_tested:,} undisturbed orders")
+    lines.append(f"chances: {chances_in_words(report.chances)}")
+    lines.append(f"fairness: {fairness_in_words(report.owed_orders, report.owed_unserved)}")
+    if off := calibration_in_words(report.chances, report.pairs_off_calibration):
+        lines.append(f"off calibration: {off}")
     for doubt, count in sorted(report.unverified.items()):
         lines.append(f"unverified: {count:,} {doubt.replace('_', ' ')}")
     if report.late_while_frozen:
         lines.append(f"{report.late_while_frozen:,} outcomes came late to a frozen application")
     return "\n".join(lines)
+
+
+def chances_in_words(chances: Chances) -> str:
+    return f"{chances.all}; of those that nothing excuses, {chances.tested}"
+
+
+def fairness_in_words(owed: int, unserved: int) -> str:
+    return f"{unserved:,} unserved, of the {owed:,} orders that were owed service"
+
+
+def calibration_in_words(chances: Chances, pairs: int) -> str:
+    """Empty if the hardware kept to its calibration."""
+    if not (chances.off_calibration.orders or pairs):
+        return ""
+    return f"{chances.off_calibration}; {pairs:,} pairs were worse than promised"
 
 
 def as_json(report: Report) -> str:
@@ -44,7 +62,10 @@ def as_json(report: Report) -> str:
         "violations": report.violations,
         "unverified": report.unverified,
         "late_while_frozen": report.late_while_frozen,
-        "chances_tested": report.chances_tested,
+        "chances": report.chances,
+        "owed_orders": report.owed_orders,
+        "owed_unserved": report.owed_unserved,
+        "pairs_off_calibration": report.pairs_off_calibration,
         "orders": dict(Counter(order.outcome for order in report.orders)),
         "pairs_delivered": report.pairs_delivered,
         "pairs_one_sided": report.pairs_one_sided,

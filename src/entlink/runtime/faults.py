@@ -1,5 +1,6 @@
 """A schedule of injected faults, and which of them are in force at a given time."""
 
+import math
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -8,7 +9,7 @@ from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 
 NETWORK_ACTIONS = frozenset({"cut", "loss", "duplicate", "reorder", "delay"})
-HARDWARE_ACTIONS = frozenset({"dark", "disk_slow"})
+HARDWARE_ACTIONS = frozenset({"dark", "dim", "noisy", "disk_slow"})
 """What a process does to its own link or disk."""
 EVERYTHING = "*"
 
@@ -60,7 +61,15 @@ class Timeline:
         return self._active
 
     def is_dark(self, link: str, now: int) -> bool:
-        return any(f.action == "dark" and f.covers_link(link) for f in self.active(now))
+        return bool(self._values("dark", link, now))
+
+    def rate_factor(self, link: str, now: int) -> float:
+        """An attempt's true chance, as a multiple of the calibration's. Darkness is apart."""
+        return math.prod(self._values("dim", link, now))
+
+    def fidelity_loss(self, link: str, now: int) -> float:
+        """How far a new pair's true fidelity is below the calibration's. It stops at 1/4."""
+        return sum(self._values("noisy", link, now))
 
     def skew_ns(self, node: str, now: int) -> int:
         """How far off the node's wall clock is."""
@@ -69,6 +78,9 @@ class Timeline:
     def slow_sync_ns(self, node: str, now: int) -> int:
         """How much longer each of the node's syncs takes."""
         return self._total_ns("disk_slow", node, now)
+
+    def _values(self, action: str, link: str, now: int) -> list[float]:
+        return [f.value for f in self.active(now) if f.action == action and f.covers_link(link)]
 
     def _total_ns(self, action: str, node: str, now: int) -> int:
         return sum(

@@ -7,6 +7,7 @@ from msgspec import Struct
 MAX_SKEW_MS = 1e12
 MAX_DELAY_MS = 3_600_000
 MAX_ROLLBACK_S = 1e9
+MAX_FIDELITY_LOSS = 0.75
 
 
 class Action(Struct, frozen=True):
@@ -31,6 +32,8 @@ ACTIONS: dict[str, Action] = {
     "pause_station": Action("link"),
     "wipe_station": Action("link"),
     "dark": Action("link"),
+    "dim": Action("link", _FRACTION),
+    "noisy": Action("link", (0, MAX_FIDELITY_LOSS)),
     "cut": Action("any"),
     "loss": Action("any", _FRACTION),
     "duplicate": Action("any", _FRACTION),

@@ -26,7 +26,7 @@ NODE_ACTIONS = NODE_KILLS | {
     "drain",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
-STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark"}
+STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
 
 Heal = Callable[[], object]

@@ -1,10 +1,13 @@
 """What went wrong around the service, and what that excuses. Spells are on the reference clock."""
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import product
 
+from entlink.audit.evidence import faults
 from entlink.audit.evidence.clocks import FOREVER, Clocks
+from entlink.audit.evidence.faults import LOSES_DISK, STOPS_NODE
 from entlink.audit.evidence.history import Application, History
 from entlink.audit.evidence.links import SECOND, link_between
 from entlink.audit.evidence.spells import Interval, Spells
@@ -13,14 +16,14 @@ from entlink.audit.evidence.truth import Truth
 from entlink.audit.records import Fault
 from entlink.audit.report import RecordError
 
-TOLERATED_LOSS = 0.01
 RECOVERY_NS = 2 * SECOND
-"""How long after its end a fault still counts as touching a link."""
+"""How long after its end a fault may still keep a link from serving."""
 SETTLE_NS = 3 * SECOND
 """The undisturbed time before the run's end in which news must have reached the other end."""
-PASSES_MESSAGES = ("skew", "dark", "duplicate", "reorder", "hoard")
-LOSES_DISK = ("wipe", "rollback", "corrupt")
-STOPS_NODE = ("kill", "power_cut", *LOSES_DISK)
+BRIEF_SHARE = 0.02
+"""Applications that stand still for less of some time hardly change what happens in it."""
+
+_Kind = Callable[[Fault], bool]
 
 
 class Disruptions:
@@ -35,13 +38,16 @@ class Disruptions:
         self._history = history
         self._truth = truth
         self._faults: defaultdict[str, list[tuple[Fault, Interval]]] = defaultdict(list)
-        for origin, fault in (*history.faults, *((history.started, f) for f in schedule)):
-            if fault.action != "loss" or fault.value > TOLERATED_LOSS:
-                spell = self._widened((origin + fault.t, origin + fault.until))
-                self._faults[_scope(fault.target)].append((fault, spell))
-        self._link_spells: dict[tuple[str, bool], Spells] = {}
+        scheduled = {fault.action for fault in schedule} & faults.OFF_CALIBRATION
+        # These are exact in the schedule, and would add up with their own records.
+        injected = [each for each in history.faults if each[1].action not in scheduled]
+        for origin, fault in (*injected, *((history.started, f) for f in schedule)):
+            spell = self._widened((origin + fault.t, origin + fault.until))
+            self._faults[_scope(fault.target)].append((fault, spell))
+        self._link_spells: dict[tuple[str, _Kind], Spells] = {}
+        self._unnoticed: dict[tuple[str, bool], Spells] = {}
         self._idle_spells: dict[Application | int, Spells] = {}
-        self._freeze_spells: dict[Application | int, Spells] = {}
+        self._freeze_spells: dict[tuple[Application | int, bool], Spells] = {}
 
     def killed(self, who: Application, since: int, until: int | None = None) -> bool:
         """Whether the application may have been killed between two stamps."""
@@ -64,6 +70,13 @@ class Disruptions:
         """Whether either application was killed after the order's submission."""
         return any(self.killed(who, story.submitted) for who in applications(story))
 
+    def withdrawn(self, story: Story) -> bool:
+        """Whether someone may have asked to cancel the order before it ended."""
+        cancelled_at = story.cancelled_at
+        return (
+            cancelled_at is not None and self.clocks.elapsed(cancelled_at, story.open_until)[1] >= 0
+        )
+
     def absences(self, story: Story) -> Spells:
         """When an end of the order had no client: from a kill until the order was resumed."""
         spells = []
@@ -77,19 +90,74 @@ class Disruptions:
                 spells.append((killed_at, self.clocks.latest(resumed_at)))
         return Spells(spells)
 
-    def freezes(self, end: End, start: int, until: int) -> Spells:
-        """When the application's process stood still between two stamps, on its own clock."""
-        spells = []
+    def freezes(self, end: End, start: int, until: int, *, or_doubtful: bool = False) -> Spells:
+        """When the application's process could not run between two stamps, on its own clock."""
+        history, spells = self._history, []
         for who in ((end.node, end.app), end.part):
-            if who not in self._freeze_spells:
-                self._freeze_spells[who] = Spells(self._history.freezes.get(who, ()))
-            spells += self._freeze_spells[who].within(start, until)
+            if (key := (who, or_doubtful)) not in self._freeze_spells:
+                doubtful = history.doubtful_freezes.get(who, ()) if or_doubtful else ()
+                self._freeze_spells[key] = Spells((*history.freezes.get(who, ()), *doubtful))
+            spells += self._freeze_spells[key].within(start, until)
         return Spells(spells)
 
-    def trouble(self, story: Story) -> Iterator[Spells]:
-        """When the link, and then each of the applications, was not running normally."""
-        yield self._on_link(story.link, only_blocking=False)
-        yield from self._idleness(story)
+    def outages(self, link: str) -> Spells:
+        """When an end, the station or an application did not run, or the loss was over 1%."""
+        return self._on_link(link, faults.is_outage)
+
+    def unnoticed(self, link: str, *, hardware: bool) -> Spells:
+        """When the hardware, or else the delays, had changed too recently to be known."""
+        if (key := (link, hardware)) not in self._unnoticed:
+            physics = self._truth.links[link].physics
+            self._unnoticed[key] = Spells(
+                (start, min(end, start + notice_ns))
+                for fault, (start, end) in self._faults_on(link)
+                if (fault.action in faults.OFF_CALIBRATION) == hardware
+                and (notice_ns := faults.notice_ns(fault, physics))
+            )
+        return self._unnoticed[key]
+
+    def rate_factor(self, link: str, start: int, end: int) -> float:
+        """At most the least share of its calibrated rate that the link had in this time."""
+        return math.prod(
+            min(faults.rate_factor(fault), 1)
+            for fault, (since, until) in self._faults_on(link)
+            if fault.action == "dim" and since <= end and start <= until
+        )
+
+    def fidelity_loss(self, link: str, start: int, end: int) -> tuple[float, float]:
+        """The most that a pair made in this time lacked, and the least that should be known."""
+        physics, most, known = self._truth.links[link].physics, 0.0, 0.0
+        for fault, (since, until) in self._faults_on(link):
+            if fault.action == "noisy" and since <= end and start < until:
+                most += fault.value
+                if since + faults.notice_ns(fault, physics) <= start and end < until:
+                    known += fault.value
+        return most, known
+
+    def trouble(self, story: Story, start: int, end: int, longer_than_ns: int = 0) -> Spells:
+        """When, in this time, the link could not serve the order or an application stood still."""
+        on_link = self._on_link(story.link, _stops_service).within(start - RECOVERY_NS, end)
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(start, end))
+        return Spells(
+            (
+                *((a, b + RECOVERY_NS) for a, b in on_link if b - a >= longer_than_ns),
+                *((a, b) for a, b in idle if b - a >= longer_than_ns),
+            )
+        )
+
+    def is_calm(self, story: Story) -> bool:
+        """Whether nothing hindered the link or the applications, from shortly before the order."""
+        start = self.clocks.earliest(story.submitted) - RECOVERY_NS
+        end = min(self.clocks.latest(story.open_until), self.ended)
+        if self._on_link(story.link, faults.hinders_orders).touch(start, end):
+            return False
+        if story.verdict is None or any(
+            self.killed(who, story.submitted - RECOVERY_NS, story.open_until)
+            for who in applications(story)
+        ):
+            return False
+        idle_ns = max((each.length_within(start, end) for each in self.idleness(story)), default=0)
+        return idle_ns <= BRIEF_SHARE * (end - start)
 
     def unsettled(self, story: Story, since: int) -> bool:
         """Whether news from the stamp `since` may still have been on its way when the run ended."""
@@ -99,17 +167,19 @@ class Disruptions:
         if self.blocked_in_last(SETTLE_NS, story):
             return True
         # Brief stalls are common, and hold nothing up for long.
-        idle_ns = sum(spells.length_within(start, self.ended) for spells in self._idleness(story))
+        idle_ns = sum(spells.length_within(start, self.ended) for spells in self.idleness(story))
         return idle_ns > SETTLE_NS // 3
 
     def blocked_in_last(self, span_ns: int, story: Story) -> bool:
         """Whether a fault stopped the link's messages this close to the run's end."""
-        return self._on_link(story.link, only_blocking=True).touch(self.ended - span_ns, self.ended)
+        return self._on_link(story.link, faults.holds_up_news).touch(
+            self.ended - span_ns, self.ended
+        )
 
     def history_lost(self, story: Story) -> bool:
         """Whether, since the order, one end lost its disk before the other had caught up."""
         since = self.clocks.earliest(story.submitted)
-        blocked = self._on_link(story.link, only_blocking=True)
+        blocked = self._on_link(story.link, faults.holds_up_news)
         a, b = (self._disk_losses(node) for node in story.link.split(":"))
         for first, second in map(sorted, product(a, b)):
             calm = blocked.gaps(first[1], second[0])
@@ -133,7 +203,7 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         return self._struck((story.requester.node, "*"), STOPS_NODE, since)
 
-    def _struck(self, scopes: Iterable[str], actions: Sequence[str], since: int) -> bool:
+    def _struck(self, scopes: Iterable[str], actions: Collection[str], since: int) -> bool:
         return any(
             fault.action in actions and until + RECOVERY_NS >= since
             for scope in scopes
@@ -141,25 +211,24 @@ class Disruptions:
         )
 
     def _disk_losses(self, node: str) -> list[Interval]:
-        faults = (*self._faults.get(node, ()), *self._faults.get("*", ()))
-        return [spell for fault, spell in faults if fault.action in LOSES_DISK]
+        found = (*self._faults.get(node, ()), *self._faults.get("*", ()))
+        return [spell for fault, spell in found if fault.action in LOSES_DISK]
 
-    def _on_link(self, link: str, *, only_blocking: bool) -> Spells:
-        key = link, only_blocking
-        if key not in self._link_spells:
-            spells = [
-                spell
-                for scope in ("*", link, *link.split(":"))
-                for fault, spell in self._faults.get(scope, ())
-                if not (only_blocking and fault.action in PASSES_MESSAGES)
-            ]
+    def _faults_on(self, link: str) -> Iterator[tuple[Fault, Interval]]:
+        for scope in ("*", link, *link.split(":")):
+            yield from self._faults.get(scope, ())
+
+    def _on_link(self, link: str, kind: _Kind) -> Spells:
+        """The faults of this kind, and the simulator's downtime."""
+        if (key := (link, kind)) not in self._link_spells:
+            spells = [spell for fault, spell in self._faults_on(link) if kind(fault)]
             if link in self._truth.links:
                 spells += map(self._widened, self._truth.links[link].downtime)
-            tail = 0 if only_blocking else RECOVERY_NS
-            self._link_spells[key] = Spells((start, end + tail) for start, end in spells)
+            self._link_spells[key] = Spells(spells)
         return self._link_spells[key]
 
-    def _idleness(self, story: Story) -> Iterator[Spells]:
+    def idleness(self, story: Story) -> Iterator[Spells]:
+        """When each of the order's applications, or its process, stood still."""
         history = self._history
         for who in (*applications(story), *(end.part for end in story.ends)):
             if who not in history.freezes and who not in history.not_reading:
@@ -177,6 +246,10 @@ class Disruptions:
 
 def applications(story: Story) -> tuple[Application, Application]:
     return (story.requester.node, story.requester.app), (story.peer, story.receiver_app)
+
+
+def _stops_service(fault: Fault) -> bool:
+    return faults.is_outage(fault) or faults.holds_up_news(fault) or fault.action == "dark"
 
 
 def _scope(target: str) -> str:

@@ -30,6 +30,9 @@ class History:
         self.kills: dict[Application, list[int]] = {}
         self.freezes: dict[Application | int, list[Interval]] = {}
         """By application, or by part for a whole process."""
+        self.doubtful_freezes: dict[Application | int, list[Interval]] = {}
+        self.actions: set[str] = set()
+        """Of the faults on record so far."""
         self.not_reading: dict[Application, list[Interval]] = {}
         self.started: int | None = None
         self.ended: int | None = None
@@ -80,6 +83,7 @@ class History:
 
     def _fault(self, record: records.Fault) -> None:
         self.faults.append((self._origin, record))
+        self.actions.add(record.action)
 
     def _clock_sample(self, record: records.ClockSample) -> None:
         self._clocks.add_sample(self._origin, record)
@@ -90,7 +94,8 @@ class History:
     def _frozen(self, record: records.Frozen) -> None:
         who = self._part if record.app == WHOLE_PROCESS else (record.node, record.app)
         spell = self._origin + record.t, self._origin + record.until
-        self.freezes.setdefault(who, []).append(spell)
+        freezes = self.doubtful_freezes if record.doubtful else self.freezes
+        freezes.setdefault(who, []).append(spell)
 
     def _not_reading(self, record: records.NotReading) -> None:
         spell = self._origin + record.t, self._origin + record.until

@@ -17,6 +17,7 @@ class LinkPhysics(Struct, frozen=True):
     success_prob: float
     fidelity: float
     decay_ms: float
+    km: float = 0
 
     @property
     def emitter_pairs_per_s(self) -> float:
@@ -28,6 +29,14 @@ class LinkPhysics(Struct, frozen=True):
 
     def fidelity_at(self, age_ns: int) -> float:
         return MIXED + (self.fidelity - MIXED) * math.exp(-max(age_ns, 0) / (self.decay_ms * MS))
+
+    def life_s(self, min_fidelity: float) -> float:
+        """How long a new pair stays that good."""
+        if min_fidelity >= self.fidelity:
+            return 0
+        if min_fidelity <= MIXED:
+            return math.inf
+        return self.decay_ms / 1000 * math.log((self.fidelity - MIXED) / (min_fidelity - MIXED))
 
 
 def link_between(a: str, b: str) -> str:

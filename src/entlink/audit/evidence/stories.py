@@ -4,6 +4,7 @@ from array import array
 
 from msgspec import Struct, field
 
+from entlink.audit.evidence.spells import Interval
 from entlink.audit.evidence.truth import LinkTruth
 from entlink.audit.records import Asked, Offer
 
@@ -39,6 +40,8 @@ class End(Struct, gc=False):
     last_reported: tuple[str, int] = ("", -1)
     lost: set[int] | None = None
     last_lost_at: int | None = None
+    first_miss: Interval | None = None
+    """From the birth of the first lost batch's youngest pair, until that report."""
     voids: tuple[tuple[str, str], ...] = ()
     labels_without_truth: dict[int, int] | None = None
 
@@ -99,6 +102,10 @@ class Story(Struct, gc=False):
     def verdict(self) -> Told | None:
         """How the order ended, as the requester first learnt it."""
         return self.requester.outcomes[0] if self.requester.outcomes else self.refusal
+
+    @property
+    def fulfilled(self) -> bool:
+        return self.verdict is not None and self.verdict.state == "fulfilled"
 
     @property
     def ends(self) -> tuple[End, ...]:

@@ -44,6 +44,7 @@ class Epoch:
         self.bases = bytearray(), bytearray()
         self.bits = bytearray(), bytearray()
         self.born = array("q")
+        """For a measured pair, when its batch began."""
         self.discarded = array("q")
         """When the service first ended a half."""
         self.halves_ended = bytearray()
@@ -190,13 +191,13 @@ class Truth:
             raise RecordError(f"a measured batch of {batch.prefix} is empty or ragged")
         epoch.make_room(min(batch.seqs))
         epoch.make_room(max(batch.seqs))
-        modes, bells = epoch.modes, epoch.bells
+        modes, bells, born = epoch.modes, epoch.bells, epoch.born
         (bases_a, bases_b), (bits_a, bits_b) = epoch.bases, epoch.bits
         for seq, bell, basis_a, bit_a, basis_b, bit_b in zip(batch.seqs, *columns, strict=True):
             if modes[seq]:
                 self._reused(epoch, seq)
                 continue
-            modes[seq], bells[seq] = MEASURED, bell
+            modes[seq], bells[seq], born[seq] = MEASURED, bell, batch.t
             bases_a[seq], bits_a[seq] = basis_a, bit_a
             bases_b[seq], bits_b[seq] = basis_b, bit_b
         origin = self._origin

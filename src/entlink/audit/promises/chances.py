@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from entlink.audit.evidence.clocks import Clocks
-from entlink.audit.evidence.disruptions import Disruptions, applications
+from entlink.audit.evidence.disruptions import BRIEF_SHARE, Disruptions, applications
 from entlink.audit.evidence.links import MS
 from entlink.audit.evidence.luck import Luck
 from entlink.audit.evidence.stories import Story
@@ -16,8 +16,6 @@ from entlink.audit.report import Findings, Kind
 SIGNIFICANCE = 1e-6
 DROUGHT = 0.05
 """Luck with photons that is commoner than this explains nothing."""
-BRIEF_SHARE = 0.02
-"""Applications that stand still for less of an order's deadline hardly change its chance."""
 
 
 class _Trial(NamedTuple):
@@ -31,19 +29,30 @@ def check_chances(
 ) -> None:
     trials: list[_Trial] = []
     unstalled: list[_Trial] = []
+    clocks, tallies = disruptions.clocks, findings.chances
     for story in admitted:
         assert story.terms is not None and story.chance is not None
         if not story.terms.confidence <= story.chance <= 1:
             detail = f"admitted at chance {story.chance}, with confidence {story.terms.confidence}"
             findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
-        elif (verdict := story.verdict) and _is_fair_trial(story, verdict.at, disruptions):
-            trials.append(_Trial(1 - story.chance, verdict.state != "fulfilled", story))
-            if _is_fair_trial(story, verdict.at, disruptions, allow_stalls=False):
-                unstalled.append(trials[-1])
-    findings.chances_tested += len(trials)
-    # A stalled order's missed hand-over is excused, so such orders would dilute the others' misses.
+            continue
+        if story.verdict is None or disruptions.withdrawn(story):
+            continue
+        trial = _Trial(1 - story.chance, not story.fulfilled, story)
+        start, end = clocks.earliest(story.submitted), clocks.latest(story.verdict.at)
+        tallies.all.add(trial.risk, trial.failed)
+        if _was_interrupted(story, start, end, disruptions):
+            continue
+        if disruptions.unnoticed(link.name, hardware=True).touch(start, end):
+            tallies.off_calibration.add(trial.risk, trial.failed)
+        elif not disruptions.unnoticed(link.name, hardware=False).touch(start, end):
+            tallies.tested.add(trial.risk, trial.failed)
+            trials.append(trial)
+            if not any(spells.touch(start, end) for spells in disruptions.idleness(story)):
+                unstalled.append(trial)
+    # A stall can excuse a missed hand-over, so stalled orders would dilute the others' misses.
     for tested in trials, unstalled:
-        if detail := _overstatement(tested, link.luck, disruptions.clocks):
+        if detail := _overstatement(tested, link.luck, clocks):
             findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link.name)
             return
 
@@ -87,20 +96,23 @@ def tail(probabilities: Sequence[float], at_least: int) -> float:
     return reached[-1]
 
 
-def _is_fair_trial(
-    story: Story, ended: int, disruptions: Disruptions, *, allow_stalls: bool = True
-) -> bool:
-    clocks = disruptions.clocks
-    if story.cancelled_at is not None and clocks.elapsed(story.cancelled_at, ended)[1] >= 0:
-        return False
-    if any(disruptions.killed(who, story.submitted, ended) for who in applications(story)):
-        return False
-    start, end = clocks.earliest(story.submitted), clocks.latest(ended)
-    on_link, *idleness = disruptions.trouble(story)
-    if on_link.touch(start, end):
-        return False
-    assert story.terms is not None and story.verdict is not None
-    if not allow_stalls or story.verdict.reason == "handover_missed":  # any stall can cause it
-        return not any(spells.touch(start, end) for spells in idleness)
+def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruptions) -> bool:
+    """Whether the link's parts, or the order's applications, did not run while it was open."""
+    assert story.terms is not None
+    if disruptions.outages(story.link).touch(start, end):
+        return True
+    if any(
+        disruptions.killed(who, story.submitted, story.open_until) for who in applications(story)
+    ):
+        return True
+    idleness, clocks = list(disruptions.idleness(story)), disruptions.clocks
     idle_ns = max((spells.length_within(start, end) for spells in idleness), default=0)
-    return idle_ns <= BRIEF_SHARE * story.terms.deadline_ms * MS
+    if idle_ns > BRIEF_SHARE * story.terms.deadline_ms * MS:
+        return True
+    # However brief it is, a stall can cost a pair that is being handed over.
+    misses = (each.first_miss for each in story.ends if each.first_miss)
+    return any(
+        spells.touch(max(clocks.earliest(born), start), clocks.latest(reported))
+        for born, reported in misses
+        for spells in idleness
+    )

@@ -62,16 +62,16 @@ def _check_punctual(story: Story, disruptions: Disruptions, findings: Findings) 
         if (killed_at := disruptions.first_kill(who, held_since)) is not None:
             watched_until = min(watched_until, killed_at - RECORDING_LAG_NS)
         overdue_ns = watched_until - clocks.latest(story.deadline)
-        if overdue_ns <= 0 or _was_frozen(story, story.deadline + overdue_ns, disruptions):
+        if overdue_ns <= 0 or _was_frozen(story, overdue_ns, disruptions, or_doubtful=True):
             findings.doubt(Doubt.OUTCOME)
         else:
             findings.violation(Kind.NO_OUTCOME, "the requester learnt no outcome", story.name)
         return
     late_ns = clocks.elapsed(story.deadline, verdict.at)[0]
-    if late_ns <= 0:
-        findings.doubt(Doubt.TIMING)
-    elif _was_frozen(story, story.deadline + late_ns, disruptions):
+    if late_ns > 0 and _was_frozen(story, late_ns, disruptions, or_doubtful=False):
         findings.late_while_frozen += 1
+    elif late_ns <= 0 or _was_frozen(story, late_ns, disruptions, or_doubtful=True):
+        findings.doubt(Doubt.TIMING)
     else:
         detail = f"{verdict.state} came {late_ns / MS:.3f} ms after the deadline"
         findings.violation(Kind.LATE_OUTCOME, detail, story.name)
@@ -85,11 +85,11 @@ def _looked_up_ending(story: Story) -> bool:
     )
 
 
-def _was_frozen(story: Story, until: int, disruptions: Disruptions) -> bool:
-    """Whether a freeze accounts for the time from the deadline to `until`."""
-    start = story.deadline - THAW_NS
-    freezes = disruptions.freezes(story.requester, start, until)
-    running_ns = until - story.deadline - freezes.length_within(story.deadline, until)
+def _was_frozen(story: Story, late_ns: int, disruptions: Disruptions, *, or_doubtful: bool) -> bool:
+    """Whether a freeze accounts for this much time after the deadline."""
+    start, until = story.deadline - THAW_NS, story.deadline + late_ns
+    freezes = disruptions.freezes(story.requester, start, until, or_doubtful=or_doubtful)
+    running_ns = late_ns - freezes.length_within(story.deadline, until)
     return running_ns <= min(THAW_NS, freezes.length_within(start, until))
 
 

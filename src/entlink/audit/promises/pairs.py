@@ -63,6 +63,8 @@ class PairChecker:
                 detail = f"has label {epoch.bells[seq]}, but {end.node} got {batch.bells[i]}"
                 self._report(Kind.WRONG_LABEL, story, epoch, seq, detail)
             if isinstance(batch, Lost):
+                if epoch.origin is not None and (end.first_miss is None or end.first_miss[1] == at):
+                    end.first_miss = epoch.origin + epoch.born[seq], at
                 continue
             if modes[seq] != (STORED if isinstance(batch, Stored) else MEASURED):
                 self._report(Kind.WRONG_MODE, story, epoch, seq, "was made in the other mode")

@@ -14,7 +14,7 @@ from entlink.audit.report import Findings, Kind
 BATCH_GAP_NS = 6 * SECOND
 """Measured pairs come in batches, which may be 5 s apart, and then take time to commit."""
 BRIEF_STALL_NS = 100 * MS
-"""A shorter stall of an application does not interrupt a standstill."""
+"""A shorter outage, or stall of an application, does not interrupt a standstill."""
 MISSED_PAIRS = 30
 """Where this many pairs are expected, the chance of none is 1e-13."""
 AMPLE = 4
@@ -80,13 +80,8 @@ class ProgressChecker:
             for (_, start), (until, _) in pairwise([*moments, (last, last)]):
                 until = min(until, last)
                 if until - start > BATCH_GAP_NS:
-                    trouble = [absences, *disruptions.trouble(story)]
-                    stops = Spells(
-                        (a, b)
-                        for spells in trouble
-                        for a, b in spells.within(start, until)
-                        if b - a > BRIEF_STALL_NS
-                    )
+                    trouble = disruptions.trouble(story, start, until, BRIEF_STALL_NS)
+                    stops = Spells((*absences, *trouble))
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
 
     def _link_was_idle(self, story: Story, start: int, end: int) -> bool:
@@ -100,8 +95,11 @@ class ProgressChecker:
             if self._clocks.latest(at) >= start and self._clocks.earliest(at) <= end
         )
         idle_ns = window_ns - self._busy_storing.length_within(start, start + window_ns)
-        idle_s = idle_ns / SECOND - served / self._physics.pairs_per_s
-        enough = idle_s * self._physics.emitter_pairs_per_s >= MISSED_PAIRS
+        speed = self._speed(story, start, end)
+        if not speed:
+            return False
+        idle_s = idle_ns / SECOND - served / (speed * self._physics.pairs_per_s)
+        enough = idle_s * speed * self._physics.emitter_pairs_per_s >= MISSED_PAIRS
         return enough and idle_s >= window_ns / SECOND / 2
 
     def _was_starved(self, story: Story, start: int, end: int) -> bool:
@@ -110,8 +108,17 @@ class ProgressChecker:
         verdict = story.verdict
         if verdict is None or verdict.state != "failed" or story.cancelled_at is not None:
             return False
-        share_of_deadline = (end - start - BATCH_GAP_NS) / (story.terms.deadline_ms * MS)
-        return share_of_deadline * story.terms.pairs >= MISSED_PAIRS
+        window_ns = end - start - BATCH_GAP_NS
+        due = story.terms.pairs * window_ns / (story.terms.deadline_ms * MS)
+        return due * self._speed(story, start, end) >= MISSED_PAIRS
+
+    def _speed(self, story: Story, start: int, end: int) -> float:
+        """The share of its calibrated rate at which the link could serve the order, at worst."""
+        assert story.terms is not None
+        loss, _ = self._disruptions.fidelity_loss(story.link, start, end)
+        if loss and self._physics.fidelity - loss < story.terms.min_fidelity:
+            return 0
+        return self._disruptions.rate_factor(story.link, start, end)
 
     def _was_abandoned(self, story: Story) -> bool:
         verdict, clocks = story.verdict, self._clocks
@@ -122,8 +129,8 @@ class ProgressChecker:
             return False
         if self._disruptions.either_killed(story) or self._disruptions.history_lost(story):
             return False
-        trouble = [self._busy_storing, *self._disruptions.trouble(story)]
-        taken = Spells(part for spells in trouble for part in spells.within(start, deadline))
+        trouble = self._disruptions.trouble(story, start, deadline)
+        taken = Spells((*self._busy_storing.within(start, deadline), *trouble))
         free_ns = deadline - start - BATCH_GAP_NS - taken.length_within(start, deadline)
         owed = sum(
             other.terms.pairs - (story.shared if other is story else 0)
@@ -132,4 +139,5 @@ class ProgressChecker:
             and clocks.earliest(other.submitted) <= start
             and (other is story or clocks.latest(other.open_until) >= start)
         )
-        return free_ns / SECOND * self._physics.pairs_per_s >= AMPLE * owed + MISSED_PAIRS
+        speed = self._speed(story, clocks.earliest(story.submitted), deadline)
+        return free_ns / SECOND * speed * self._physics.pairs_per_s >= AMPLE * owed + MISSED_PAIRS

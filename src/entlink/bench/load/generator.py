@@ -16,7 +16,8 @@ from typing import Literal
 import uvloop
 from msgspec import Struct
 
-from entlink.audit.records import VERSION, Frozen, Header
+from entlink.audit.records import VERSION, Header
+from entlink.bench.load.freezes import FreezeWatch
 from entlink.bench.load.player import Player
 from entlink.bench.load.succession import Seat, read_legacy
 from entlink.bench.recording import Recorder
@@ -29,8 +30,6 @@ from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
 from entlink.scenario import Order
 
-STALL_NS = 1 * MS
-"""A timer this late means that the process did not run, and the history says so."""
 WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
 PROGRESS_EVERY_S = 0.1
@@ -82,12 +81,17 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
     linux.set_process_name("applications")
     linux.raise_open_file_limit()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with Recorder(assignment.history, assignment.clock) as recorder:
-        uvloop.run(_serve(assignment, pipe, recorder))
+    with (
+        Recorder(assignment.history, assignment.clock) as recorder,
+        FreezeWatch(recorder.write) as freezes,
+    ):
+        uvloop.run(_serve(assignment, pipe, recorder, freezes))
 
 
-async def _serve(assignment: Assignment, pipe: Pipe, recorder: Recorder) -> None:
-    generator = _Generator(assignment, recorder)
+async def _serve(
+    assignment: Assignment, pipe: Pipe, recorder: Recorder, freezes: FreezeWatch
+) -> None:
+    generator = _Generator(assignment, recorder, freezes)
     generator.connect(assignment)
     commands: asyncio.Queue[Command] = asyncio.Queue()
     loop = asyncio.get_running_loop()
@@ -135,7 +139,7 @@ class _Application:
 class _Generator:
     """Keeps all times on one precise timer: the event loop's own are rounded to a millisecond."""
 
-    def __init__(self, assignment: Assignment, recorder: Recorder) -> None:
+    def __init__(self, assignment: Assignment, recorder: Recorder, freezes: FreezeWatch) -> None:
         self.tally: Counter[str] = Counter()
         self._recorder = recorder
         self._orders = assignment.orders
@@ -144,7 +148,7 @@ class _Generator:
         self._releases: list[tuple[int, int, _Application]] = []
         self._release_late: Counter[int] = Counter()
         self._ahead_ns = 0
-        self._stalls = self._longest_stall_ns = 0
+        self._freezes = freezes
         margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
         self._timer, self._timer_at = TimerFd(), NEVER
@@ -194,8 +198,8 @@ class _Generator:
             tally=dict(self.tally),
             release_late=dict(self._release_late) if last else {},
             cpu_s=time.process_time(),
-            stalls=self._stalls,
-            longest_stall_ns=self._longest_stall_ns,
+            stalls=self._freezes.count,
+            longest_stall_ns=self._freezes.longest_ns,
         )
 
     def schedule_release(self, application: _Application) -> None:
@@ -207,10 +211,6 @@ class _Generator:
 
     def _wake(self) -> None:
         now, due, releases = linux.now_ns(), self._due, self._releases
-        if now - self._timer_at > STALL_NS:
-            self._recorder.write(Frozen(self._timer_at, "*", "*", now))
-            self._stalls += 1
-            self._longest_stall_ns = max(self._longest_stall_ns, now - self._timer_at)
         while releases and releases[0][0] - self._ahead_ns <= now:
             at, _, application = heapq.heappop(releases)
             if at == application.alarm_at:
@@ -225,6 +225,7 @@ class _Generator:
         next_order = due[-1][0] if due else NEVER
         next_release = releases[0][0] - self._ahead_ns if releases else NEVER
         self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
+        self._freezes.expect(self._timer_at, linux.now_ns())
         if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
             gc.collect(1)
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct
 
-from entlink.audit.report import Report
+from entlink.audit.report import Chances, Report
 from entlink.bench.leftovers import Leftovers, add_leftovers
 from entlink.bench.load.generator import LATENESS_STEP_NS
 from entlink.bench.report.recovery import Recovery, recoveries
@@ -85,7 +85,10 @@ class Figures(Struct, kw_only=True):
     faults: list[Recovery]
     leftovers: Leftovers
     crashes: list[str]
-    chances_tested: int
+    chances: Chances
+    owed_orders: int
+    owed_unserved: int
+    pairs_off_calibration: int
     unverified: dict[str, int]
     violation_details: list[str]
 
@@ -148,7 +151,10 @@ def compute_figures(
         faults=recoveries(scenario, results, deliveries_s),
         leftovers=add_leftovers([usage.leftovers for usage in usages]),
         crashes=[crash for usage in usages for crash in usage.crashes],
-        chances_tested=report.chances_tested,
+        chances=report.chances,
+        owed_orders=report.owed_orders,
+        owed_unserved=report.owed_unserved,
+        pairs_off_calibration=report.pairs_off_calibration,
         unverified=report.unverified,
         violation_details=[str(each) for each in report.violations[:MAX_LISTED_VIOLATIONS]],
     )

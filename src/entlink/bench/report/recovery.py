@@ -11,7 +11,9 @@ from entlink.bench.report.results import Result
 from entlink.model.orders import Reason
 from entlink.scenario import Fault, Link, Scenario
 
-LEAVES_LINKS_SERVING = frozenset({"loss", "duplicate", "reorder", "delay", "skew", "disk_slow"})
+LEAVES_LINKS_SERVING = frozenset(
+    {"loss", "duplicate", "reorder", "delay", "skew", "disk_slow", "dim", "noisy"}
+)
 OUT_OF_SERVICE = frozenset({Reason.LINK_DOWN, Reason.LINK_DARK, Reason.CATCHING_UP})
 SLOW_ANSWER_MS = 50
 """An order that waited longer than this for its answer found the link out of service..."""

@@ -1,5 +1,6 @@
 """The figures in words, for the terminal and for the top of the HTML report."""
 
+from entlink.audit.summary import calibration_in_words, chances_in_words, fairness_in_words
 from entlink.bench.report.figures import Figures
 from entlink.bench.report.shares import Shares
 from entlink.bench.report.spread import Spread
@@ -76,8 +77,9 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         and f"{left.held_qubits} qubits and {left.open_orders} orders "
         f"({', '.join(left.links[:MAX_LISTED])}); {left.silent_nodes} nodes did not answer",
         "Crashes": "; ".join(figures.crashes[:MAX_LISTED]),
-        "Chances": f"tested on the {figures.chances_tested:,} admitted orders that no fault or "
-        "stall touched",
+        "Chances": chances_in_words(figures.chances),
+        "Fairness": fairness_in_words(figures.owed_orders, figures.owed_unserved),
+        "Hardware": calibration_in_words(figures.chances, figures.pairs_off_calibration),
         "Unverified": _counts(figures.unverified),
     }
     return [(label, text) for label, text in lines.items() if text and isinstance(text, str)]

@@ -1,0 +1,59 @@
+"""What each fault excuses. One that is not named here, such as `skew`, excuses nothing."""
+
+from entlink.audit.evidence.links import SECOND, LinkPhysics
+from entlink.audit.records import Fault
+
+TOLERATED_LOSS = 0.01
+LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
+STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
+_STOPS_A_PART = STOPS_NODE | {
+    "pause", "snapshot", "recalibrate", "disk_full", "disk_error",
+    "kill_station", "pause_station", "wipe_station", "power_cut_station",
+    "kill_app", "pause_app", "disconnect", "hoard",
+}  # fmt: skip
+_SLOWS = frozenset({"delay", "reorder", "disk_slow"})
+_LONG_DELAY_MS = 100
+OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
+_REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
+
+# The yardstick for noticing a change. A smaller change takes longer by its square, and a slower
+# link in proportion.
+_YARDSTICK_PAIRS_PER_S = 200
+_RATE_CHANGE, _RATE_NOTICE_NS = 0.5, 2 * SECOND
+_FIDELITY_CHANGE, _FIDELITY_NOTICE_NS = 0.17, 150 * SECOND
+_SLOWNESS_NOTICE_NS = 2 * SECOND
+
+
+def is_outage(fault: Fault) -> bool:
+    """Whether an end, the station or an application does not run, or the loss is over 1%."""
+    if fault.action == "loss":
+        return fault.value > TOLERATED_LOSS
+    return fault.action in _STOPS_A_PART or fault.action in ("cut", "device_loss")
+
+
+def holds_up_news(fault: Fault) -> bool:
+    if fault.action in _SLOWS:
+        return fault.value >= _LONG_DELAY_MS
+    return is_outage(fault) and fault.action != "hoard"
+
+
+def hinders_orders(fault: Fault) -> bool:
+    """Whether the link may rightly refuse what it would otherwise serve."""
+    return is_outage(fault) or fault.action in _SLOWS | OFF_CALIBRATION | _REFUSES_ORDERS
+
+
+def notice_ns(fault: Fault, link: LinkPhysics) -> int:
+    """How long the service may take to notice that the link is not what it was."""
+    if fault.action in _SLOWS:
+        return _SLOWNESS_NOTICE_NS
+    if fault.action == "noisy":
+        change, usual_ns = fault.value / _FIDELITY_CHANGE, _FIDELITY_NOTICE_NS
+    else:
+        change, usual_ns = (1 - rate_factor(fault)) / _RATE_CHANGE, _RATE_NOTICE_NS
+    if change <= 0:
+        return 0
+    return round(usual_ns / min(change, 1) ** 2 * _YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
+
+
+def rate_factor(fault: Fault) -> float:
+    return {"dark": 0.0, "dim": fault.value}.get(fault.action, 1.0)

@@ -1,0 +1,210 @@
+"""Promise 5's fairness, on made-up records of who was admitted."""
+
+import random
+from collections import Counter
+
+import pytest
+from msgspec import structs
+
+from entlink.audit import records as r
+from entlink.audit.check import audit
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.evidence.needs import need
+from entlink.audit.script import links_of, schedule_of
+from entlink.model.orders import Terms
+from entlink.scenario import Fault, Scenario
+from entlink.scenario.blocks import ONE_PAIR, SENSING, make_link, traffic
+from entlink.scenario.builtin import build
+from entlink.scenario.capacity import physical_limit
+from tests.support import cases
+
+LINK = make_link(0, 1, 20, 20, 80, 10)
+KEY = Terms("measure", 100, 0.9, 10_000)
+
+
+def asked(terms):
+    return r.Asked(**structs.asdict(terms))
+
+
+def audited(scenario, serve, reason="overloaded"):
+    """`serve` says how long an order takes, or None to refuse it."""
+    history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND)]
+    for row, order in enumerate(scenario.orders):
+        t, who = (
+            round(order.at_s * SECOND),
+            (order.node, order.app, f"{order.node}/{order.app}/{row}"),
+        )
+        history.append(r.Submitted(t, *who, order.peer, order.app, asked(order.terms)))
+        if (takes_s := serve(order)) is None:
+            history.append(r.Refused(t + MS, *who, reason, 0.5))
+            continue
+        done = t + MS + round(takes_s * SECOND)
+        history.append(r.Acknowledged(t + MS, *who, 0.99))
+        if order.mode == "keep":
+            seqs, count = [*range(row << 10, (row << 10) + order.pairs)], order.pairs
+            history.append(
+                r.Stored(done, *who, f"{order.link}/1/", seqs, bytes(count), [0] * count)
+            )
+        history.append(r.Outcome(done, *who, "fulfilled"))
+    return audit(history, [], links_of(scenario), schedule_of(scenario))
+
+
+def denied(*arguments):
+    report = audited(*arguments)
+    return [each.detail for each in report.violations if each.kind == "share_denied"]
+
+
+def admitting(**shares):
+    """Of each kind of application, the first orders of every 20, up to this share."""
+    seen = Counter()
+
+    def serve(order):
+        seen[order.app] += 1
+        if (seen[order.app] - 1) % 20 >= 20 * shares.get(order.kind, 1):
+            return None
+        return order.deadline_ms / 2000 if order.mode == "measure" else 0.05
+
+    return serve
+
+
+def first_come_first_served(seconds_each, places):
+    ends = []
+
+    def serve(order):
+        ends[:] = [end for end in ends if end > order.at_s]
+        start = max([order.at_s, *ends])
+        if len(ends) >= places or start + seconds_each > order.at_s + order.deadline_ms / 1000:
+            return None
+        ends.append(start + seconds_each)
+        return ends[-1] - order.at_s
+
+    return serve
+
+
+def poisson(rates, terms, link=LINK, seconds=60):
+    rng = random.Random(1)
+    flows = (traffic(rng, seconds, rate, kind, [link], terms) for kind, rate in rates.items())
+    return Scenario([link], sorted((o for flow in flows for o in flow), key=lambda o: o.at_s))
+
+
+@pytest.mark.parametrize(
+    ("case", "wrong", "right"),
+    [
+        (cases.queue_slots, {"modest": 0, "single": 0}, {"booker": 0.75, "modest": 0.95}),
+        (cases.long_booking, {"modestkey": 0}, {"modestkey": 0.4}),
+        (cases.first_hoarder, {"modest": 0}, {"hoard": 0, "modest": 0.9}),
+        (cases.light_holder, {"holder": 0.35}, {"holder": 0.95, "sense": 0.35}),
+    ],
+)
+def test_a_lock_out_is_found_and_the_right_result_passes(case, wrong, right):
+    assert denied(case(), admitting(**wrong))
+    assert denied(case(), admitting(**right)) == []
+
+
+def test_a_modest_application_must_not_share_a_floods_fate():
+    scenario = poisson({"flood": 60, "modest": 1}, SENSING)
+    (detail,) = denied(scenario, first_come_first_served(0.052, places=3))
+    assert detail.startswith("modest")
+    assert denied(scenario, admitting(flood=0.3)) == []
+
+
+@pytest.mark.parametrize(("admitted", "is_found"), [(0, True), (0.05, True), (0.3, False)])
+def test_refusing_a_flood_until_the_link_idles_is_no_way_out(admitted, is_found):
+    assert bool(denied(poisson({"flood": 40}, SENSING), admitting(flood=admitted))) == is_found
+
+
+def test_a_long_run_does_not_hide_a_lock_out():
+    scenario = poisson({"modest": 1}, ONE_PAIR, seconds=1000)
+    assert denied(scenario, lambda order: None if 500 < order.at_s < 530 else 0.01)
+
+
+def test_one_hiccup_is_no_lock_out():
+    scenario = poisson({"modest": 20}, ONE_PAIR, seconds=3)
+    assert denied(scenario, lambda order: None if 1 < order.at_s < 2.5 else 0.01) == []
+
+
+@pytest.mark.parametrize("load", [1.1, 1.5, 3])
+@pytest.mark.parametrize("applications", [1, 6, 20, 1000])
+@pytest.mark.parametrize(
+    ("terms", "seconds_each", "places"), [(SENSING, 0.052, 3), (ONE_PAIR, 0.0053, 8), (KEY, 0.5, 8)]
+)
+def test_equal_applications_may_overload_a_link(terms, seconds_each, places, applications, load):
+    rates = {f"app{n}": load / seconds_each / applications for n in range(applications)}
+    scenario = poisson(rates, terms, seconds=min(800 * seconds_each, 100))
+    assert denied(scenario, first_come_first_served(seconds_each, places)) == []
+
+
+def test_modest_applications_that_all_order_at_once_cannot_all_be_served():
+    first = poisson({"app": 1}, SENSING).orders[0]
+    orders = [
+        structs.replace(first, at_s=s, app=f"app{n}") for s in range(0, 200, 5) for n in range(9)
+    ]
+    assert denied(Scenario([LINK], orders), first_come_first_served(0.052, places=3)) == []
+
+
+@pytest.mark.parametrize(
+    ("link", "terms"),
+    [
+        pytest.param(make_link(0, 1, 20, 20, 40, 10), SENSING, id="a chance of 0.94"),
+        pytest.param(make_link(0, 1, 20, 20, 8, 10), ONE_PAIR, id="pairs that last 8 ms"),
+        pytest.param(make_link(0, 1, 20, 20, 80, 5000), ONE_PAIR, id="a long fibre"),
+        pytest.param(LINK, structs.replace(SENSING, deadline_ms=110), id="a tight deadline"),
+        pytest.param(
+            LINK, structs.replace(ONE_PAIR, min_fidelity=0.98), id="a new pair's fidelity"
+        ),
+        pytest.param(LINK, structs.replace(ONE_PAIR, hold_ms=30_000), id="a long hold"),
+    ],
+)
+def test_what_the_hardware_can_barely_serve_is_not_owed(link, terms):
+    assert denied(poisson({"modest": 1}, terms, link), admitting(modest=0)) == []
+
+
+def test_no_order_of_fleeting_is_owed():
+    assert denied(build("fleeting", seconds=5), admitting(sense=0)) == []
+
+
+@pytest.mark.parametrize(("pairs", "is_found"), [(2, True), (8, False)])
+def test_only_the_reserve_is_owed_beside_a_long_hold(pairs, is_found):
+    scenario = poisson({"modest": 0.5}, structs.replace(SENSING, pairs=pairs, deadline_ms=500))
+    hold = structs.replace(cases.first_hoarder().orders[0], pairs=15)
+    beside = Scenario([LINK], [hold, *(order for order in scenario.orders if 1 < order.at_s < 59)])
+    assert bool(denied(beside, admitting(modest=0))) == is_found
+
+
+@pytest.mark.parametrize(
+    ("action", "value", "is_found"),
+    [("kill", 0, False), ("dim", 0.1, False), ("drain", 0, False), ("skew", 80, True)],
+)
+def test_nothing_is_owed_while_a_fault_hinders_the_link(action, value, is_found):
+    scenario = structs.replace(cases.first_hoarder(), faults=[Fault(0, action, "*", 60, value)])
+    assert bool(denied(scenario, admitting(modest=0))) == is_found
+
+
+@pytest.mark.parametrize(
+    ("reason", "is_found"), [("not_accepting", False), ("link_down", True), ("hopeless", True)]
+)
+def test_the_links_own_word_excuses_no_refusal(reason, is_found):
+    assert bool(denied(cases.first_hoarder(), admitting(modest=0), reason)) == is_found
+
+
+def test_refusals_for_lack_of_cpu_are_unverified():
+    report = audited(cases.first_hoarder(), admitting(modest=0), "node_busy")
+    assert (report.owed_orders, report.unverified["owed_orders_refused_for_cpu"]) == (0, 55)
+
+
+@pytest.mark.parametrize(
+    ("qubits", "emitters", "life_ms", "pairs"),
+    [(20, 20, 80, 8), (20, 20, 50, 8), (8, 8, 400, 8), (12, 2, 150, 3), (4, 4, 30, 1)],
+)
+def test_the_model_of_a_set_is_slower_than_the_physics_but_not_by_much(
+    qubits, emitters, life_ms, pairs
+):
+    link, terms = (
+        make_link(0, 1, qubits, emitters, life_ms, 10),
+        structs.replace(SENSING, pairs=pairs),
+    )
+    (physics,) = links_of(Scenario([link])).values()
+    work_s, sure_s = need(physics, asked(structs.replace(terms, deadline_ms=10_000)), qubits)
+    limit = physical_limit(link.calibration, structs.replace(terms, deadline_ms=1000 * sure_s))
+    assert 1 <= work_s * limit.sets_per_s < 2.5
+    assert limit.chance >= 0.975

@@ -1,0 +1,93 @@
+"""Hardware that leaves its calibration is excused until that should have been noticed."""
+
+import pytest
+from msgspec import structs
+
+from entlink.audit import records as r
+from entlink.audit.evidence.links import MS, SECOND
+from entlink.audit.report import Tally
+from entlink.runtime.faults import Fault, Timeline
+from tests.support.histories import KEY, LINK
+
+OVERSTATED = {"chances_overstated"}
+
+
+def failures_from(run, at_s):
+    for i in range(9):
+        run.failed_order(round(at_s * SECOND) + i * MS)
+
+
+@pytest.mark.parametrize(
+    ("action", "value", "success_prob", "notice_s"),
+    [
+        ("dim", 0.5, 1e-4, 2),
+        ("dim", 0.05, 1e-4, 2),
+        ("dark", 0, 1e-4, 2),
+        ("dim", 0.75, 1e-4, 8),
+        ("dim", 0.5, 1e-5, 20),
+        ("noisy", 0.17, 1e-3, 15),
+    ],
+)
+@pytest.mark.parametrize("is_overdue", [False, True])
+def test_failures_are_excused_for_a_time(run, action, value, success_prob, notice_s, is_overdue):
+    run.links["a:b"] = structs.replace(LINK, success_prob=success_prob)
+    run.fault(action, "b:a", 10, 90, value)
+    failures_from(run, 10 + notice_s + (0.1 if is_overdue else -0.1))
+    assert run.found() == (OVERSTATED if is_overdue else set())
+    chances = run.audit().chances
+    assert (chances.all.failed, chances.off_calibration.failed) == (9, 0 if is_overdue else 9)
+
+
+def test_a_link_at_its_full_rate_excuses_nothing(run):
+    run.fault("dim", "a:b", 10, 90, 1)
+    failures_from(run, 10)
+    assert run.found() == OVERSTATED and run.audit().chances.off_calibration == Tally()
+
+
+@pytest.mark.parametrize(("factor", "found"), [(0.5, {"standstill"}), (0.01, set())])
+def test_a_dim_link_must_still_serve_what_it_can(run, factor, found):
+    run.fault("dim", "a:b", 0, 90, factor)
+    name = run.submit(SECOND, KEY)
+    run.measure(30 * SECOND, name, 40)
+    run.end(30 * SECOND + MS, name)
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("order", "loss", "at_s", "found", "excused"),
+    [
+        ("sensing_order", 0.17, 5, set(), 0),
+        ("sensing_order", 0.17, 11, set(), 2),
+        ("sensing_order", 0.17, 12, {"below_minimum"}, 0),
+        ("sensing_order", 0.17, 91, set(), 0),
+        ("sensing_order", 0.04, 30, set(), 2),
+        ("sensing_order", 0.04, 40, {"below_claimed_bound"}, 0),
+        ("key_order", 0.17, 9.4, set(), 40),
+        ("key_order", 0.17, 12, {"below_minimum"}, 0),
+        ("key_order", 0.04, 40, set(), 0),
+    ],
+)
+@pytest.mark.parametrize("scheduled", [False, True])
+def test_noisy_pairs(run, order, loss, at_s, found, excused, scheduled):
+    """At 20,000 pairs a second, a loss of 0.17 is to be noticed in 1.5 s, and 0.04 in 27 s."""
+    run.links["a:b"] = structs.replace(LINK, success_prob=1e-2)
+    run.history.append(r.Fault(10 * SECOND, 90 * SECOND, "noisy", "a:b", loss))
+    if scheduled:
+        run.fault("noisy", "a:b", 10, 90, loss)
+    getattr(run, order)(round(at_s * SECOND))
+    assert (run.found(), run.audit().pairs_off_calibration) == (found, excused)
+
+
+def test_overlapping_faults_combine_on_the_timeline():
+    faults = [
+        Fault(1, "dim", "b:a", 2, 0.5),
+        Fault(2, "dim", "*", 2, 0.2),
+        Fault(1, "noisy", "a:b", 2, 0.125),
+        Fault(2, "noisy", "*", 2, 0.25),
+        Fault(0, "dim", "b:c", 9, 0),
+    ]
+    timeline = Timeline(faults, 0)
+    assert [
+        (timeline.rate_factor("a:b", s * SECOND), timeline.fidelity_loss("a:b", s * SECOND))
+        for s in range(5)
+    ] == [(1, 0), (0.5, 0.125), (0.1, 0.375), (0.2, 0.25), (1, 0)]

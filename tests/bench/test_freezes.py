@@ -1,0 +1,42 @@
+"""Only time in which an application's process could not run excuses a late outcome."""
+
+import json
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+
+import pytest
+
+from entlink.bench.load import pool
+from entlink.cli import main
+from entlink.scenario import Link, Order, Scenario, write_scenario
+from tests.support import hold_ups
+from tests.support.hold_ups import HOLD_UP_S
+
+
+def watched(hold_up):
+    with ProcessPoolExecutor(1, get_context("spawn")) as process:
+        return process.submit(hold_ups.watch, hold_up).result()
+
+
+@pytest.mark.parametrize(
+    "hold_up", [hold_ups.busy_loop, hold_ups.long_calls_into_c, hold_ups.blocking_call]
+)
+def test_a_process_that_holds_itself_up_is_not_frozen(hold_up):
+    frozen_s, waited_s = watched(hold_up)
+    assert frozen_s < waited_s + HOLD_UP_S / 2
+
+
+def test_a_stopped_process_is():
+    frozen_s, _ = watched(hold_ups.stopped)
+    assert frozen_s > 0.9 * HOLD_UP_S
+
+
+def test_a_busy_loop_in_the_client_library_fails_the_audit(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool, "run_generator", hold_ups.run_generator_with_a_busy_client)
+    link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
+    order = Order(0, "sense", "a", "b", "keep", 2, 0.9, 300, True, 2)
+    write_scenario(Scenario([link], [order]), tmp_path / "in")
+    assert main(["bench", str(tmp_path / "in"), "--out", str(tmp_path / "out")]) == 1
+    figures = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert any("late_outcome" in detail for detail in figures["violation_details"])
+    assert figures["late_while_frozen"] == 0

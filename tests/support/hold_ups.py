@@ -1,0 +1,58 @@
+"""Ways for a process to stand still for half a second. Spawned processes import them from here."""
+
+import os
+import subprocess
+import time
+
+from entlink.bench.load.freezes import FreezeWatch
+from entlink.bench.load.generator import run_generator
+from entlink.client import events
+from entlink.client.session import Session
+from entlink.runtime import linux
+
+HOLD_UP_S = 0.5
+
+
+def busy_loop():
+    until = time.thread_time() + HOLD_UP_S
+    while time.thread_time() < until:
+        pass
+
+
+def long_calls_into_c():
+    until = time.thread_time() + HOLD_UP_S
+    while time.thread_time() < until:
+        sum(range(20_000_000))
+
+
+def blocking_call():
+    time.sleep(HOLD_UP_S)
+
+
+def stopped():
+    pid = os.getpid()
+    subprocess.run(f"kill -STOP {pid}; sleep {HOLD_UP_S}; kill -CONT {pid}", shell=True, check=True)
+
+
+def watch(hold_up):
+    """The seconds that are recorded as frozen, and those that the kernel saw it wait for a CPU."""
+    freezes = []
+    waited_ns, _ = linux.cpu_waits(os.getpid())
+    with FreezeWatch(freezes.append) as freeze_watch:
+        freeze_watch.expect(now := linux.now_ns(), now)
+        hold_up()
+    frozen_ns = sum(freeze.until - freeze.t for freeze in freezes)
+    return frozen_ns / 1e9, (linux.cpu_waits(os.getpid())[0] - waited_ns) / 1e9
+
+
+def run_generator_with_a_busy_client(*arguments):
+    next_event = Session.next_event
+
+    def slowly(session):
+        event = next_event(session)
+        if isinstance(event, events.OrderEnded | events.OrderRefused):
+            busy_loop()
+        return event
+
+    Session.next_event = slowly
+    run_generator(*arguments)

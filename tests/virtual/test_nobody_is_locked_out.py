@@ -1,0 +1,70 @@
+"""The right result of each scenario in tests/support/cases.py."""
+
+import pytest
+
+from entlink.audit.check import audit_folder
+from entlink.virtual.replay import replay
+from tests.support import cases
+from tests.support.virtual import breaks_promise_5
+
+
+@pytest.fixture
+def play(tmp_path):
+    """Replays a case, which must keep every promise, and gives its orders by kind."""
+
+    def play(scenario):
+        replay(scenario, tmp_path, seed=1, drain_s=2)
+        report = audit_folder(tmp_path, scenario)
+        if others := [str(each) for each in report.violations if each.promise != 5]:
+            pytest.fail("\n".join(others))  # which no mark expects
+        assert [str(violation) for violation in report.violations] == []
+        kinds = {order.kind: [] for order in scenario.orders}
+        for order in report.orders:
+            kinds[scenario.orders[order.row].kind].append(order)
+        return kinds
+
+    return play
+
+
+def fulfilled_share(orders):
+    return sum(order.outcome == "fulfilled" for order in orders) / len(orders)
+
+
+def still_running(orders):
+    return sum(order.reason == "cancelled" for order in orders)
+
+
+@breaks_promise_5("one application can take every place in the queue")
+def test_a_queue_of_small_key_orders_leaves_places_for_others(play):
+    kinds = play(cases.queue_slots())
+    assert fulfilled_share(kinds["modest"] + kinds["single"]) >= 0.95
+
+
+@breaks_promise_5("a newcomer's key orders cannot use the reserve")
+def test_a_long_booking_leaves_a_quarter_of_the_link(play):
+    kinds = play(cases.long_booking())
+    assert still_running(kinds["booker"]) == 1
+    assert still_running(kinds["modestkey"]) >= 8
+
+
+@breaks_promise_5("the first application on a link can hold every qubit")
+def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):
+    kinds = play(cases.first_hoarder())
+    (hoard,) = kinds["hoard"]
+    assert hoard.outcome == "refused" and hoard.counter_offers
+    assert fulfilled_share(kinds["modest"]) >= 0.9
+
+
+@breaks_promise_5("a light holder is refused for its share on an idle link")
+def test_a_light_holder_is_served_beside_tight_orders(play):
+    kinds = play(cases.light_holder())
+    assert fulfilled_share(kinds["holder"]) >= 0.95
+    assert fulfilled_share(kinds["sense"]) >= 0.85
+
+
+@breaks_promise_5("a set of over 256 pairs is admitted, and always fails")
+def test_a_large_set_is_served_or_refused_for_a_limit(play):
+    kinds = play(cases.large_set())
+    assert fulfilled_share(kinds["set256"]) >= 0.9
+    larger = kinds["set257"]
+    assert fulfilled_share(larger) >= 0.9 or all(order.outcome == "refused" for order in larger)
