@@ -24,8 +24,8 @@ from pair_cost import FAST, use
 
 from entlink import AsyncClient, Client, Refused, Terms
 from entlink.client.errors import EntlinkError
-from entlink.node.history.book import Book
-from entlink.node.history.log import Log
+from entlink.link.history.book import Book
+from entlink.link.history.log import Log
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network

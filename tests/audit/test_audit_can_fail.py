@@ -12,11 +12,11 @@ from entlink.client import events
 from entlink.client.session import Session
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
-from entlink.node.end import End
+from entlink.link.end import End
 from entlink.node.lead import epochs, queue
 from entlink.node.lead.attempts import Attempts
 from entlink.node.service import handover
-from entlink.node.service.connection import Connection
+from entlink.node.connection import Connection
 from entlink.scenario import Link
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster

@@ -6,7 +6,7 @@ import pytest
 from msgspec import msgpack
 
 from entlink.model.time import SECOND
-from entlink.node.history.catch_up import CatchUp
+from entlink.link.history.catch_up import CatchUp
 from entlink.storage.memory import MemoryDisk
 from entlink.wire.peer_messages import PeerMessage
 from entlink.wire.records import Entry, Epoch, Marks

@@ -9,7 +9,7 @@ import pytest
 
 from entlink.model.orders import Reason
 from entlink.node.lead import lead
-from entlink.node.service.connection import Connection
+from entlink.node.connection import Connection
 from entlink.node.service.incoming import Incoming
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Accept

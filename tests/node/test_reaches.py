@@ -1,7 +1,7 @@
 """How a node times the way to its applications."""
 
 from entlink.model.time import MS, NEVER, SECOND, US, Reach
-from entlink.node.service.connection import Connection
+from entlink.node.connection import Connection
 from entlink.node.service.reaches import Reaches
 
 

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from entlink.node.history import rules
+from entlink.link.history import rules
 from entlink.wire.records import Accepted, Acked, Decided
 from tests.support.books import copy, order_history
 

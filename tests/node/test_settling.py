@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.node.history import rules
+from entlink.link.history import rules
 from entlink.virtual.cluster import Cluster
 from tests.support.books import copy
 from tests.support.raw_client import RawClient, pair_ids, terms

@@ -4,8 +4,8 @@ from msgspec import msgpack
 
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import X, Z
-from entlink.node.history import rules
-from entlink.node.history.book import Book
+from entlink.link.history import rules
+from entlink.link.history.book import Book
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 from entlink.wire import records as r

@@ -11,8 +11,8 @@ from entlink.hub.worker import Worker
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
 from entlink.node.link import Link
-from entlink.node.recent import Recent
-from entlink.node.service.connection import Connection
+from entlink.model.recent import Recent
+from entlink.node.connection import Connection
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire

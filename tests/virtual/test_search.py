@@ -6,7 +6,7 @@ import pytest
 
 from entlink.cli import main
 from entlink.node.hardware.memory import Memory
-from entlink.node.history import rules
+from entlink.link.history import rules
 from entlink.node.service.receiving import Receiving
 from entlink.virtual.search import trial
 from entlink.virtual.search.draw import draw_case

@@ -23,7 +23,7 @@ from entlink.bench.stage import PROGRESS_EVERY_S
 from entlink.bench.usage import Usage
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.planner.policies import NAMES as POLICIES
+from entlink.policy.policies import NAMES as POLICIES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
 from entlink.scenario import Scenario, ScenarioError, read_scenario
 

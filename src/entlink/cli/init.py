@@ -13,7 +13,7 @@ from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.model.physics import Calibration
-from entlink.planner import policies
+from entlink.policy import policies
 from entlink.runtime import setup
 from entlink.runtime.config import addresses
 from entlink.runtime.config.layout import Layout

@@ -35,6 +35,8 @@ class NodeConfig(Struct, frozen=True):
     policy: str = "entlink"
     retention_s: float = 3600
     """How long a finished order can be looked up and safely retried."""
+    reserve: float = 0.25
+    """The part of a link's time, qubits and queue that long bookings and holds leave free."""
     max_clients: int = 3072
     """Connections of all applications together."""
     starts_drained: bool = False

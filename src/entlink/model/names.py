@@ -46,6 +46,11 @@ def pair_prefix(link: str, epoch: int, nonce: int) -> str:
     return f"{link}/{epoch:08x}-{nonce:016x}/"
 
 
+def measuring_nonce(nonce: int) -> int:
+    """The lead numbers an epoch's stored pairs and the station its measured ones, so IDs differ."""
+    return nonce ^ 1
+
+
 def pair_id(prefix: str, seq: int) -> str:
     return f"{prefix}{seq:012x}"
 

@@ -83,6 +83,29 @@ class Reason(StrEnum):
     HISTORY_LOST = "history_lost"
 
 
+class Cause(StrEnum):
+    """What lies behind `overloaded`, `over_share` or `too_many_orders`."""
+
+    QUEUE = "queue"
+    """Admitted orders take the link's time."""
+    QUBITS = "qubits"
+    """Applications are holding them."""
+    PLACES = "places"
+    """The queue has no place left for this application."""
+    COLD = "cold"
+    """The order needs a memory that has had time to fill."""
+    DIM = "dim"
+    """The link makes fewer pairs than its calibration says."""
+    DELAY = "delay"
+    """Messages, or the order's applications, are slow."""
+    DISK = "disk"
+    CPU = "cpu"
+    SHARE = "share"
+    """The room is left for applications that have had less."""
+    RESERVE = "reserve"
+    """The room is left for newcomers."""
+
+
 class CounterOffer(Struct, frozen=True):
     """A nearby order that the link would admit."""
 
@@ -98,6 +121,8 @@ class Quote(Struct, frozen=True):
     retry_after_ms: float | None = None
     """When the same terms are worth trying again; None if they never are."""
     counter_offers: tuple[CounterOffer, ...] = ()
+    cause: Cause | None = None
+    """Where the reason has several, the one that applies."""
 
 
 class Lost(Struct, frozen=True, order=True):

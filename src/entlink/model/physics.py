@@ -8,6 +8,9 @@ from msgspec import Struct
 
 from entlink.model.time import MS, NEVER
 
+FIBRE_NS_PER_KM = 4_897
+"""Light in silica at 1550 nm, whose group index is 1.468."""
+
 
 class Bell(IntEnum):
     """Bit 0 is a phase flip and bit 1 a bit flip, applied to Φ+."""
@@ -42,11 +45,6 @@ def werner_fidelity(fresh: float, decay_ms: float, age_ns: float) -> float:
     return 0.25 + (fresh - 0.25) * math.exp(-age_ns / (decay_ms * MS))
 
 
-def idle_cutoff_ns(cutoff_ns: int, *, gather: bool) -> int:
-    """A set's cut-off leaves only a hand-over's life. A ready one should outlast a stall too."""
-    return cutoff_ns - cutoff_ns // 4 if gather else cutoff_ns
-
-
 class Calibration(Struct, frozen=True):
     """One link's hardware."""
 
@@ -62,6 +60,11 @@ class Calibration(Struct, frozen=True):
     def emitter_rate(self) -> float:
         """Pairs a second from one attempting emitter."""
         return self.attempt_hz * self.success_prob
+
+    @property
+    def herald_delay_ns(self) -> int:
+        """A photon travels to the midpoint, and the news travels back."""
+        return round(self.km * FIBRE_NS_PER_KM)
 
     def life_ns(self, min_fidelity: float) -> int:
         """How long a stored pair stays at or above `min_fidelity`; negative if it never is."""

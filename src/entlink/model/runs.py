@@ -57,5 +57,5 @@ def count_between(runs: Runs, start: int, end: int) -> int:
     return sum(max(0, min(run.end, end) - max(run.position, start)) for run in runs)
 
 
-def covers(runs: Runs, position: int) -> bool:
+def covers(runs: Iterable[Lost], position: int) -> bool:
     return any(run.position <= position < run.end for run in runs)

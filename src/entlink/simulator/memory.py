@@ -1,17 +1,21 @@
-"""The qubits at both ends of a link, and the pairs that they hold."""
+"""The stored pairs whose halves go their own ways: claimed by the station, or given up."""
 
 import math
 from collections.abc import Iterable
+from itertools import zip_longest
 from random import Random
 
 from msgspec import Struct
 
-from entlink.audit.records import Yield
+from entlink.hardware.device import Measure, Rotate
 from entlink.model.physics import Calibration, werner_fidelity
+from entlink.model.time import NEVER
 from entlink.simulator import werner
 from entlink.simulator.truth import Truth
 from entlink.simulator.werner import Frame, Vector
-from entlink.wire.device_messages import Measure, Rotate
+
+Timers = tuple[dict[int, int], dict[int, int]]
+"""For each end, when it resets each half that it still has."""
 
 
 class Half(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -25,59 +29,93 @@ class Pair(Struct, array_like=True, gc=False):
     """Kept, under its attempt time, until both halves have ended."""
 
     born: int
-    """Its name in the truth record."""
+    """Its name in the truth record; 0 if the service never named it."""
     bell: int
     halves: tuple[Half, Half]
+    fidelity: float | None = None
+    """When it was new, if that was not the calibration's."""
 
 
 class Memory:
     def __init__(
-        self, calibration: Calibration, pairs: dict[int, Pair], random: Random, truth: Truth
+        self,
+        calibration: Calibration,
+        pairs: dict[int, Pair],
+        timers: Timers,
+        random: Random,
+        truth: Truth,
     ) -> None:
+        self.pairs = pairs
+        self.timers = timers
+        self.unkept: tuple[set[int], set[int]] = set(), set()
+        """The epoch's halves whose timers no command has set."""
+        self.changed = False
+        """Set on each change, for whoever saves the pairs."""
         self._calibration = calibration
-        self._pairs = pairs
         self._random = random
         self._truth = truth
-        self.occupied = [len(self.halves(end)) for end in range(2)]
-        self.free = self._count_free()
-        """Free qubits at the fuller end."""
-        self.changed = False
-        """Set on each change of `pairs`, for whoever saves them."""
+        for at, pair in pairs.items():
+            for half, timer in zip(pair.halves, timers, strict=True):
+                if half.ended_at is None:
+                    timer.setdefault(at, NEVER)
 
-    def halves(self, end: int) -> list[int]:
-        return [at for at, pair in self._pairs.items() if pair.halves[end].ended_at is None]
+    @property
+    def next_reset(self) -> int:
+        lead, follower = self.timers
+        return min([NEVER, *lead.values(), *follower.values()]) if self.pairs else NEVER
 
-    def store(self, at: int, prefix: str, seq: int, now: int, so_far: Yield | None = None) -> int:
-        """Take in the pair of that attempt time, and return its Bell label."""
-        bell = self._random.getrandbits(2)
-        born = self._truth.born(at, prefix, seq, bell, now, so_far)
-        self._pairs[at] = Pair(born, bell, (Half(), Half()))
-        self.occupied[0] += 1
-        self.occupied[1] += 1
-        self.free -= 1
+    def busy(self) -> list[int]:
+        """When each qubit of the fuller end is free again, soonest last."""
+        if not self.pairs:
+            return []
+        lead, follower = (sorted(timer.values(), reverse=True) for timer in self.timers)
+        return list(map(max, zip_longest(lead, follower, fillvalue=0)))
+
+    def add(self, pairs: dict[int, Pair], resets: dict[int, int]) -> None:
+        self.pairs |= pairs
+        for timer, unkept in zip(self.timers, self.unkept, strict=True):
+            timer |= resets
+            unkept.update(resets)
         self.changed = True
-        return bell
+
+    def keep(self, end: int, halves: list[int], until: int) -> None:
+        timer = self.timers[end]
+        timer |= dict.fromkeys(timer.keys() & halves, until)
+        self.unkept[end].difference_update(halves)
+        self.changed = True
+
+    def begin(self, end: int, keep: list[int], by: int) -> None:
+        timer = self.timers[end]
+        timer |= {at: min(timer[at], by) for at in timer.keys() - keep}
+        self.unkept[end].clear()
+        self.changed = True
+
+    def reset_due(self, now: int) -> None:
+        for end, timer in enumerate(self.timers):
+            self.release(end, [at for at, reset in timer.items() if reset <= now], False, now)
 
     def release(self, end: int, halves: Iterable[int], by_application: bool, now: int) -> None:
-        pairs, ended = self._pairs, []
+        pairs, timer, other, named = self.pairs, self.timers[end], self.timers[1 - end], []
         for at in halves:
-            if (pair := pairs.get(at)) is not None and pair.halves[end].ended_at is None:
+            if timer.pop(at, 0):
+                pair = pairs[at] if at in other else pairs.pop(at)
                 pair.halves[end].ended_at = now
-                if pair.halves[1 - end].ended_at is not None:
-                    del pairs[at]
-                ended.append(pair.born)
-        if ended:
-            self.occupied[end] -= len(ended)
-            self.free = self._count_free()
-            self.changed = True
-            self._truth.halves_ended(end, ended, by_application, now)
+                if pair.born:
+                    named.append(pair.born)
+        self.unkept[end].difference_update(halves)
+        self.changed = True
+        if named:
+            self._truth.halves_ended(end, named, by_application, now)
+
+    def correct(self, end: int, half: int, pauli: int) -> None:
+        if half in self.timers[end]:
+            self.pairs[half].bell ^= pauli & 3
 
     def act(self, end: int, action: Rotate | Measure, now: int) -> int | None:
         """The bit, or 0 for a rotation. None if the half is gone or an angle is not a number."""
-        pair = self._pairs.get(action.half)
-        if pair is None or pair.halves[end].ended_at is not None:
+        if action.half not in self.timers[end]:
             return None
-        half = pair.halves[end]
+        half = self.pairs[action.half].halves[end]
         frame = half.frame or werner.UNROTATED
         if isinstance(action, Rotate):
             if not math.isfinite(action.angle):
@@ -93,18 +131,13 @@ class Memory:
         self.release(end, [action.half], True, now)
         return bit
 
-    def _count_free(self) -> int:
-        lead, follower = self.occupied
-        free = self._calibration.qubits - (lead if lead > follower else follower)
-        return free if free > 0 else 0  # A restart may have taken qubits away.
-
     def _chance_of_zero(self, at: int, end: int, axis: Vector, now: int) -> float:
         """Decay commutes with rotations, so all of it can be applied at the second measurement."""
-        pair = self._pairs[at]
+        pair = self.pairs[at]
         partner = pair.halves[1 - end]
         if partner.ended_at is None or partner.found_along is None:
             return 0.5
         mean_age_ns = ((now - at) + (partner.ended_at - at)) / 2
         link = self._calibration
-        fidelity = werner_fidelity(link.fidelity, link.decay_ms, mean_age_ns)
+        fidelity = werner_fidelity(pair.fidelity or link.fidelity, link.decay_ms, mean_age_ns)
         return werner.agreement(pair.bell, werner.visibility(fidelity), partner.found_along, axis)

@@ -1,7 +1,9 @@
 """One link's station, devices and nature, joined for a host that has the sockets and the clock."""
 
 from collections.abc import Callable
-from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER, SECOND
@@ -19,6 +21,14 @@ MAX_CATCH_UP_NS = SECOND
 
 MAX_UNSAVED_NS = SECOND
 """No reading of the link's clock leaves the process if it is this far past the saved one."""
+
+
+class Conditions(NamedTuple):
+    """How the hardware departs from its calibration."""
+
+    lit: bool = True
+    brightness: float = 1.0
+    fidelity_loss: float = 0.0
 
 
 class Midpoint:
@@ -46,68 +56,83 @@ class Midpoint:
         if past is None:
             self._state = Snapshot(self._clock, self._now, 1, True, {}, ({}, {}))
         else:
-            self._state = Snapshot(
-                self._clock, self._now, past.starts + 1, True, past.pairs, past.operations
+            self._state = replace(
+                past, clock=self._clock, saved_at=self._now, starts=past.starts + 1, running=True
             )
+            if self._clock != past.clock:  # A device's timers do not jump with it.
+                for timer in past.timers:
+                    timer |= {at: reset + self._now - past.saved_at for at, reset in timer.items()}
             machine_failed = past.running and past.clock.boot_id != host.boot_id
             self._truth.down(past.saved_at, self._now, truth_lost=machine_failed)
         store.save(self._state)
 
         stream = f"{seed}/{config.link}/{self._state.starts}"
-        self._nature = Nature(config.calibration, self._state.pairs, self._truth, stream, self._now)
+        memory = self._state.pairs, self._state.timers
+        self._nature = Nature(
+            config.link, config.calibration, *memory, self._truth, stream, self._now
+        )
         self._station = Station(config, self._nature, random_bytes)
         self._devices = tuple(
-            Device(config, end, self._nature, self._station, operations, random_bytes)
+            Device(config, end, self._nature, operations, random_bytes)
             for end, operations in enumerate(self._state.operations)
         )
-        self._receivers: dict[bytes, Callable[[bytes, int, int], None]] = {}
-        for end, device in enumerate(self._devices):
-            self._receivers[device.channel.id] = device.receive
-            self._receivers[self._station.channels[end].id] = partial(self._station.receive, end)
         self._device_channels = tuple(device.channel for device in self._devices)
+        self._device_of = {device.channel.id: device for device in self._devices}
+        self._end_of = {channel.id: end for end, channel in enumerate(self._station.channels)}
         for channel in (*self._station.channels, *self._device_channels):
             channel.name_own_clock(self._clock.name)
-        self.channel_ids = tuple(self._receivers)
+        self.channel_ids = (*self._device_of, *self._end_of)
+        self._conditions = Conditions()
+        self._due_at = NEVER  # when nature next has something to show
+        self._was_serving = False
 
     def datagram_received(self, data: bytes, now: int, waited_ns: int = 0) -> None:
-        """It takes effect as of `waited_ns` ago, when it arrived: hardware has no need to wake.
+        """A command takes effect as of `waited_ns` ago, when it arrived: a device need not wake.
 
         That is an estimate, so the bounds on the link's clock do not rest on it.
         """
-        if receive := self._receivers.get(data[CHANNEL_ID]):
-            arrived_at, read_at = self._catch_up(now - waited_ns), self._clock.read(now)
-            receive(data, arrived_at, read_at if read_at > arrived_at else arrived_at)
+        read_at, name = self._clock.read(now), data[CHANNEL_ID]
+        if device := self._device_of.get(name):
+            arrived_at = self._catch_up(read_at - waited_ns)
+            device.receive(data, arrived_at, max(read_at, arrived_at))
+        elif (end := self._end_of.get(name)) is not None:
+            self._station.receive(end, data, max(read_at, self._now))
 
-    def set_dark(self, dark: bool, now: int) -> None:
-        self._set_lit(not dark, self._catch_up(now))
+    def set_conditions(self, conditions: Conditions, now: int) -> bool:
+        """Returns whether they are new."""
+        if is_new := conditions != self._conditions:
+            self._nature.set_conditions(*conditions, self._catch_up(self._clock.read(now)))
+            self._conditions = conditions
+        return is_new
 
     def advance(self, now: int) -> tuple[list[Datagram], int]:
         """What to send, and when to call again. Call it after each batch of inputs too."""
-        now = self._catch_up(now)
+        now = self._catch_up(self._clock.read(now))
         nature, station = self._nature, self._station
-        while nature.read_out and (outcomes := nature.next_outcomes(now)):
+        out: list[Datagram] = []
+        station.advance(now, out)
+        if self._was_serving != (nature.trigger is not None):
+            self._was_serving = not self._was_serving
+            self._truth.attempted(now, nature.so_far())
+        for outcomes in nature.outcomes:
             for channel, message in zip(self._device_channels, outcomes, strict=True):
                 channel.send(message)
-        out: list[Datagram] = []
-        wake_at = NEVER
-        for channel in self._device_channels:
-            if now >= channel.wake_at:
-                channel.transmit(now, out)
-            if channel.wake_at < wake_at:
-                wake_at = channel.wake_at
-        station.transmit(now, out)
-        if station.wake_at < wake_at:
-            wake_at = station.wake_at
+        nature.outcomes.clear()
+        lead, follower = self._device_channels
+        lead.transmit(now, out)
+        follower.transmit(now, out)
         # The truth goes first: whatever nature remembers after a kill is then on record.
         self._truth.flush()
         if nature.memory.changed or now - self._state.saved_at >= MAX_UNSAVED_NS:
             self._save()
+        self._due_at = nature.wake_at()
+        wake_at = min(self._due_at, station.wake_at, lead.wake_at, follower.wake_at)
         return out, NEVER if wake_at >= NEVER else self._clock.host_time(wake_at)
 
     def occupied(self) -> tuple[int, int]:
-        """How many qubits hold a half that no timer will reset, at the lead and at the follower."""
-        lead, follower = self._nature.memory.occupied
-        return lead, follower
+        """How many qubits hold a half that the station has bound, at the lead and the follower."""
+        pairs, (lead, follower) = self._nature.memory.pairs, self._nature.memory.timers
+        return sum(pairs[at].born > 0 for at in lead), sum(pairs[at].born > 0 for at in follower)
 
     def reconfigure(self, config: StationConfig) -> None:
         """Take new secrets and addresses."""
@@ -122,33 +147,29 @@ class Midpoint:
                 channel.route = channel.route._replace(address=config.addresses[end])
 
     def close(self) -> None:
+        self._nature.run(self._now)
         self._truth.closed(self._now)
         self._truth.flush()
         self._state.running = False
         self._save()
         self._store.close()
 
-    def _catch_up(self, host_time: int) -> int:
-        """Let nature run up to the present, and return that on the link's clock."""
-        now = self._clock.read(host_time)
+    def _catch_up(self, now: int) -> int:
+        """Let whatever is due happen. The link's time never goes back, so this returns it."""
         if now <= self._now:
             return self._now
-        due = self._station.herald_due
-        late_ns = self._truth.late_ns = now - due if now > due else 0
-        if late_ns > MAX_CATCH_UP_NS and self._nature.lit:
-            gave_up_at = max(due + MAX_CATCH_UP_NS, self._now)
-            self._station.run(gave_up_at)
-            self._set_lit(False, gave_up_at)
-            self._station.run(now)
-            self._set_lit(True, now)
-        else:
-            self._station.run(now)
+        nature, due = self._nature, self._due_at
+        self._truth.late_ns = now - due if now > due else 0
+        if now - due > MAX_CATCH_UP_NS:
+            nature.set_conditions(
+                False, *self._conditions[1:], max(due + MAX_CATCH_UP_NS, self._now)
+            )
+            nature.set_conditions(*self._conditions, now)
+        if now >= due - self._config.calibration.herald_delay_ns:
+            nature.run(now)
+            self._due_at = NEVER
         self._now = now
         return now
-
-    def _set_lit(self, lit: bool, now: int) -> None:
-        self._nature.lit = lit
-        self._station.optics_changed(now)
 
     def _save(self) -> None:
         self._state.saved_at = self._now

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from entlink.model.config import StationConfig
 from entlink.simulator.clock import LinkClock
-from entlink.simulator.memory import Pair
+from entlink.simulator.memory import Pair, Timers
 
 MAX_OPERATIONS = 256
 """How many of its latest operations each device can answer again."""
@@ -34,7 +34,7 @@ _CHECKSUM = struct.Struct("<I")
 _PREFIX = struct.Struct("<QI")  # generation, length
 # Upper bounds on the encoded sizes.
 _FIXED_BYTES = 512
-_PAIR_BYTES = 288
+_PAIR_BYTES = 336
 _OPERATION_BYTES = 24
 
 
@@ -51,6 +51,7 @@ class Snapshot(Struct, array_like=True):
     """False after a clean stop."""
     pairs: dict[int, Pair]
     operations: tuple[Operations, Operations]
+    timers: Timers = msgspec.field(default_factory=lambda: ({}, {}))
 
 
 _ENCODER = msgspec.msgpack.Encoder()

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from itertools import count
 from pathlib import Path
 
 import msgspec
@@ -28,14 +29,18 @@ class Truth:
         """How late the simulator woke for the events that it is now working through."""
 
     def born(
-        self, at: int, prefix: str, seq: int, bell: int, now: int, so_far: Yield | None
-    ) -> int:
-        """Returns the pair's name in the record."""
-        born = self._host_time(at)
+        self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int, so_far: Yield
+    ) -> list[int]:
+        """The station has bound the pairs of these attempt times. Returns their names here."""
+        names = list(map(self._host_time, halves))
         if self._write:
-            record = records.Born(born, prefix, seq, bell, self.late_ns, now - at, so_far)
-            self._unwritten.append(record)
-        return born
+            late_ns = self.late_ns
+            self._unwritten += [
+                records.Born(name, prefix, number, bell, late_ns, now - at)
+                for name, at, number, bell in zip(names, halves, count(seq), bells)
+            ]
+            self.attempted(now, so_far)
+        return names
 
     def attempted(self, at: int, so_far: Yield) -> None:
         if self._write:

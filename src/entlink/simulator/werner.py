@@ -76,6 +76,7 @@ class StreamStatistics:
     """The joint distribution of a fresh pair's label, bases and bits. One draw picks all five."""
 
     def __init__(self, fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]) -> None:
+        self.bases = a, b
         self._cases: list[bytes] = []
         weights = []
         for bell, (i, axis_a, weight_a), (j, axis_b, weight_b) in product(

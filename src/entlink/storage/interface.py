@@ -1,6 +1,6 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, Protocol
 
 
@@ -26,11 +26,9 @@ class Ledger(Protocol):
     def append(self, record: bytes) -> None:
         """Buffer a record. This does no I/O."""
 
-    def begin_sync(self) -> None:
-        """Let the disk start on the next `sync` while the caller works. This promises nothing."""
+    def begin_sync(self) -> Callable[[], None]: ...
 
-    def sync(self) -> None:
-        """Make all appended records durable, or raise `DiskError` and keep them for a retry."""
+    def end_sync(self, succeeded: bool) -> None: ...
 
     @property
     def wants_checkpoint(self) -> bool:

@@ -5,14 +5,13 @@ the other file. The commit is the one atomic step, so the log and the archive al
 """
 
 import logging
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from entlink.model.time import SECOND
 from entlink.storage.directory import Directory
 from entlink.storage.disk import Corrupt, Disk, Head
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import Filed
 from entlink.storage.log import Log, packed
 
 CHECKPOINT_BYTES = 256 << 10
@@ -63,17 +62,21 @@ class DiskLedger:
     def append(self, record: bytes) -> None:
         self._unsynced.append(packed(record))
 
-    def begin_sync(self) -> None:
-        if not self._head_in_doubt:
-            with suppress(DiskError):  # `sync` will write it again
-                self._current_log.draft(b"".join(self._unsynced))
+    def begin_sync(self) -> Callable[[], None]:
+        self._taken = len(self._unsynced)
+        data = b"".join(self._unsynced)
 
-    def sync(self) -> None:
-        if self._unsynced:
-            if self._head_in_doubt:
-                self._settle_head()
-            self._current_log.append(b"".join(self._unsynced))
-            self._unsynced.clear()
+        def sync() -> None:
+            if data:
+                if self._head_in_doubt:
+                    self._settle_head()
+                self._current_log.append(data)
+
+        return sync
+
+    def end_sync(self, succeeded: bool) -> None:
+        if succeeded:
+            del self._unsynced[: self._taken]
 
     @property
     def wants_checkpoint(self) -> bool:

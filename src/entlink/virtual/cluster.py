@@ -13,7 +13,6 @@ from entlink.audit.report import Report
 from entlink.audit.script import links_of
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
-from entlink.hub.shares import MAX_WORKERS, workers_for
 from entlink.model.names import link_name
 from entlink.model.time import MS, SECOND
 from entlink.runtime.config.keyring import as_written, node_config, station_configs
@@ -47,7 +46,7 @@ class Cluster:
     """It is serving once constructed, and at least `warm_up_ns` old. Seconds count from then.
 
     `applications` names those of each node, or is one list for all nodes. Each accepts orders from
-    applications of its own name. `workers` is for every node; by default, as on a large machine.
+    applications of its own name.
     """
 
     def __init__(
@@ -60,7 +59,6 @@ class Cluster:
         policy: str = DEFAULT_POLICY,
         retention_s: float = DEFAULT_RETENTION_S,
         checkpoint_bytes: int = CHECKPOINT_BYTES,
-        workers: int | None = None,
         warm_up_ns: int = 0,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
@@ -77,7 +75,7 @@ class Cluster:
         self.stations: dict[str, StationProcess] = {}
         self.applications: dict[str, ApplicationProcess] = {}
         self._operators: dict[str, ApplicationProcess] = {}
-        self._build(applications, policy, retention_s, checkpoint_bytes, workers)
+        self._build(applications, policy, retention_s, checkpoint_bytes)
         self._configs = {name: node.config for name, node in self.nodes.items()}
         self.faults = Injector(
             loop,
@@ -183,7 +181,6 @@ class Cluster:
         policy: str,
         retention_s: float,
         checkpoint_bytes: int,
-        workers: int | None,
     ) -> None:
         calibrations = {(link.a, link.b): link.calibration for link in self.links.values()}
         if not isinstance(applications, Mapping):
@@ -201,8 +198,7 @@ class Cluster:
             network.bind(as_written(endpoint), station)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
-            count = workers or workers_for(len(own.links), cores=MAX_WORKERS)
-            node = NodeProcess(own, network, checkpoint_bytes, count, *common, self._rng(name))
+            node = NodeProcess(own, network, checkpoint_bytes, *common, self._rng(name))
             self.nodes[name] = node
             network.bind(as_written(entry), node)
             for app, token in vault.tokens[name].items():
@@ -226,7 +222,7 @@ class Cluster:
 
     def _not_serving(self) -> Iterator[str]:
         for name, process in self.nodes.items():
-            for peer, state in process.node.link_states().items():
+            for peer, state in process.node.link_states(process.now()).items():
                 if state in UNREADY_STATES:
                     yield f"{name}'s link to {peer}"
         yield from (name for name, a in self.applications.items() if not a.player.accepting)

@@ -2,27 +2,23 @@
 
 import contextlib
 import itertools
+from collections.abc import Callable
 from random import Random
 
 from msgspec.structs import replace
 
-from entlink.hub.shares import worker_of
 from entlink.model.config import NodeConfig
-from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER
-from entlink.node.express import Express
-from entlink.node.node import Node, Output
+from entlink.node.node import Node
 from entlink.runtime.config.vault import SECRET_BYTES
-from entlink.storage.interface import DiskError, Ledger
+from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
-from entlink.virtual.hub import Hub
 from entlink.virtual.loop import Loop
 from entlink.virtual.network import Network
 from entlink.virtual.process import Process, Step, Turn
 from entlink.virtual.stream import End, Stream
 from entlink.virtual.timing import Timing
-from entlink.wire.datagram import Datagram
 
 RETRY_START_NS = 100 * MS
 """A node that cannot open its disk exits, and its supervisor tries again."""
@@ -36,7 +32,6 @@ class NodeProcess(Process):
         config: NodeConfig,
         network: Network,
         checkpoint_bytes: int,
-        workers: int,
         loop: Loop,
         timing: Timing,
         rng: Random,
@@ -44,29 +39,20 @@ class NodeProcess(Process):
         super().__init__(config.name, loop, timing, rng)
         self.config = config
         self.disk = MemoryDisk()
-        """Of a hub, only that of one link's worker. Faults leave the others' whole."""
-        self._other_disks = [MemoryDisk() for _ in range(workers - 1)]
-        self._disk_at = 0
-        if workers > 1:
-            self._disk_at = worker_of(
-                link_name(config.name, rng.choice(config.links).peer), workers
-            )
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
         self.syncs = 0
-        self.node: Node | Hub
+        self.node: Node
         self._network = network
         self._checkpoint_bytes = checkpoint_bytes
         self._streams: dict[int, Stream] = {}
         self._stream_numbers = itertools.count(1)
-        self._syncing = False
-        self._early = Output([], [], [])
-        """Express output waits for the rest, so that faults can strike before it leaves."""
+        self._writing: Callable[[], None] | None = None  # the sync or checkpoint that is under way
+        self._just_synced = False
 
     def lose_power(self) -> None:
         """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
-        for disk in self._disks():
-            disk.crash(self.rng)
+        self.disk.crash(self.rng)
         self.clock = self.new_clock()
 
     def reload(self, config: NodeConfig) -> None:
@@ -116,37 +102,24 @@ class NodeProcess(Process):
     def stream_closed(self, stream: Stream) -> None:
         self.post(self._forget_stream, stream.number)
 
-    def _disks(self) -> list[MemoryDisk]:
-        others, at = self._other_disks, self._disk_at
-        return [*others[:at], self.disk, *others[at:]]
-
     def _boot(self) -> None:
-        config, express = self.config, Express(self._keep_datagrams, self._keep_lines)
-        self._early = Output([], [], [])
+        config = self.config
         try:
-            ledgers: list[Ledger] = [
-                DiskLedger(disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes)
-                for disk in self._disks()
-            ]
-            if self._other_disks:
-                self.node = Hub(
-                    config, ledgers, self.timing.stream, self.rng, self.now(), express.send
-                )
-            else:
-                self.node = Node(
-                    config, ledgers[0], self.rng.randbytes, self.now(), self.cpu_use, express
-                )
+            ledger = DiskLedger(
+                self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes
+            )
+            self.node = Node(config, ledger, self.rng.randbytes, self.now())
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()
             self.loop.call_in(RETRY_START_NS, self.revive)
 
     def _die(self) -> None:
-        if self._syncing:
-            self._syncing = False
+        if writing := self._writing:
+            self._writing = None
             self.disk.fail_after(self.rng.choice(IO_STEPS))
-            with contextlib.suppress(PowerCut):
-                self.node.sync()
+            with contextlib.suppress(PowerCut, DiskError):
+                writing()
             self.disk.fail_after(NEVER)
         for stream in self._streams.values():
             stream.close(self)
@@ -168,39 +141,53 @@ class NodeProcess(Process):
         if self._streams.pop(number, None):
             self.node.client_closed(number, self.now())
 
-    def _keep_datagrams(self, datagrams: list[Datagram], _now: int) -> None:
-        self._early.datagrams += datagrams
-
-    def _keep_lines(self, number: int, data: bytes) -> None:
-        self._early.writes.append((number, data))
-
     def _act(self) -> Turn:
         streams = self._streams
+        if self._just_synced:
+            self._just_synced = False
+            yield Step.SYNCED
         while True:
             out = self.node.advance(self.now())
-            early, self._early = self._early, Output([], [], [])
-            out.datagrams[:0], out.writes[:0] = early.datagrams, early.writes
-            if out.datagrams or out.writes:
+            if out.commands or out.writes or out.datagrams:
                 yield Step.DECIDED
-                yield from self._send(self._network, self.name, out.datagrams)
+                yield from self._send(self._network, self.name, out.commands)
                 for number, data in out.writes:
                     if stream := streams.get(number):
                         stream.write(self, data)
                         yield Step.SENDING
+                yield from self._send(self._network, self.name, out.datagrams)
             for number in out.closes:
                 if stream := streams.pop(number, None):
                     stream.close(self)
-            if not out.sync:
-                self._sleep_until(out.wake_at)
-                return
-            yield from self._sync()
+            if not out.checkpoint:
+                break
+            self.note("checkpoints")
+            self._writing = lambda: self.node.checkpoint(self.now())
+            yield Step.WRITTEN
+            yield self._sync_ns()
+            self._writing = None
+            self.node.checkpoint(self.now())
+        self._sleep_until(out.wake_at)
+        if out.sync:
+            self.note("syncs")
+            self.syncs += 1
+            self._writing = out.sync
+            self.loop.call_in(self._sync_ns(), self._finish_sync, out.sync)
+            yield Step.WRITTEN
 
-    def _sync(self) -> Turn:
-        self.note("syncs")
-        self.syncs += 1
-        self._syncing = True
-        yield Step.WRITTEN
-        yield self.timing.sync.draw(self.rng) + sum(self.slow_syncs_ns)
-        self._syncing = False
-        self.node.sync()
-        yield Step.SYNCED
+    def _sync_ns(self) -> int:
+        return self.timing.sync.draw(self.rng) + sum(self.slow_syncs_ns)
+
+    def _finish_sync(self, sync: Callable[[], None]) -> None:
+        """The disk goes on even while the process is paused."""
+        if self._writing is sync:
+            self._writing, error = None, None
+            try:
+                sync()
+            except DiskError as cause:
+                error = cause
+            self.post(self._synced, error)
+
+    def _synced(self, error: DiskError | None) -> None:
+        self._just_synced = True
+        self.node.synced(error, self.now())

@@ -21,8 +21,8 @@ from entlink.client.stream import Cursor
 from entlink.model.names import link_name
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, Z
+from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import NEVER, US
-from entlink.node.limits import HANDOVER_LIMIT_NS
 from entlink.wire import client_messages as wire
 
 BRINK_NS = 5 * US

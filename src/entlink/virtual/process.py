@@ -9,7 +9,6 @@ from typing import Any
 
 from entlink.clock import MAX_OVERSLEEP_NS
 from entlink.model.time import NEVER, SECOND
-from entlink.node.strain import CpuUse
 from entlink.virtual.cpus import Cpus
 from entlink.virtual.loop import TRUE_CLOCK, Clock, Loop, SystemClock
 from entlink.virtual.network import Network
@@ -51,7 +50,6 @@ class Process(ABC):
         self.alive = False
         self.cpus: Cpus | None = None
         """Without any, its turns take no time."""
-        self._cpu_use = CpuUse()
         self._life = 0
         self._kills = 0
         self._pauses = 0
@@ -81,10 +79,6 @@ class Process(ABC):
     def now(self) -> int:
         """What its own clock reads."""
         return self.loop.now if self.clock is TRUE_CLOCK else self.clock.reading(self.loop.now)
-
-    def cpu_use(self) -> CpuUse:
-        per_node = self.cpus.per_node if self.cpus else 0
-        return self._cpu_use._replace(share_ns=int(self.loop.now * per_node))
 
     def new_clock(self) -> Clock:
         limit_ppb = round(self.timing.max_drift_ppm * 1000)
@@ -185,10 +179,7 @@ class Process(ABC):
 
     def _compute(self, cpus: Cpus) -> int:
         cost_ns = int(self.rng.expovariate(1 / cpus.turn_ns))
-        wait_ns = cpus.book(cost_ns, self.loop.now)
-        ran_ns, waited_ns, runs, *_ = self._cpu_use
-        self._cpu_use = CpuUse(ran_ns + cost_ns, waited_ns + wait_ns, runs + 1)
-        return wait_ns + cost_ns
+        return cpus.book(cost_ns, self.loop.now) + cost_ns
 
     def _proceed(self) -> None:
         if self._in_turn:

@@ -6,7 +6,7 @@ from entlink.audit.records import TruthRecord
 from entlink.model.config import StationConfig
 from entlink.model.time import SECOND
 from entlink.simulator.clock import Host
-from entlink.simulator.midpoint import Midpoint
+from entlink.simulator.midpoint import Conditions, Midpoint
 from entlink.simulator.store import NatureStore
 from entlink.virtual.loop import TRUE_CLOCK, Loop
 from entlink.virtual.network import Network
@@ -86,7 +86,7 @@ class StationProcess(Process):
         del self.midpoint
 
     def _tell_light(self) -> None:
-        self.midpoint.set_dark(self._darkness > 0, self.loop.now)
+        self.midpoint.set_conditions(Conditions(not self._darkness), self.loop.now)
 
     def _read_datagrams(self, datagrams: list[bytes]) -> None:
         for data in datagrams:

@@ -21,7 +21,7 @@ from entlink.wire.header import (
     channel_id,
     channel_prefix,
 )
-from entlink.wire.session import KEEPALIVE_NS, Pace, Session
+from entlink.wire.session import KEEPALIVE_NS, MIN_RETRY_NS, Pace, Session
 
 __all__ = [
     "CHANNEL_ID",
@@ -36,6 +36,7 @@ __all__ = [
 ]
 
 MAX_BACKLOG_BYTES = 32 << 20
+SILENCE_NS = 100 * MS
 
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger("entlink.wire")
@@ -126,9 +127,19 @@ class Channel:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name
 
+    @property
+    def patience_ns(self) -> int:
+        """After this, an answer that should have come at once is taken for lost."""
+        return max(MIN_RETRY_NS, 2 * self.rtt_ns)
+
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
         return now - self.silent_since if now > self.silent_since else 0
+
+    def is_silent(self, now: int) -> bool:
+        """Whether it has no session, or has owed an answer for too long."""
+        waited_ns = now - self.silent_since
+        return not self.session or (waited_ns > SILENCE_NS and waited_ns > 4 * self.rtt_ns)
 
     def receive(self, datagram: bytes, now: int) -> list[Any]:
         """The messages that a datagram completes. It may instead begin a new `session`."""

@@ -14,12 +14,12 @@ class ClientClock(RemoteClock):
     Each request bounds it from below, and each `pong` from above.
     """
 
-    __slots__ = ("_check_from", "_oldest_ping_at", "_pings")
+    __slots__ = ("_check_from", "_latest", "_oldest_ping_at", "_pings")
 
     def __init__(self) -> None:
         super().__init__(steady=False)
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
-        self._check_from = -NEVER
+        self._check_from = self._latest = -NEVER
 
     def pinged(self, now: int) -> None:
         if not self._pings:
@@ -34,6 +34,9 @@ class ClientClock(RemoteClock):
 
     def heard(self, reading: int, now: int) -> bool:
         """A request has this reading. Returns whether a ping should put the bounds to the test."""
+        if reading < self._latest:  # The line has waited for a later one's company.
+            return False
+        self._latest = reading
         self.sent_at(reading, now)
         if self._floor_ns - (reading - now) < SUSPECT_NS or now < self._check_from:
             return False

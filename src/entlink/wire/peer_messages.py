@@ -1,13 +1,13 @@
 """What the two ends of a link tell each other, besides the facts of `records`."""
 
-from typing import get_args
-
 from msgspec import Struct
 
+from entlink.hardware.device import Stream
+from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
-from entlink.model.time import NEVER, Reach
-from entlink.wire.records import Fact, Filed, Forgotten, Known, Marks, Ticket
-from entlink.wire.station_messages import Plan
+from entlink.model.slot import Slot
+from entlink.model.time import NEVER
+from entlink.wire.records import Fact, Filed, Forgotten, Granted, Known, Marks, Ticket
 
 # Catching up, at the start of each session
 
@@ -49,10 +49,8 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     ticket: Ticket
     deadline: int
     holder: str | None
-    clock: int = 0
+    clock: int
     """The name of the link's clock, as the sender knew it."""
-    stands_for: float = 1.0
-    """How many orders its application places for each that the ration lets through."""
 
 
 class Cancel(Struct, frozen=True, array_like=True, tag=41):
@@ -66,35 +64,48 @@ class TakeOver(Struct, frozen=True, array_like=True, tag=42):
 
 
 class Attendance(Struct, frozen=True, array_like=True, tag=43):
-    """Whether the follower's application is reading these orders."""
+    """Whether the follower's application is reading this order."""
 
-    names: list[str]
+    name: str
     present: bool
 
 
-class Freed(Struct, frozen=True, array_like=True, tag=44):
-    """The sender's qubits of a commit are all free again."""
+class Fenced(Struct, frozen=True, array_like=True, tag=44):
+    """The sender will hand over nothing more of a grant, and has handed over nothing from here."""
 
+    name: str
     stamp: int
-    """0 if the news is not fresh, as older leads time it by its arrival."""
-    earlier: tuple[int, int] | None = None
-    """If so: the commit's stamp, and for how many nanoseconds the sender held its qubits."""
+    position: int
+    is_final: bool = False
+    """Nor has the other end: the station bound no more."""
+    in_doubt: bool = False
+    """Nobody could tell it how far the grant got, so this is the grant's end."""
 
 
-class Condition(Struct, frozen=True, array_like=True, tag=45):
+class Freed(Struct, frozen=True, array_like=True, tag=45):
+    """The sender's qubits of one herald are free again, well before their hold is up."""
+
+    first_half: int
+
+
+class Condition(Struct, frozen=True, array_like=True, tag=46):
     hardware: int
     """Grows each time that the station or the device is reached anew; 0 while one is not."""
     trouble: Reason | None
-    deadlines: dict[str, int] = {}
-    """On the link's present clock, for the orders that are recorded on an earlier one."""
-    sync_ns: int = 0
-    """How long the follower's syncs take, if they are slow."""
     clock: int = 0
     """The name of the link's clock, as the follower knows it."""
-    bursty: bool = False
-    """Whether the follower's process gets orders on many links at once."""
-    reaches: dict[str, Reach] = {}
-    """By name, of the follower's applications that are slow to answer it."""
+    deadlines: dict[str, int] = {}
+    """On the link's present clock, for the orders that are recorded on an earlier one."""
+
+
+class Timing(Struct, frozen=True, array_like=True, tag=47):
+    """The follower's delays, whenever they change."""
+
+    sync_ns: int = 0
+    queueing_ns: int = 0
+    heralds: Delay = Delay()
+    lags: dict[str, Lag] = {}
+    """Of the applications whose lag has changed."""
 
 
 # From the lead
@@ -105,20 +116,39 @@ class Answer(Struct, frozen=True, array_like=True, tag=50):
     quote: Quote
 
 
-class Attempt(Struct, frozen=True, array_like=True, tag=51):
-    """Arm the station with this plan."""
+class Serve(Struct, frozen=True, array_like=True, tag=51):
+    """A new grant. No disk has its slot, so it is not served after a restart."""
 
-    plan: Plan
-
-
-class Drop(Struct, frozen=True, array_like=True, tag=52):
-    """Free these uncommitted halves."""
-
-    halves: list[int]
+    fact: Known | Granted
+    slot: Slot
 
 
-Notice = Cancel | TakeOver | Attendance | Freed | Condition
-NOTICES: tuple[type, ...] = get_args(Notice)
-ToLead = Request | Notice
-FromLead = Answer | Attempt | Drop
-PeerMessage = Fact | Summary | Backlog | Merged | Synced | ToLead | FromLead
+class Fence(Struct, frozen=True, array_like=True, tag=52):
+    """Answered by `Fenced`."""
+
+    name: str
+
+
+class Table(Struct, frozen=True, array_like=True, tag=53):
+    """The measured streams. The first ones have places in the queue, at these ranks."""
+
+    names: list[str]
+    streams: tuple[Stream, ...]
+    ranks: list[int]
+
+
+class Retime(Struct, frozen=True, array_like=True, tag=54):
+    """An order was refused for this application's lag, which may be out of date."""
+
+    app: str
+
+
+class Warm(Struct, frozen=True, array_like=True, tag=55):
+    """Keep an idle memory filled under this cut-off, as after a grant that has it."""
+
+    cutoff_ns: int
+
+
+Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing
+FromLead = Answer | Serve | Fence | Table | Retime | Warm
+PeerMessage = Fact | Summary | Backlog | Merged | Synced | Notice | FromLead

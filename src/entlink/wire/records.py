@@ -4,7 +4,7 @@ The same structures go over the wire and onto the disk. Fields may be added at t
 defaults; any other change needs a new version of both formats.
 """
 
-from typing import Literal, get_args
+from typing import Literal
 
 from msgspec import Struct
 
@@ -27,8 +27,24 @@ class Ticket(Struct, frozen=True, array_like=True):
     weight: float
 
 
+class Grant(Struct, frozen=True, array_like=True):
+    """The names and labels that an order's next stored pairs will have, before they exist."""
+
+    stamp: int
+    position: int
+    epoch: int
+    nonce: int
+    seq: int
+    """The first one's number in its epoch."""
+    bells: bytes
+
+    @property
+    def end(self) -> int:
+        return self.position + len(self.bells)
+
+
 class Commit(Struct, frozen=True, array_like=True):
-    """Heralded pairs, assigned to consecutive positions of an order."""
+    """Pairs that are an order's for good: a measured batch, or what a closed grant came to."""
 
     stamp: int
     position: int
@@ -37,9 +53,10 @@ class Commit(Struct, frozen=True, array_like=True):
     seqs: list[int]
     bells: bytes
     attempts: list[int]
-    """Each stored pair's attempt time; for a measured batch, only its first."""
-    limit: int = 0
-    """T: stored pairs are handed over before this link time, and no service touches them first."""
+    """A measured batch's first attempt time, which names it."""
+    _unused: int = 0
+    in_doubt: bool = False
+    """Nobody knows whether these pairs were made."""
 
     @property
     def end(self) -> int:
@@ -55,7 +72,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     told: int = 0
     """Both applications have acknowledged the pairs before this, and this one their voids too."""
     told_at: int = 0
-    """The same as `through`, unless its client or its node is too old to keep `told`."""
+    """The same as `through`, unless its client does not say which voids it has saved."""
 
 
 class Settled(Struct, frozen=True, array_like=True, order=True):
@@ -108,6 +125,13 @@ class Record(Struct, array_like=True):
     """The last few holders before this one. Only the lead changes it."""
     settled: Settled = Settled()
     """Either end can move it on."""
+    grant: Grant | None = None
+    """For the positions from `committed` on. Only the lead opens one."""
+
+    @property
+    def granted(self) -> int:
+        """No position from here on has a pair."""
+        return self.grant.end if self.grant else self.committed
 
 
 class Known(Struct, frozen=True, array_like=True, tag=1):
@@ -115,12 +139,20 @@ class Known(Struct, frozen=True, array_like=True, tag=1):
 
     record: Record
 
+    @property
+    def name(self) -> str:
+        return self.record.ticket.name
+
 
 class Filed(Struct, frozen=True, array_like=True, tag=2):
     """A finished order goes into the archive at this position."""
 
     position: int
     record: Record
+
+    @property
+    def name(self) -> str:
+        return self.record.ticket.name
 
 
 class Forgotten(Struct, frozen=True, array_like=True, tag=3):
@@ -165,8 +197,7 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
     name: str
     side: int
     cursor: Cursor
-    for_good: bool = False
-    """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
+    _unused: bool = False
     settled: Settled | None = None
 
 
@@ -185,9 +216,24 @@ class Retimed(Struct, frozen=True, array_like=True, tag=11):
     clock: int = 0
 
 
-Change = Committed | Ended | Held | Retimed | Accepted | Acked | Decided
+class Granted(Struct, frozen=True, array_like=True, tag=12):
+    """A stored order's next grant. Its first comes with it."""
+
+    name: str
+    grant: Grant
+
+
+class Closed(Struct, frozen=True, array_like=True, tag=13):
+    """Both ends have fenced the grant, and neither has handed over a pair from `ceiling` on."""
+
+    name: str
+    stamp: int
+    ceiling: int
+    in_doubt: bool
+
+
+Change = Granted | Closed | Committed | Ended | Held | Retimed | Accepted | Acked | Decided
 Fact = Known | Filed | Epoch | Change
-FACTS: tuple[type, ...] = get_args(Fact)
 
 
 class Outcomes(Struct, frozen=True, array_like=True, tag=20):

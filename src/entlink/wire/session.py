@@ -20,7 +20,7 @@ from entlink.wire.handshake import MAX_RETRY_NS, Agreement
 from entlink.wire.header import HEADER, MAX_DATAGRAM_BYTES, Rejected
 from entlink.wire.stream import REPEAT_BYTES, Inbound, Outbound
 
-MIN_RETRY_NS = 4 * MS
+MIN_RETRY_NS = 2 * MS
 KEEPALIVE_NS = 10 * SECOND
 KEEPALIVE_GRACE_NS = SECOND
 
@@ -93,6 +93,7 @@ class Session:
 
         # What has been sent, and how much of it the peer has answered.
         self._number = 0
+        self._sent_at = now
         self._answered_number = 0
         self._prompt_number = 0  # The last that asked for an answer, until that comes.
         self._prompt_since = NEVER
@@ -194,8 +195,8 @@ class Session:
                 outbound.presume_oldest_lost()
                 self._must_ask = True
         elif self._dials and (self._keeps_alive or self._busy_since):
-            # Between a half and a whole period after the last sign of life, at a shared moment.
-            alive_at = self.heard_at if self.heard_at > self._busy_since else self._busy_since
+            # Half to one period after either end last heard the other, at a shared moment.
+            alive_at = max(min(self.heard_at, self._sent_at), self._busy_since)
             latest = alive_at + self._keepalive_ns
             self.wake_at = latest - (latest - self._tick_phase_ns) % (self._keepalive_ns // 2)
             if now >= self.wake_at:
@@ -247,7 +248,7 @@ class Session:
         return datagrams * 2 if doubled and len(datagrams) <= _MAX_DOUBLED_DATAGRAMS else datagrams
 
     def _datagram(self, offset: int, segment: bytearray, prompt: bool, now: int) -> bytes:
-        header = HEADER.pack(self._prefix, self._number)
+        header, self._sent_at = HEADER.pack(self._prefix, self._number), now
         frame = _FRAME.pack(
             now,
             self._heard_stamp,

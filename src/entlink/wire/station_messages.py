@@ -2,84 +2,73 @@
 
 from msgspec import Struct
 
-
-class Stream(Struct, frozen=True, array_like=True):
-    """Measure-immediately attempts for one order. Counts run from the start of the epoch."""
-
-    stream: int
-    until: int
-    """Stop when the stream has had this many successes."""
-    first_until: int
-    """Below this count the stream goes before stored pairs; above it, it fills their gaps."""
-    weight: int
-    """Its share of the successes among streams of the same rank."""
-    batch_ns: int
-    """A batch closes at this age, at `until` or `first_until`, or at `MAX_BATCH` pairs."""
-
-
-MAX_BATCH = 2048
-
-
-class Plan(Struct, frozen=True, array_like=True):
-    """What both ends attempt. The station runs the newest plan that both have armed."""
-
-    epoch: int
-    nonce: int
-    version: int
-    expires: int
-    keep_until: int
-    """Store successes in memory until the epoch has had this many stored ones."""
-    streams: tuple[Stream, ...]
-    cutoff_ns: int = 0
-    """Beyond `keep_until`, and with no `streams`, go on storing: herald none of those halves, and
-    reset each at this age. A plan that wants more pairs takes the youngest that are within its own
-    cut-off, which stops their timers, and resets the rest."""
-    gather: bool = False
-    """Keep the halves that `keep_until` asks for in that way too, until all are alive at once.
-    Beyond them, the cut-off is then a quarter shorter."""
+from entlink.model.slot import Slot
+from entlink.wire.records import Grant
 
 
 class Arm(Struct, frozen=True, array_like=True, tag=1):
-    """Node to station. Only the lead's reporting wishes count, and they apply at once."""
+    """Both disks have this grant. An end says so once, and never for a grant of an earlier run."""
 
-    plan: Plan
-    report_at: int = 0
-    """Herald stored pairs without delay once the epoch has had this many."""
-    report_within_ns: int = 0
-    """Until then, a stored pair's herald may wait this long from its attempt."""
+    grant: Grant
+    slot: Slot
 
 
-class Herald(Struct, frozen=True, array_like=True):
-    seq: int
-    bell: int
-    at: int
-    """The attempt time: unique on the link, and the name of each half in its device."""
+class Withdraw(Struct, frozen=True, array_like=True, tag=2):
+    """Bind no more of this grant."""
+
+    stamp: int
+    asks_count: bool = False
 
 
-class Stored(Struct, frozen=True, array_like=True, tag=2):
-    """Station to lead: every stored success up to `as_of` that it has not yet been told of."""
+class Herald(Struct, frozen=True, array_like=True, tag=3):
+    """To both ends: these pairs are the grant's next."""
 
-    nonce: int
-    as_of: int
-    heralds: list[Herald]
+    stamp: int
+    halves: list[int]
+    """Their attempt times, which name them in each device."""
+    bells: bytes
+    """As heralded. The lead's end corrects them to the grant's."""
+    bound_at: int
+    limit: int
+    """T: they are handed over before this time, and no service touches them first."""
+    spare: int
+    """How many usable pairs are left for the next order."""
 
 
-class Measured(Struct, frozen=True, array_like=True, tag=3):
-    """Station to lead: one closed batch of a stream."""
+class Waiting(Struct, frozen=True, array_like=True, tag=4):
+    """To the lead: both ends have armed a grant, and there is no herald yet."""
+
+
+class Dropped(Struct, frozen=True, array_like=True, tag=5):
+    """To both ends: no pair from up to this time will be bound."""
+
+    before: int
+
+
+class Counted(Struct, frozen=True, array_like=True, tag=6):
+    """How many pairs a withdrawn grant was bound. None if this run of the station cannot say."""
+
+    stamp: int
+    count: int | None
+
+
+class Measured(Struct, frozen=True, array_like=True, tag=7):
+    """To the lead: one closed batch of a stream, whose pairs are numbered from `seq`."""
 
     nonce: int
     stream: int
     first_at: int
-    seqs: list[int]
     bells: bytes
+    seq: int
 
 
-class Light(Struct, frozen=True, array_like=True, tag=4):
-    """Station to lead, when a session starts and on each change: whether photons arrive."""
+class Light(Struct, frozen=True, array_like=True, tag=8):
+    """To the lead, when a session starts and on each change."""
 
-    lit: bool
-    has_cutoffs: bool = False
-    """Whether the hardware follows a plan's `cutoff_ns` and `gather`."""
+    lit: bool = True
+    rate: float = 1.0
+    """The success chance that is seen, over the calibration's."""
 
 
-FromStation = Stored | Measured | Light
+ToStation = Arm | Withdraw
+FromStation = Herald | Waiting | Dropped | Counted | Measured | Light

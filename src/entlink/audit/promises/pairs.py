@@ -53,7 +53,8 @@ class PairChecker:
         modes, owners = epoch.modes, epoch.owners
         for i, seq in enumerate(batch.seqs):
             if seq >= len(modes) or not modes[seq]:
-                self._without_truth(story, end, epoch, seq, batch.bells[i], at)
+                in_doubt = isinstance(batch, Lost) and batch.in_doubt
+                self._without_truth(story, end, epoch, seq, batch.bells[i], at, in_doubt)
                 continue
             if not owners[seq]:
                 owners[seq] = story.number
@@ -107,9 +108,9 @@ class PairChecker:
             self._report(Kind.BELOW_CLAIMED_BOUND, story, epoch, seq, detail)
 
     def _without_truth(
-        self, story: Story, end: End, epoch: Epoch, seq: int, bell: int, at: int
+        self, story: Story, end: End, epoch: Epoch, seq: int, bell: int, at: int, in_doubt: bool
     ) -> None:
-        if epoch.link.complete_until(at, self._clocks):
+        if not in_doubt and epoch.link.complete_until(at, self._clocks):
             self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was never heralded")
             return
         pair = epoch.pair_id(seq)

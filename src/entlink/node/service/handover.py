@@ -1,53 +1,69 @@
-"""Turning a safe commit into the pairs that an application is sent."""
+"""The lines that give an application its pairs."""
 
+from collections.abc import Iterator
+
+from entlink.link.end import End
+from entlink.link.hardware.qubits import Hold
+from entlink.link.history import rules
+from entlink.link.order import Order
 from entlink.model.names import pair_prefix
-from entlink.node.end import End
-from entlink.node.history.order import Order
-from entlink.node.service.connection import Connection
+from entlink.model.runs import covers
+from entlink.model.time import MAX_DRIFT
+from entlink.node.connection import Connection
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, StoredPairs
 from entlink.wire.records import Commit
 
-
-def permit(end: End, order: Order, commit: Commit) -> None:
-    """A commit of stored pairs has become safe in the session that made it.
-
-    Only then are both ends known to leave their halves alone until T. One that became safe by
-    catching up is never permitted, and is reported lost.
-    """
-    if commit.stamp in end.memory.holds:
-        order.hand_over_by[commit.stamp] = end.clock.local_before(commit.limit)
+_SLOWEST = 1 - 2 * MAX_DRIFT
 
 
-def pairs_for(
-    end: End, order: Order, commit: Commit, start: int, connection: Connection, now: int
-) -> StoredPairs | MeasuredPairs | LostPairs | None:
-    """The commit's pairs from position `start`, or None if they must wait."""
-    skip = start - commit.position
-    prefix = pair_prefix(end.link, commit.epoch, commit.nonce)
-    pairs = (order.name, start, prefix, commit.seqs[skip:], list(commit.bells[skip:]))
+def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> StoredPairs:
+    """With T on the client's clock, and every conversion erring on the early side."""
+    grant, halves, calibration = hold.grant, hold.herald.halves, end.config.calibration
+    clock, first = connection.clock, hold.position - grant.position
+    oldest = end.clock.local_before(halves[0])
+    born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
+    steady = 1 - clock.drift
+    life_ns = int(calibration.life_ns(hold.order.record.ticket.terms.min_fidelity) * steady)
+    return StoredPairs(
+        hold.order.name,
+        hold.position,
+        hold.prefix,
+        list(range(grant.seq + first, grant.seq + first + len(halves))),
+        list(grant.bells[first : first + len(halves)]),
+        min(clock.at_least(hold.limit), born[0] + life_ns),
+        born,
+        calibration.fidelity,
+        calibration.decay_ms * steady,
+    )
+
+
+def measured_pairs(
+    end: End, order: Order, commit: Commit, start: int
+) -> MeasuredPairs | LostPairs | None:
+    """The commit's pairs from position `start`, or None if the device has yet to give them."""
+    skip, pairs = start - commit.position, _pairs(end, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         return MeasuredPairs(*pairs, *readings, end.config.calibration.fidelity)
-    if not order.stored:
-        return None if end.readout.awaits(commit) else LostPairs(*pairs)
+    return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
-    limit = order.hand_over_by.get(commit.stamp, now)
-    if limit <= now or not end.clock.known:
-        end.memory.abandon(commit)
-        return LostPairs(*pairs)
-    drift = connection.clock.drift
-    if (now - connection.heard_at) * drift > (limit - now) / 4:
-        connection.ping(now)  # its clock may have drifted through half of the time that is left
-        return None
-    del order.hand_over_by[commit.stamp]  # a qubit is handed over once
-    end.memory.hand_to(commit, connection.client)
-    calibration, client_clock = end.config.calibration, connection.clock
-    born = client_clock.births([end.clock.local_before(at) for at in commit.attempts[skip:]], now)
-    life_ns = int(calibration.life_ns(order.record.ticket.terms.min_fidelity) * (1 - drift))
-    return StoredPairs(
-        *pairs,
-        deliver_by=min(client_clock.at_least(limit), born[0] + life_ns),
-        born=born,
-        fidelity=calibration.fidelity,
-        decay_ms=calibration.decay_ms * (1 - drift),
-    )
+
+def lost_pairs(end: End, order: Order, start: int, stop: int) -> Iterator[LostPairs]:
+    """Stored pairs that have been made, or may have been, and that this client will not get."""
+    record = order.record
+    commits = record.commits
+    if record.grant and stop > record.committed:
+        commits += (rules.commit_of(record.grant, stop),)
+    for commit in commits:
+        if commit.position < stop and start < commit.end:
+            pairs = _pairs(end, order, commit, max(start, commit.position), min(stop, commit.end))
+            may_be_elsewhere = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
+            yield LostPairs(*pairs, commit.in_doubt or may_be_elsewhere)
+
+
+def _pairs(
+    end: End, order: Order, commit: Commit, start: int, stop: int
+) -> tuple[str, int, str, list[int], list[int]]:
+    part = slice(start - commit.position, stop - commit.position)
+    prefix = pair_prefix(end.link, commit.epoch, commit.nonce)
+    return order.name, start, prefix, commit.seqs[part], list(commit.bells[part])

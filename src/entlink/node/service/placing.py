@@ -1,15 +1,13 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
 from dataclasses import dataclass
-from functools import partial
 
+from entlink.link.end import End
+from entlink.link.order import Order
+from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
 from entlink.model.orders import Quote, Reason
-from entlink.node.alarms import Ring
-from entlink.node.end import End
-from entlink.node.history.order import Order
-from entlink.node.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
-from entlink.node.refusals import refusal
-from entlink.node.service.connection import Connection
+from entlink.model.refusals import refusal
+from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.client_messages import Quoted
@@ -23,7 +21,6 @@ class _Asked:
     """None once the client has been refused for want of an answer."""
     ref: int | None
     """The client's reference, for a quote."""
-    give_up: Ring
     deadline: int
     """On the client's clock."""
 
@@ -41,58 +38,58 @@ class Placing:
     def ask(
         self, request: Request, connection: Connection, ref: int | None, deadline: int, now: int
     ) -> None:
-        ticket = request.ticket
-        give_up_at = now + min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
-        asked = _Asked(request, connection, ref, partial(self._give_up, ticket.name), deadline)
-        if earlier := self.asked.get(ticket.name):
-            if (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
-                self._tell(asked, refusal(Reason.ID_IN_USE), now)
-            else:
-                earlier.connection = connection
-                self._end.alarms[earlier.give_up] = give_up_at
-        elif len(self.asked) >= MAX_OPEN_PER_LINK:
+        end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
+        earlier = self.asked.get(ticket.name)
+        if earlier and (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
+            self._tell(asked, refusal(Reason.ID_IN_USE), now)
+        elif not earlier and len(self.asked) >= MAX_OPEN_PER_LINK:
             self._tell(asked, refusal(Reason.TOO_MANY_ORDERS), now)
         else:
+            patience_ns = min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
+            end.alarms[self._give_up, ticket.name] = now + patience_ns
             self.asked[ticket.name] = asked
-            self._end.alarms[asked.give_up] = give_up_at
-            self._end.to_lead.append(request)
+            if not earlier:
+                end.role.tell(request, now)
 
-    def reconnect(self, order: Order, connection: Connection) -> None:
+    def reconnect(self, order: Order, connection: Connection, now: int) -> None:
         """The holder has placed its order again, not having heard the answer."""
         if asked := self.asked.get(order.name):
             asked.connection = connection
-        self._readers.attach(order, connection)
+        self._readers.attach(order, connection, now)
 
     def answered(self, name: str, quote: Quote, now: int) -> None:
         if name in self.asked:
             self._tell(self._close(name), quote, now)
 
-    def ask_again(self) -> None:
+    def ask_again(self, now: int) -> None:
         """A new session has caught up, so what is still unknown was never admitted."""
         for name, asked in list(self.asked.items()):
-            if name in self._end.book.open:
-                continue
-            if asked.connection is None:
+            if order := self._end.book.open.get(name):
+                self.admitted(order, now)
+            elif asked.connection is None:
                 self._close(name)
             else:
-                self._end.to_lead.append(asked.request)
+                self._end.role.tell(asked.request, now)
 
-    def review(self, order: Order, now: int) -> None:
-        """The lead has admitted an order. Connect it to the client that asked."""
-        asked = self.asked.get(order.name)
-        if asked is None:
+    def admitted(self, order: Order, now: int) -> None:
+        """Connect the order to the client that asked."""
+        if (asked := self.asked.get(order.name)) is None:
             return
         end, connection = self._end, asked.connection
         order.stated_deadline = asked.deadline
-        # Once the lead might be making pairs for it, the order can no longer be refused.
-        if not end.leads or order.record.opened <= end.replica.safe_stamp or connection is None:
+        if not end.leads or connection is None:
             self._close(order.name)
         if connection is None:
-            end.cancel(order, Reason.LINK_DOWN)
+            end.cancel(order, Reason.LINK_DOWN, now)
         elif connection.closed:
             self._readers.detach(order, now)
         elif order not in self._readers:
-            self._readers.attach(order, connection)
+            self._readers.open(order, connection)
+
+    def acknowledged(self, order: Order) -> None:
+        """Once the order is safe, pairs may be made for it, and it can no longer be refused."""
+        if order.name in self.asked and order.record.opened <= self._end.replica.safe_stamp:
+            self._close(order.name)
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
@@ -101,12 +98,12 @@ class Placing:
         if asked.ref is not None:
             self._close(name)
         elif order := self._end.book.open.get(name):
+            self.admitted(order, now)
             self._readers.detach(order, now)
 
     def _close(self, name: str) -> _Asked:
-        asked = self.asked.pop(name)
-        self._end.alarms.pop(asked.give_up, None)
-        return asked
+        self._end.alarms.pop((self._give_up, name), None)
+        return self.asked.pop(name)
 
     def _tell(self, asked: _Asked, quote: Quote, now: int) -> None:
         if asked.connection is None:

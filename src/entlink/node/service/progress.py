@@ -1,15 +1,14 @@
 """What applications report about one link's orders: cursors and resumptions."""
 
+from entlink.link.end import End
+from entlink.link.history import deadlines, rules
+from entlink.link.order import Order
+from entlink.model.limits import WINDOW
 from entlink.model.names import origin_of
 from entlink.model.orders import Lost, Reason
-from entlink.model.runs import covers
 from entlink.model.time import MS
-from entlink.node.end import End
-from entlink.node.history import deadlines, rules
-from entlink.node.history.order import Order
-from entlink.node.limits import WINDOW
+from entlink.node.connection import Connection
 from entlink.node.service import statements
-from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.verdicts import Verdicts
@@ -31,32 +30,31 @@ class Progress:
         """Those that are waiting for an answer."""
         return [connection for connection, _ in self.claims.values()]
 
-    def acknowledge(self, order: Order, client_id: str, ack: client.Ack | client.Resume) -> None:
+    def acknowledge(
+        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+    ) -> None:
         end, record, old = self._end, order.record, order.cursor
         through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
         if through <= old.through or _omits_unknown_runs(ack, order):
             return
-        for_good = False
-        if lost:
-            order.withheld -= {commit.stamp for commit in record.commits if commit.end <= through}
-            for_good = not end.memory.may_be_elsewhere(order, lost, client_id)
-            for commit in record.commits:
-                if covers(lost, commit.position):
-                    end.memory.abandon(commit)
         pace = Pace.URGENT if lost else self._pace(order, through)
-        acked = Acked(order.name, order.side, _cursor(order, through, lost, ack), for_good)
-        if not order.stored:
+        acked = Acked(order.name, order.side, _cursor(order, through, lost, ack))
+        if order.stored:
+            self._readers.taken(
+                order, through, lost, min(connection.clock.local_after(ack.now), now)
+            )
+        else:
             acked = rules.settling(record, acked)
-        end.replica.publish(acked, pace)
-        if for_good:
-            end.memory.waive(order, acked)
+        end.changed(end.replica.publish(acked, pace) or order, now)
 
     def resume(
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         record = order.record
         if _knows_more(self._end.link, connection.client, request, order):
-            self._end.cancel(order, Reason.HISTORY_LOST if record.doubted else Reason.CANCELLED)
+            self._end.cancel(
+                order, Reason.HISTORY_LOST if record.doubted else Reason.CANCELLED, now
+            )
             connection.send(client.Status(order.name, "unknown"))
             return
         stranger = order.side == REQUESTER and record.holder != connection.client
@@ -65,7 +63,7 @@ class Progress:
         if stranger and (order.stored or not request.take_over):
             connection.send(status(self._end, order, now))
             return
-        self.acknowledge(order, connection.client, request)
+        self.acknowledge(order, connection, request, now)
         order = self._end.book.open.get(order.name, order)
         if not _may_have_been_fulfilled(order):
             order.seen_unfulfilled = True
@@ -74,10 +72,10 @@ class Progress:
             return
         self.claims[order.name] = (connection, request)
         if stranger and not record.ended:
-            self._end.to_lead.append(TakeOver(order.name, connection.client))
-        self.review(order, now)
+            self._end.role.tell(TakeOver(order.name, connection.client), now)
+        self.answer_claim(order, now)
 
-    def review(self, order: Order, now: int) -> None:
+    def answer_claim(self, order: Order, now: int) -> None:
         """Answer a resumption, once it is sure who holds the order, and where it goes on."""
         if order.name not in self.claims:
             return
@@ -93,7 +91,8 @@ class Progress:
             if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
             if not (holding or record.verdict or order.only_holder_knows):
-                self._verdicts.speak_for_holder(order, now)
+                self._verdicts.speak_for_holder(order, now)  # which comes back here
+                return
         del self.claims[order.name]
         if not connection.closed:
             answer = status(self._end, order, now, holding=holding)
@@ -106,26 +105,24 @@ class Progress:
             elif holding and not order.stated_deadline:
                 order.stated_deadline = request.deadline or 0
             connection.send(answer)
-            self._readers.attach(order, connection, resume_from=request.send_from)
+            self._readers.attach(order, connection, now, request.send_from)
 
-    def ask_again(self) -> None:
+    def ask_again(self, now: int) -> None:
         """A new epoch is safe: repeat the take-overs that the lead may have ignored."""
         end = self._end
         for name, (connection, request) in self.claims.items():
             if request.take_over and origin_of(name) != end.config.peer:
-                end.to_lead.append(TakeOver(name, connection.client))
+                end.role.tell(TakeOver(name, connection.client), now)
 
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
-        record, terms = order.record, order.record.ticket.terms
-        if order.stored:
-            completes = order.side == RECEIVER and through >= terms.pairs
-        else:
-            completes = not self._end.leads and through >= terms.pairs
-        if completes:
-            return Pace.TWICE if order.stored else Pace.URGENT
+        record, pairs = order.record, order.record.ticket.terms.pairs
+        if order.stored:  # It completes the order, or lets the lead grant more.
+            is_awaited = order.side == RECEIVER if through >= pairs else not self._end.leads
+            return Pace(is_awaited and through >= record.granted)
+        completes = not self._end.leads and through >= pairs
         unheard = record.committed - order.cursor.through
-        return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
+        return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER
 
 
 def _cursor(
@@ -148,7 +145,7 @@ def _omits_unknown_runs(ack: client.Ack | client.Resume, order: Order) -> bool:
 def _knows_more(link: str, client_id: str, request: client.Resume, order: Order) -> bool:
     """Whether the client has seen pairs, or has taken the order over, unknown to the record."""
     record = order.record
-    if max(request.through, request.send_from) > record.committed:
+    if max(request.through, request.send_from) > record.granted:
         return True
     if _omits_unknown_runs(request, order):
         return True

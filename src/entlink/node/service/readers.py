@@ -1,23 +1,22 @@
 """The connections that read one link's orders, and what each has been told so far."""
 
-from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from entlink.link.end import End
+from entlink.link.hardware.qubits import Hold
+from entlink.link.history.replica import SERVING
+from entlink.link.order import Order
 from entlink.model.orders import Lost, Reason
-from entlink.model.time import SECOND
-from entlink.node.end import End
-from entlink.node.history.order import Order
-from entlink.node.refusals import refusal
+from entlink.model.refusals import refusal
+from entlink.model.runs import Runs, covers
+from entlink.node.connection import Connection
+from entlink.node.lags import Lags
 from entlink.node.service import handover
-from entlink.node.service.connection import Connection
 from entlink.node.service.status import outcome
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import Attendance
 from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
-
-_STALE_CLOCK_NS = 2 * SECOND
 
 
 @dataclass(slots=True)
@@ -26,6 +25,8 @@ class _Reader:
     sent: int
     """The position of the next pair to send."""
     announced: bool
+    unsent: list[Hold] = field(default_factory=list)
+    untaken: list[Hold] = field(default_factory=list)
     void: tuple[Lost, ...] = ()
     settled: int = 0
     more: bool = False
@@ -33,9 +34,10 @@ class _Reader:
 
 
 class Readers:
-    def __init__(self, end: End, tally: Tally) -> None:
+    def __init__(self, end: End, tally: Tally, lags: Lags) -> None:
         self._end = end
         self._tally = tally
+        self._lags = lags
         self._readers: dict[str, _Reader] = {}
 
     def __contains__(self, order: Order) -> bool:
@@ -52,66 +54,68 @@ class Readers:
     def connections(self) -> list[Connection]:
         return [reader.connection for reader in self._readers.values()]
 
-    def attach(
-        self, order: Order, connection: Connection, *, resume_from: int | None = None
-    ) -> None:
-        """Send the order to this connection, in place of any other."""
-        if (last := self._readers.get(order.name)) and last.connection is not connection:
-            _say_whether_more_may_follow(order, last, False)
-        self._unlink(order.name)
+    def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
+        """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
-        self._readers[order.name] = _Reader(connection, sent, announced=resume_from is not None)
+        self._readers[order.name] = _Reader(connection, sent, resume_from is not None)
         connection.reading[order.name] = self._end.link
+        order.attended = True
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
             order.vouched = True
-        self._end.replica.touched[order] = None
-        is_new = order.record.opened > self._end.replica.safe_stamp and not order.left_at
-        if not is_new:  # a new one counts as attended
-            self.report_attendance([order])
+
+    def attach(
+        self, order: Order, connection: Connection, now: int, resume_from: int | None = None
+    ) -> None:
+        """The same in place of any other connection, for an order that is under way."""
+        if (last := self._readers.get(order.name)) and last.connection is not connection:
+            _say_whether_more_may_follow(order, last, False)
+        self._unlink(order.name)
+        self.open(order, connection, resume_from)
+        self._end.attend(order, True, now)
+        self._end.changed(order, now)
 
     def detach(self, order: Order, now: int) -> None:
         self._unlink(order.name)
         order.left_at = now
-        self._end.replica.touched[order] = None
-        self.report_attendance([order])
+        self._end.attend(order, False, now)
+        self._end.changed(order, now)
 
-    def report_attendance(self, orders: Collection[Order]) -> None:
-        """The lead makes no pairs for an application that is not there to get them."""
-        if self._end.leads:
-            return
-        running = [order for order in orders if not order.record.ended]
-        for present in (True, False):
-            if names := [o.name for o in running if (o in self and not o.cancelled) == present]:
-                self._end.to_lead.append(Attendance(names, present))
+    def hand_over(self, order: Order, hold: Hold, now: int) -> None:
+        if reader := self._readers.get(order.name):
+            reader.unsent.append(hold)
+            if reader.announced:
+                self._send_stored(order, reader, now)
 
-    def update(self, order: Order, now: int) -> bool:
-        """Tell the order's reader whatever is safe and new to it. Returns whether it has one."""
+    def taken(self, order: Order, through: int, lost: Runs, at: int) -> None:
+        """The application had, or had lost, the stored pairs before `through` by that time."""
         reader = self._readers.get(order.name)
-        if reader is None:
-            return False
-        record = order.record
-        announced = reader.announced or self._announce(order, reader, now)
-        if announced and (reader.sent >= record.committed or self._send_pairs(order, reader, now)):
-            if record.cursors[1 - order.side].lost or record.settled.position:
-                self._send_void(order, reader)
-            if record.ended and not reader.concluded and self._end.replica.is_safe(order):
-                self._conclude(order, reader)
-        is_open = order.name in self._end.book.open
-        if announced and record.verdict:
-            more = is_open and record.verdict.state != "fulfilled"
-            _say_whether_more_may_follow(order, reader, more)
+        while reader and reader.untaken and reader.untaken[0].end <= through:
+            hold = reader.untaken.pop(0)
+            if in_time := not (lost and covers(lost, hold.position)):
+                hold.taken_at = max(at, hold.since)
+            self._lags.taken(order.app, at - hold.since, at, in_time=in_time)
+
+    def report(self, order: Order, now: int) -> None:
+        """Tell the order's reader whatever is safe and new to it."""
+        if (reader := self._readers.get(order.name)) is None:
+            return
+        record, is_open = order.record, order.name in self._end.book.open
+        if reader.announced or self._announce(order, reader, now):
+            is_behind = reader.sent < record.committed or reader.sent < order.heralded
+            send = self._send_stored if order.stored else self._send_measured
+            if not is_behind or send(order, reader, now):
+                if record.cursors[1 - order.side].lost or record.settled.position:
+                    self._send_void(order, reader)
+                if record.ended and not reader.concluded and self._end.replica.is_safe(order):
+                    self._conclude(order, reader)
+            if record.verdict:
+                more = is_open and record.verdict.state != "fulfilled"
+                _say_whether_more_may_follow(order, reader, more)
         if not is_open:
             if not (record.verdict or record.failure):  # the peer has forgotten how it ended
                 reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
-        return order.name in self._readers
-
-    def hand_over(self, order: Order, now: int) -> None:
-        """Send stored pairs as soon as they are safe, and leave the rest to `update`."""
-        if (reader := self._readers.get(order.name)) and reader.announced:
-            self._send_pairs(order, reader, now)
-            self._end.express.deliver(reader.connection)
 
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
         """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
@@ -120,10 +124,10 @@ class Readers:
             return False
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
         if record.receiver_bases is None or given_up:  # the client may have missed that refusal
-            if not (record.failure and replica.is_safe(order)):
+            if not (record.ended and replica.is_safe(order)):
                 return False
-            if record.doubted and not given_up:  # old disks may have lost its acceptance
-                reader.announced = True
+            if record.committed or (record.doubted and not given_up):
+                reader.announced = True  # Lost disks may have taken its acceptance with them.
                 return True
             self._refuse(order, connection, Reason.LINK_DOWN if given_up else record.failure, now)
             return False
@@ -135,40 +139,82 @@ class Readers:
             offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
             past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
             connection.send(client.Incoming(*offer, *past))
-            if order.stored and now - connection.heard_at > _STALE_CLOCK_NS:
+            if 0 < order.margin_ns < 4 * (now - connection.heard_at) * connection.clock.drift:
                 connection.ping(now)
         reader.announced = True
         return True
 
-    def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
+    def _refuse(
+        self, order: Order, connection: Connection, reason: Reason | None, now: int
+    ) -> None:
         """A client gives a verdict after `link_down`. Otherwise both disks must have one first."""
         replica = self._end.replica
         if reason is not Reason.LINK_DOWN and order.record.verdict is None:
             verdict = Verdict("failed", reason, refused=True)
-            replica.publish(Decided(order.name, verdict, hurry=True), Pace.TWICE)
-        recorded = replica.in_step and order.name not in replica.unsafe_verdicts
-        if recorded or order.name not in self._end.book.open:
+            replica.publish(Decided(order.name, verdict, hurry=True), Pace.LATER)
+        recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
+        if reason and (recorded or order.name not in self._end.book.open):
             self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
             self._unlink(order.name)
 
-    def _send_pairs(self, order: Order, reader: _Reader, now: int) -> bool:
+    def _send_stored(self, order: Order, reader: _Reader, now: int) -> bool:
+        """Returns whether all that are known of have now been sent. A qubit is handed over once."""
+        end, connection = self._end, reader.connection
+        while reader.unsent:
+            hold = reader.unsent[0]
+            if reader.sent < hold.position:
+                self._send_lost(order, reader, hold.position)
+            if reader.sent == hold.position and now < hold.limit:
+                if (now - connection.heard_at) * connection.clock.drift > (hold.limit - now) / 4:
+                    connection.ping(now)  # It may have drifted through half of the time left.
+                    end.alarms[self.report, order] = hold.limit
+                    return False
+                connection.send(handover.stored_pairs(end, hold, connection, now))
+                reader.untaken.append(hold)
+                hold.is_sent = True
+                order.note_sent(hold.position, hold.end)
+                reader.sent = hold.end
+                self._count(order, hold.end - hold.position)
+            del reader.unsent[0]
+        known = order.heralded
+        if (
+            known < order.record.committed
+            and end.replica.is_safe(order)
+            and order not in end.grants
+        ):
+            known = order.record.committed
+        if reader.sent < known:
+            self._send_lost(order, reader, known)
+        return reader.sent >= order.record.committed
+
+    def _send_lost(self, order: Order, reader: _Reader, stop: int) -> None:
+        for pairs in handover.lost_pairs(
+            self._end, order, max(reader.sent, order.cursor.through), stop
+        ):
+            reader.connection.send(pairs)
+        reader.sent = stop
+
+    def _send_measured(self, order: Order, reader: _Reader, now: int) -> bool:
         """Returns whether all that are safe have now been sent."""
-        end = self._end
         reader.sent = max(reader.sent, order.cursor.through)
         for commit in order.record.commits:
-            if commit.stamp > end.replica.safe_stamp:
+            if commit.stamp > self._end.replica.safe_stamp:
                 break
             if commit.end > reader.sent:
-                pairs = handover.pairs_for(end, order, commit, reader.sent, reader.connection, now)
-                if pairs is None:
+                if (
+                    pairs := handover.measured_pairs(self._end, order, commit, reader.sent)
+                ) is None:
                     return False
                 reader.connection.send(pairs)
-                if reader.sent <= commit.position and type(pairs) is not client.LostPairs:
-                    order.withheld.discard(commit.stamp)
+                if type(pairs) is client.MeasuredPairs:
+                    order.note_sent(pairs.position, commit.end)
                 reader.sent = commit.end
-                # Each pair is counted at one end only.
-                self._tally.counters["pairs"] += len(pairs.seqs) if order.side == REQUESTER else 0
+                self._count(order, len(pairs.seqs))
         return True
+
+    def _count(self, order: Order, pairs: int) -> None:
+        if order.side == REQUESTER:  # Each pair is counted at one end only.
+            self._tally.counters["pairs"] += pairs
 
     def _send_void(self, order: Order, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""

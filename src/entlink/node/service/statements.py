@@ -6,19 +6,21 @@ sent were taken in time, or what happened before two old disks, is the applicati
 
 from collections.abc import Iterator
 
+from entlink.link.history.rules import commit_of
+from entlink.link.order import Order
+from entlink.model.limits import MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
-from entlink.node.history.order import Order
-from entlink.node.limits import MAX_RECORDED_LOST_RUNS
 from entlink.wire import client_messages as client
 from entlink.wire.records import Record, Verdict
 
 
 def pair_at(link: str, record: Record, position: int) -> str | None:
     """The pair's ID, unless both applications have acknowledged it."""
-    for commit in record.commits:
+    granted = (commit_of(record.grant, record.granted),) if record.grant else ()
+    for commit in record.commits + granted:
         if commit.position <= position < commit.end:
             prefix = pair_prefix(link, commit.epoch, commit.nonce)
             return pair_id(prefix, commit.seqs[position - commit.position])
@@ -30,10 +32,10 @@ def progress(
 ) -> tuple[int, Runs]:
     """How far the acknowledgement can be true, and the lost runs that it adds or extends."""
     record, old = order.record, order.cursor
-    through = min(ack.through, record.committed)
-    if order.withheld:
+    through, sent = min(ack.through, record.granted), order.sent
+    if not (sent and sent[0].position <= old.through and through <= sent[0].end):
         claimed = union((), _clipped(ack.lost, old.through, through))
-        through = min([through, *_never_had(order, claimed, safe_stamp)])
+        through = min([through, _heard_of(order, safe_stamp), *_never_had(order, through, claimed)])
     if not ack.lost:
         return through, ()
     runs = union(old.lost, _clipped(ack.lost, old.through, through))
@@ -66,14 +68,20 @@ def _named(link: str, record: Record, run: Lost) -> Lost:
     return Lost(run.position, run.count, first, pair_at(link, record, run.end - 1) or "")
 
 
-def _never_had(order: Order, lost: Runs, safe_stamp: int) -> Iterator[int]:
-    """Positions that no client can have received, or even have heard of."""
-    for commit in order.record.commits:
-        if commit.stamp in order.withheld and commit.end > order.cursor.through:
-            start = max(commit.position, order.cursor.through)
-            pairs = Lost(start, commit.end - start, "", "")
-            excused = lost if commit.stamp <= safe_stamp else ()
-            yield from (positions.start for positions in uncovered(pairs, excused))
+def _heard_of(order: Order, safe_stamp: int) -> int:
+    """No client can have been told of a pair from this position on."""
+    record = order.record
+    if record.grant:
+        return record.granted if record.committed < order.witnessed_from else order.heralded
+    unsafe = (commit.position for commit in record.commits if commit.stamp > safe_stamp)
+    return max(min(unsafe, default=record.committed), min(order.witnessed_from, record.committed))
+
+
+def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
+    """Where the runs begin, before `through`, that were not sent and are not in `lost`."""
+    if (start := max(order.witnessed_from, order.cursor.through)) < through:
+        for positions in uncovered(Lost(start, through - start, "", ""), union(lost, order.sent)):
+            yield positions.start
 
 
 def _can_be_fulfilled(order: Order) -> bool:
@@ -82,7 +90,7 @@ def _can_be_fulfilled(order: Order) -> bool:
         return True
     sealed = record.ended and record.failure is None
     complete = sealed and order.far_cursor.through >= record.committed
-    unsent = order.stored and any(commit.stamp in order.withheld for commit in record.commits)
+    unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
     return complete and not unsent and not order.has_missed_pairs
 
 
@@ -96,7 +104,7 @@ def _can_have_failed(order: Order, reason: Reason, now: int) -> bool:
             early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
             return now >= order.stated_deadline - early_ns
         case Reason.HANDOVER_MISSED:
-            unacknowledged = order.stored and order.cursor.through < record.committed
+            unacknowledged = order.stored and order.cursor.through < record.granted
             return unacknowledged or order.has_missed_pairs
         case Reason.LINK_DOWN:  # the verdict on a refusal
             return not order.acknowledged

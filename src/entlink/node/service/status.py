@@ -1,10 +1,10 @@
 """What one end can truthfully say about an order."""
 
+from entlink.link.end import End
+from entlink.link.history import deadlines
+from entlink.link.order import Order
 from entlink.model.orders import Reason
 from entlink.model.time import MS
-from entlink.node.end import End
-from entlink.node.history import deadlines
-from entlink.node.history.order import Order
 from entlink.wire.client_messages import State, Status
 
 
@@ -41,7 +41,7 @@ def status(
         order.bases,
         record.chance,
         deadlines.remaining_ns(order, now) / MS,
-        record.committed,
+        max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
         order.cursor.lost,
         order.far_cursor.lost,

@@ -6,9 +6,9 @@ from typing import Literal, NamedTuple
 
 from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.recent import Recent
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.node.recent import Recent
-from entlink.node.service.connection import Connection
+from entlink.node.connection import Connection
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
 from entlink.wire.records import Record, Ticket, Verdict
 

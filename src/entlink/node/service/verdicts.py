@@ -1,18 +1,18 @@
 """Recording the verdicts of one link's orders: the holder's, or its node's once it is lost."""
 
-from entlink.model.orders import Reason
-from entlink.node.end import End
-from entlink.node.history import deadlines
-from entlink.node.history.order import Order
-from entlink.node.limits import (
+from entlink.link.end import End
+from entlink.link.history import deadlines
+from entlink.link.order import Order
+from entlink.model.limits import (
     DEADLINE_SLACK_NS,
     HOUSEKEEPING_NS,
     SILENT_HOLDER_NS,
     VERDICT_GRACE_NS,
 )
+from entlink.model.orders import Reason
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
 from entlink.node.service import statements
-from entlink.node.service.clients import Clients
-from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
@@ -42,21 +42,23 @@ class Verdicts:
         end, record = self._end, order.record
         if order.side == RECEIVER:
             if record.doubted and not record.ended and request.outcome == "failed":
-                end.cancel(order, request.reason or Reason.HISTORY_LOST)
+                end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
             connection.send(client.Recorded(order.name))
             return
         verdict = statements.verdict(order, request)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
-            expires = order.expires if order.stored and not order.doubt_ns else None
+            expires = order.expires if order.stored and not order.uncertainty_ns else None
             wait_ns = None if expires is None else allowed_ns - (expires - now)
             self._tally.decided(record, verdict, wait_ns, now)
         elif not record.verdict.refused:
             verdict = record.verdict
         decided = Decided(order.name, verdict, request.hurry)
         self._unrecorded[order.name] = (connection, decided)
-        end.replica.publish(decided, Pace.TWICE if order.stored else Pace.URGENT)
+        end.watch.forget(order)
+        order = end.replica.publish(decided, Pace.TWICE if order.stored else Pace.URGENT) or order
+        end.changed(order, now)
 
     def recorded(self, decided: Decided) -> None:
         if decided.verdict.state != "unconfirmed" and decided.name in self._unrecorded:
@@ -66,7 +68,7 @@ class Verdicts:
     def publish_again(self) -> None:
         """A new session has caught up, and the peer may have missed these."""
         for _, decided in self._unrecorded.values():
-            self._end.replica.publish(decided)
+            self._end.replica.publish(decided, Pace.URGENT)
 
     def recall(self, now: int) -> None:
         """A holder repeats a verdict that two old disks have lost, when told that its order runs.
@@ -101,8 +103,7 @@ class Verdicts:
         if due <= now:
             self.speak_for_holder(order, now)
         elif due < now + HOUSEKEEPING_NS:
-            soonest = end.alarms.get(self.note_missing, due)
-            end.alarms[self.note_missing] = min(soonest, due)
+            end.alarms[self.await_verdict, order] = due
 
     def speak_for_holder(self, order: Order, now: int) -> None:
         """Where only the holder could know the outcome, say that nobody does."""
@@ -110,7 +111,8 @@ class Verdicts:
         if not order.only_holder_knows:
             verdict = Verdict("failed", order.record.failure)
             self._tally.decided(order.record, verdict, None, now)
-        self._end.replica.publish(Decided(order.name, verdict))
+        self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+        self._end.changed(order, now)
 
     def _holder_lost_at(self, order: Order, silent_since: int) -> int:
         """A holder that this process has not seen hang up may only be paused, so it gets longer."""

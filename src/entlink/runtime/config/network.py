@@ -6,10 +6,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from entlink.hub.shares import MAX_WORKERS
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.model.physics import Calibration
-from entlink.planner import policies
+from entlink.policy import policies
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint, family_of, is_host, is_loopback
 from entlink.runtime.errors import NetworkError
@@ -30,7 +29,8 @@ class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
 class NodeEntry(Endpoint, omit_defaults=True):
     tls: bool
     applications: dict[str, ApplicationEntry]
-    workers: Annotated[int, Meta(ge=1, le=MAX_WORKERS)] | None = None
+    workers: int | None = None
+    """Ignored. A stored file may have it."""
     """Processes to share its links out to. By default, as its links and its machine call for."""
 
 

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.hub.shares import workers_for
 from entlink.model.config import Address, NodeConfig
 from entlink.runtime.config.addresses import Resolver, is_loopback, listening_address
 from entlink.runtime.config.keyring import load_keyring, node_config
@@ -14,7 +13,6 @@ from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
-from entlink.runtime.parts.cpu_meter import usable_cpus
 
 
 class NodeSettings(NamedTuple):
@@ -22,10 +20,6 @@ class NodeSettings(NamedTuple):
     config: NodeConfig
     address: Address
     tls: ssl.SSLContext | None
-    workers: int
-    """A running node keeps the number that it started with."""
-    cpus: float
-    """Its even share of the machine's."""
 
     def read_again(self) -> "NodeSettings":
         settings = read_node_settings(self.layout, self.config.name)
@@ -45,12 +39,9 @@ def read_node_settings(layout: Layout, name: str) -> NodeSettings:
     config = node_config(network, name, keyring, Resolver(entry.host))
     drained = layout.hold(name, "drained").exists()
     config = replace(config, max_clients=max_clients(), starts_drained=drained)
-    cpus = usable_cpus()
     return NodeSettings(
         layout,
         config,
         listening_address(entry),
         server_context(keyring.identities[0]) if entry.tls else None,
-        entry.workers or workers_for(len(config.links), cpus),
-        cpus / network.nodes_on_host,
     )

@@ -6,7 +6,6 @@ import logging
 import os
 import random
 import socket
-from collections.abc import Callable
 from typing import Protocol
 
 import msgspec
@@ -58,8 +57,7 @@ def run_part(
     """Serve until told to stop. This takes over the process: its signals, log and limits."""
     os.umask(0o077)
     linux.raise_open_file_limit()
-    part = _Part(layout, name, options, supervisor)
-    part.run(name, part.make_host)
+    _Part(layout, name, options, supervisor).run()
 
 
 class _Part:
@@ -74,16 +72,16 @@ class _Part:
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
 
-    def run(self, process: str, make_host: Callable[[Loop], Host]) -> None:
+    def run(self) -> None:
         try:
-            self._serve(process, make_host)
+            self._serve()
         except Exception as error:
             expected = isinstance(error, NetworkError | OSError)
             log.critical("cannot go on: %s", error, exc_info=not expected)
             self._report(Status([], str(error) if expected else repr(error)))
             raise
 
-    def make_host(self, loop: Loop) -> Host:
+    def _make_host(self, loop: Loop) -> Host:
         layout, name = self._layout, self._name
         locks.claim(layout, name)
         # Imported here, because a node must not pay for the simulator.
@@ -91,23 +89,17 @@ class _Part:
             from entlink.runtime.parts.station_host import StationHost
 
             return StationHost(loop, layout, name, self._options)
-        from entlink.runtime.parts.hub.disk import ledger_folders
-        from entlink.runtime.parts.hub.front_host import FrontHost
         from entlink.runtime.parts.node_host import NodeHost
         from entlink.runtime.parts.node_settings import read_node_settings
 
-        settings = read_node_settings(layout, name)
-        folders = ledger_folders(layout.node_disk(name), settings.config, settings.workers)
-        if settings.workers == 1:
-            return NodeHost(loop, settings, *folders)
-        return FrontHost(loop, settings, folders, _Part(layout, name, self._options, None).run)
+        return NodeHost(loop, read_node_settings(layout, name), layout.node_disk(name))
 
-    def _serve(self, process: str, make_host: Callable[[Loop], Host]) -> None:
+    def _serve(self) -> None:
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
-        log_file = self._layout.log(process) if self._options.log_to_file else None
-        start_logging(process, log_file, self._skew_ns)
-        host = make_host(loop)
+        log_file = self._layout.log(self._name) if self._options.log_to_file else None
+        start_logging(self._name, log_file, self._skew_ns)
+        host = self._make_host(loop)
         self._read_schedule(host)
         gc.freeze()
         gc.set_threshold(GC_THRESHOLD)

@@ -19,7 +19,7 @@ from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.head_start import HeadStart
 from entlink.simulator.clock import Host
-from entlink.simulator.midpoint import Midpoint
+from entlink.simulator.midpoint import Conditions, Midpoint
 from entlink.simulator.store import NatureStore, StoreError
 from entlink.simulator.truth import TruthFile
 from entlink.wire.channel import CHANNEL_ID
@@ -30,13 +30,12 @@ MAX_ALARMS_PER_LINK = 8
 
 
 class _Link:
-    __slots__ = ("config", "dark", "midpoint", "name", "wake_at")
+    __slots__ = ("config", "midpoint", "name", "wake_at")
 
     def __init__(self, config: StationConfig, midpoint: Midpoint) -> None:
         self.name = config.link
         self.config = config
         self.midpoint = midpoint
-        self.dark = False
         self.wake_at = NEVER
 
 
@@ -50,7 +49,7 @@ class StationHost:
         self._stirred: dict[_Link, None] = {}
         self._alarms: list[tuple[int, str]] = []
         self._head_start = HeadStart(now_ns)
-        self._darkness = Timeline((), 0)
+        self._faults = Timeline((), 0)
         self._endpoint, configs = self._read_files()
         self._port = StampedUdpPort(loop, listening_address(self._endpoint), self._receive)
         self.udp: UdpPort = self._port
@@ -62,8 +61,8 @@ class StationHost:
 
     def turn(self) -> int:
         now = now_ns()
-        if now >= self._darkness.changes_at:
-            self._update_darkness(now)
+        if now >= self._faults.changes_at:
+            self._update_conditions(now)
         for link in self._stirred:
             now = now_ns()
             datagrams, wake_at = link.midpoint.advance(now)
@@ -80,7 +79,7 @@ class StationHost:
         udp = self.udp
         if udp.wake_at <= now:
             udp.send([], now)
-        return min(self._next_alarm() - self._head_start.ns, udp.wake_at, self._darkness.changes_at)
+        return min(self._next_alarm() - self._head_start.ns, udp.wake_at, self._faults.changes_at)
 
     def reload(self) -> None:
         endpoint, configs = self._read_files()
@@ -89,8 +88,8 @@ class StationHost:
         self._configure(configs)
 
     def follow(self, timeline: Timeline) -> None:
-        self._darkness = timeline
-        self._update_darkness(now_ns())
+        self._faults = timeline
+        self._update_conditions(now_ns())
 
     def unready_links(self) -> list[str]:
         return []  # Only the nodes can tell.
@@ -127,12 +126,11 @@ class StationHost:
     def _rebuild_alarms(self) -> None:
         self._alarms = sorted((link.wake_at, name) for name, link in self._links.items())
 
-    def _update_darkness(self, now: int) -> None:
-        self._darkness.active(now)
+    def _update_conditions(self, now: int) -> None:
+        self._faults.active(now)
         for link in self._links.values():
-            if link.dark != self._darkness.is_dark(link.name, now):
-                link.dark = not link.dark
-                link.midpoint.set_dark(link.dark, now)
+            lit = not self._faults.is_dark(link.name, now)
+            if link.midpoint.set_conditions(Conditions(lit), now):
                 self._stirred[link] = None
 
     def _read_files(self) -> tuple[Endpoint, dict[str, StationConfig]]:
@@ -155,7 +153,7 @@ class StationHost:
         for name, config in configs.items():
             if name not in self._links:
                 self._open(config)
-        self._update_darkness(now_ns())
+        self._update_conditions(now_ns())
 
     def _open(self, config: StationConfig) -> None:
         try:

@@ -26,8 +26,8 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import PartOptions, Status
-from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
+from entlink.runtime.supervision.forking import fork
 from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5

@@ -18,8 +18,6 @@ from entlink.runtime.supervision.fleet import STOP_GRACE_S, Fleet
 
 PRELOADED = (
     "entlink.runtime.parts.node_host",
-    "entlink.runtime.parts.hub.disk",
-    "entlink.runtime.parts.hub.front_host",
     "entlink.runtime.parts.station_host",
     "encodings.idna",
 )

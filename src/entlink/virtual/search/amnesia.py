@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from entlink.audit import records
+from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.time import MS, SECOND, US
-from entlink.node.limits import VERDICT_GRACE_NS
 from entlink.runtime.faults import Fault
 from entlink.virtual.injector import ON_TIME, Moment
 from entlink.virtual.search.case import Meddler, Meddling, Request, Strike

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from entlink.model import runs
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
-from entlink.planner.scheduling.pacing import MAX_BATCH_NS
+from entlink.policy.bookings import MAX_BATCH_NS
 from entlink.runtime.faults import Fault
 from entlink.virtual.injector import ON_TIME
 from entlink.virtual.search.case import Case, Request, Strike

@@ -54,15 +54,12 @@ class Case(Struct, frozen=True):
     checkpoint_bytes: int
     drains_first: bool
     """Look for leaks before placing fresh orders, which could hide them."""
-    workers: int = 1
     """Of each node."""
     listed_runs: tuple[int, int] | None = None
     """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
-        if self.workers > 1:
-            yield f"each node has {self.workers} workers"
         if not self.timing.steady_clients:
             yield "the applications read their machines' system clocks"
         if self.listed_runs:

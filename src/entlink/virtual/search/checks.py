@@ -7,10 +7,10 @@ from msgspec import Struct
 from entlink.audit import records
 from entlink.audit.report import Report
 from entlink.client.order import Order
+from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
-from entlink.node.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.injector import NODE_KILLS

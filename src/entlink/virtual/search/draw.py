@@ -139,7 +139,6 @@ def _draw_plain_case(seed: int) -> Case:
         retention_s=rng.choice((SHORT_RETENTION_S, DEFAULT_RETENTION_S)),
         checkpoint_bytes=rng.choice((CHECKPOINT_BYTES, 2000, 200)),
         drains_first=rng.random() < 0.3,
-        workers=rng.choice((1, 1, 2, 4)) if len(links) > 1 else 1,
     )
 
 

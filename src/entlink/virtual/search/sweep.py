@@ -66,7 +66,5 @@ def _simplifications(case: Case) -> Iterator[Case]:
     for who, habits in case.habits.items():
         if habits != Habits():
             yield replace(case, habits=case.habits | {who: Habits()})
-    if case.workers > 1:
-        yield replace(case, workers=1)
     if case.timing != Timing():
         yield replace(case, timing=Timing())

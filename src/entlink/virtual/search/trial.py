@@ -69,7 +69,6 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
         timing=case.timing,
         retention_s=case.retention_s,
         checkpoint_bytes=case.checkpoint_bytes,
-        workers=case.workers,
         trace=trace,
     )
     for who, habits in case.habits.items():

@@ -1,0 +1,125 @@
+"""What a node asks of its own quantum memory on one link. Times are on the link's clock.
+
+A device knows only its own successes and what its node tells it. It runs a rule that it was given
+beforehand, and an attempt yields a pair only if both ends' devices run the same one.
+
+    free -> timed -> kept -> free
+
+A success starts the half's timer, and the device resets the half when that runs out. So a message
+that is late or lost can cost a pair, but never a qubit. A half is named by its attempt time, which
+never repeats, so a late command cannot hit the qubit's next occupant.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.model.physics import Basis
+
+MAX_BATCH = 2048
+"""Measured pairs in one batch."""
+
+
+class Begin(Struct, frozen=True, array_like=True, tag=1):
+    """Forget the rule and the streams, and attempt only for this epoch.
+
+    Every half but those in `keep` is reset `within_ns` from now, if its timer is longer.
+    """
+
+    epoch: int
+    nonce: int
+    keep: list[int]
+    within_ns: int
+
+
+class Rule(Struct, frozen=True, array_like=True, tag=2):
+    """What the coming successes are for: measured pairs if any are due, or else stored ones."""
+
+    cutoff_ns: int = 0
+    """The age at which a stored half is reset. With 0, nothing is stored."""
+    first: int = 0
+    """This many of the streams go first, each in turn until it has its count."""
+    shared: int = 0
+    """Then the streams with a weight share this many successes."""
+    account: int = 0
+    """Rules with the same account, if that is not 0, count those successes together."""
+
+
+class Stream(Struct, frozen=True, array_like=True):
+    """The pairs that are measured at once for one order."""
+
+    stream: int
+    until: int
+    """Stop when it has had this many successes in the epoch."""
+    weight: int
+    """Its part of the shared successes. With 0, it is served only when it goes first."""
+    batch_ns: int
+    """A batch closes at this age, at `until`, or at `MAX_BATCH` pairs."""
+
+
+class Streams(Struct, frozen=True, array_like=True, tag=3):
+    """Every stream, and this end's bases for each. One with no bases gets nothing."""
+
+    streams: tuple[Stream, ...]
+    bases: list[tuple[Basis, ...]]
+
+
+class Keep(Struct, frozen=True, array_like=True, tag=4):
+    """Set these halves' timers."""
+
+    halves: list[int]
+    until: int
+
+
+class Release(Struct, frozen=True, array_like=True, tag=5):
+    """Free these qubits. Halves that are already gone are ignored."""
+
+    halves: list[int]
+    by_application: bool
+
+
+class Discard(Struct, frozen=True, array_like=True, tag=6):
+    """Reset this epoch's halves that were attempted by this time, and never kept."""
+
+    before: int
+
+
+class Rotate(Struct, frozen=True, array_like=True, tag=1):
+    half: int
+    axis: Literal["x", "y", "z"]
+    angle: float
+
+
+class Measure(Struct, frozen=True, array_like=True, tag=2):
+    """Measure a stored half, which frees its qubit."""
+
+    half: int
+    basis: Basis
+
+
+class Operate(Struct, frozen=True, array_like=True, tag=7):
+    """An application's actions, in order. A repeated `operation` is answered, not done again."""
+
+    operation: int
+    actions: list[Rotate | Measure]
+    corrections: dict[int, int] = {}
+    """By half, the Pauli operator to apply first, as the bits of the Bell label that it flips."""
+
+
+class Done(Struct, frozen=True, array_like=True, tag=8):
+    """One result for each action: the bit, 0 for a rotation, or None if the half was gone."""
+
+    operation: int
+    results: list[int | None]
+
+
+class Outcomes(Struct, frozen=True, array_like=True, tag=9):
+    """This end's results for one closed batch of a stream, one byte a pair."""
+
+    first_at: int
+    bases: bytes
+    bits: bytes
+
+
+ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate
+FromDevice = Done | Outcomes

@@ -1,0 +1,1 @@
+"""One end of one link's protocol. It knows orders and pairs, but no client."""

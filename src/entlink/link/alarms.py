@@ -1,0 +1,17 @@
+"""One link's timers."""
+
+from collections.abc import Callable
+from typing import Any
+
+Alarm = tuple[Callable[[Any, int], object], Any]
+"""A function, and what it is called with besides the time."""
+
+
+class Alarms(dict[Alarm, int]):
+    """When each rings, once. A link has few, so a plain dictionary is quickest."""
+
+    def ring(self, now: int) -> None:
+        for alarm in [alarm for alarm, at in self.items() if at <= now]:
+            if self.get(alarm, now + 1) <= now:
+                del self[alarm]
+                alarm[0](alarm[1], now)

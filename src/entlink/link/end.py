@@ -1,0 +1,361 @@
+"""One end of a link: a handler for each thing that can happen to it."""
+
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from msgspec import msgpack
+
+from entlink.hardware import device
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.grants import Grants
+from entlink.link.hardware.qubits import Hold, Qubits
+from entlink.link.hardware.readout import Readout
+from entlink.link.history import deadlines
+from entlink.link.history.book import Book
+from entlink.link.history.replica import SERVING, Replica
+from entlink.link.host import Applications, Host
+from entlink.link.order import Order
+from entlink.link.watch import Watch
+from entlink.model.config import LinkEnd
+from entlink.model.delays import Samples
+from entlink.model.names import link_name, measuring_nonce
+from entlink.model.orders import Reason
+from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
+from entlink.model.time import MS
+from entlink.wire import peer_messages as peer
+from entlink.wire import records
+from entlink.wire import station_messages as station
+from entlink.wire.channel import Channel, peer_channel_name
+from entlink.wire.datagram import Datagram, Route
+
+Handler = Callable[[Any, int], object]
+
+_FROM_PEER = msgpack.Decoder(peer.PeerMessage)
+_EARLY_NS = 5 * MS
+"""The lead need not hear of qubits that are freed within this of their hold's end."""
+
+
+class Role(Protocol):
+    """What an end asks of the link's lead: itself, or the peer by way of `Follower`."""
+
+    def handlers(self) -> dict[type, Handler]: ...
+
+    def tell(self, notice: peer.Notice, now: int) -> None: ...
+
+    def advance(self, order: Order, now: int) -> None:
+        """Something has happened to the order."""
+
+    def heralded(self, order: Order, hold: Hold, now: int) -> None: ...
+
+    def new_session(self) -> None:
+        """With the peer."""
+
+    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
+        """It is safe."""
+
+    def new_condition(self, now: int) -> None:
+        """This end's hardware, disk, delays or willingness may have changed."""
+
+    def trouble(self) -> Reason | None:
+        """What stops the link from taking orders, that only this role knows."""
+
+
+class End:
+    role: Role
+    applications: Applications
+
+    def __init__(self, host: Host, config: LinkEnd) -> None:
+        """`join` completes it."""
+        node, random_bytes = host.node, host.random_bytes
+        self.host = host
+        self.config = config
+        self.link = link_name(node, config.peer)
+        self.leads = node < config.peer
+        self.peer = Channel(
+            peer_channel_name(self.link),
+            Route(config.peer_address, self.link, (node, config.peer), classical=True),
+            config.peer_secrets,
+            dials=self.leads,
+            decoder=_FROM_PEER,
+            random_bytes=random_bytes,
+        )
+        self.hardware = Hardware(self.link, node, config, random_bytes)
+        self.channels = self.peer, self.hardware.station, self.hardware.device
+        self.clock = self.hardware.clock
+        self.alarms = Alarms()
+        self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
+        self.replica = Replica(self.book, self.peer, host.log)
+        self.watch = Watch(self.alarms, self.peer, self.hardware.station)
+        self.grants = Grants(self.hardware)
+        self.readout = Readout(self.replica)
+        self.qubits = Qubits(
+            self.link,
+            self.hardware,
+            self.alarms,
+            int.from_bytes(random_bytes(7)),  # clear of an earlier process's operations
+            corrects=self.leads,
+            freed=self._on_freed,
+            overdue=self.peer.probe,
+        )
+        self.herald_delays = Samples()
+        """From the binding until this end reads the herald, with what its clock leaves unsure."""
+        self.deaf_until = 0
+        """It ignores its peer until then, as catching up at once would fail in the same way."""
+        self.epoch_is_due = False
+        """Whether the lead is waiting for a sync, to open one."""
+        self._sessions = (0, 0, 0)
+        self._silent = False
+
+    def join(self, role: Role, applications: Applications) -> None:
+        self.role, self.applications = role, applications
+        self._handlers: dict[type, Handler] = {
+            station.Herald: self._on_herald,
+            station.Dropped: lambda dropped, _: self.grants.dropped(dropped.before),
+            station.Counted: self._on_counted,
+            device.Done: self.qubits.done,
+            device.Outcomes: self._on_outcomes,
+            peer.Synced: self._on_synced,
+            records.Acked: self._on_acked,
+            records.Decided: self._on_decided,
+            **dict.fromkeys((records.Accepted, records.Filed), self._on_news),
+            **dict.fromkeys((peer.Summary, peer.Backlog, peer.Merged), self._on_catch_up),
+            **role.handlers(),
+        }
+
+    # What the node calls
+
+    def receive(self, channel: Channel, datagram: bytes, now: int) -> None:
+        session = channel.session
+        messages = channel.receive(datagram, now)
+        if channel.session != session:
+            self.follow_sessions(now)
+        for message in messages:
+            self._handlers[type(message)](message, now)
+
+    def synced(self, now: int) -> None:
+        """This end's disk has what it had when the replica began the sync."""
+        self.replica.end_sync()
+        self._take_safe_facts(now)
+
+    def transmit(self, first: list[Datagram], then: list[Datagram], now: int) -> int:
+        """The device's commands must leave before any client's line. Returns when to call again."""
+        to_peer, to_station, to_device = self.channels
+        alarms = self.alarms
+        if alarms and min(alarms.values()) <= now:
+            alarms.ring(now)
+        if self._sessions != (to_peer.session, to_station.session, to_device.session):
+            self.follow_sessions(now)
+        if self._silent or to_station.silent_since < now or to_device.silent_since < now:
+            self._follow_silence(now)
+        replica = self.replica
+        if replica.state is not SERVING and replica.catch_up:
+            replica.catch_up.send_more()
+        if replica.awaits_peer:
+            self.watch.expect_sync(self.host.load.syncs.delay.slow_ns, now)
+        to_device.transmit(now, first)
+        to_peer.transmit(now, then)
+        to_station.transmit(now, then)
+        return min(to_peer.wake_at, to_station.wake_at, to_device.wake_at, *alarms.values())
+
+    def trouble(self, now: int) -> Reason | None:
+        """Why this end would refuse any order now."""
+        if not self.replica.caught_up:
+            return Reason.CATCHING_UP if self.peer.session else Reason.LINK_DOWN
+        if self.replica.state is not SERVING or self.peer.is_silent(now):
+            return Reason.LINK_DOWN
+        return self.own_trouble(now) or self.role.trouble()
+
+    def own_trouble(self, now: int) -> Reason | None:
+        if self.host.log.trouble:
+            return Reason.DISK_TROUBLE
+        if self.host.draining:
+            return Reason.DRAINING
+        return Reason.LINK_DOWN if self.hardware.is_silent(now) else None
+
+    def follow_sessions(self, now: int) -> None:
+        """Any new session ends the epoch, as a herald or a command may have gone with the old."""
+        old_peer, _, old_device = self._sessions
+        self.hardware.update_generation()
+        to_peer, to_station, to_device = self.channels
+        self._sessions = to_peer.session, to_station.session, to_device.session
+        self.grants.end_epoch()
+        if old_peer != to_peer.session:
+            self.replica.restart(now)
+            self.watch.forget_sync()
+            self.role.new_session()
+        if old_device != to_device.session:
+            self.qubits.repeat_commands()
+            for order in self.readout.begin(None):
+                self.changed(order, now)
+        self.role.new_condition(now)
+
+    # What the lead and the applications' side call
+
+    def changed(self, order: Order, now: int) -> None:
+        if self.replica.caught_up:  # Every open order is gone through once it has.
+            self.applications.report(order, now)
+            self.role.advance(order, now)
+
+    def opened(self, order: Order, slot: Slot | None, now: int) -> None:
+        """The lead has admitted an order, or has given it another grant."""
+        if slot:
+            self.grants.enqueue(order, slot)
+        if order.record.revision == order.record.opened:
+            deadlines.note(order, self.clock, now)
+            self.applications.admitted(order, now)
+        if slot and not (order.attended and self.grants.generation):
+            self.fence(order, now)
+
+    def attend(self, order: Order, present: bool, now: int) -> None:
+        """No pairs are made for an application that is not there to get them."""
+        order.attended = present and not order.cancelled
+        if not order.record.ended:
+            self.role.tell(peer.Attendance(order.name, order.attended), now)
+            if not order.attended:
+                self.fence(order, now)
+
+    def cancel(self, order: Order, reason: Reason, now: int) -> None:
+        """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""
+        if order.cancelled is None:
+            order.cancelled, order.attended = reason, False
+            self.role.tell(peer.Cancel(order.name, reason), now)
+            self.fence(order, now)
+            self.changed(order, now)
+
+    def fence(self, order: Order, now: int) -> None:
+        if fenced := self.stop_serving(order):
+            self.role.tell(fenced, now)
+
+    def stop_serving(self, order: Order) -> peer.Fenced | None:
+        """How far this end got with the open grant. If it cannot know, it asks the station."""
+        self.grants.fence(order)
+        if (grant := order.record.grant) is None:
+            return None
+        if order.fenced and order.fenced.stamp == grant.stamp:
+            return order.fenced
+        self.hardware.station.send(station.Withdraw(grant.stamp, asks_count=True))
+        return None
+
+    def measure(self, table: peer.Table) -> None:
+        orders = map(self.book.open.get, table.names)
+        self.grants.measure(table, [order.bases if order else () for order in orders])
+
+    # The station and the device
+
+    def _follow_silence(self, now: int) -> None:
+        """A channel that owes an answer keeps waking this end, which so sees it fall silent."""
+        if self._silent != self.hardware.is_silent(now):
+            self._silent = not self._silent
+            self.role.new_condition(now)
+
+    def _on_herald(self, herald: station.Herald, now: int) -> None:
+        if bound := self.grants.heralded(herald):
+            order, grant = bound
+            hold = self.qubits.hold(order, grant, herald, now)
+            self.applications.heralded(order, hold, now)
+            self.watch.heralded(order, now)
+            self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
+            delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
+            self.herald_delays.add(delay_ns, now)
+            self.role.heralded(order, hold, now)
+
+    def _on_counted(self, counted: station.Counted, now: int) -> None:
+        for order in list(self.book.open.values()):
+            if (grant := order.record.grant) and grant.stamp == counted.stamp:
+                known = counted.count is not None
+                position = grant.end if counted.count is None else grant.position + counted.count
+                order.fenced = peer.Fenced(order.name, grant.stamp, position, known, not known)
+                self.role.tell(order.fenced, now)
+
+    def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
+        if order := self.readout.read(outcomes):
+            self.changed(order, now)
+
+    def _on_freed(self, hold: Hold, now: int) -> None:
+        self.applications.freed(hold, now)
+        if now < hold.since + hold.hold_ns - _EARLY_NS:
+            self.role.tell(peer.Freed(hold.herald.halves[0]), now)
+
+    # The peer
+
+    def _on_news(self, fact: records.Fact, now: int) -> None:
+        if order := self.replica.receive(fact):
+            self.changed(order, now)
+
+    def _on_acked(self, acked: records.Acked, now: int) -> None:
+        if order := self.replica.receive(acked):
+            record = order.record
+            if order.stored and record.grant is None:
+                self.watch.acknowledged(order)
+                if order.heralded < record.committed:  # The herald that the peer has is late here.
+                    self.hardware.station.probe()
+                    self.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
+            self.changed(order, now)
+
+    def _give_up_on_herald(self, order: Order, now: int) -> None:
+        if order.record.grant is None and self.grants.fence(order):
+            self.changed(order, now)
+
+    def _on_decided(self, decided: records.Decided, now: int) -> None:
+        if order := self.replica.receive(decided):
+            self.watch.forget(order)
+            self.changed(order, now)
+
+    def _on_synced(self, synced: peer.Synced, now: int) -> None:
+        self.replica.synced_there(synced)
+        self.watch.forget_sync()
+        self._take_safe_facts(now)
+
+    def _on_catch_up(self, message: peer.Summary | peer.Backlog | peer.Merged, now: int) -> None:
+        replica, before = self.replica, list(self.book.open.values())
+        catch_up = replica.catch_up
+        assert catch_up is not None
+        if isinstance(message, peer.Backlog) and message.open is not None and replica.caught_up:
+            self.readout.forgo_unshared(message.open)
+        catch_up.receive(message)
+        if isinstance(message, peer.Summary) and not replica.caught_up:
+            replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
+        catch_up.send_more()
+        for order in before:
+            if order.name not in self.book.open:
+                self.changed(order, now)
+        self.role.new_condition(now)
+
+    def _take_safe_facts(self, now: int) -> None:
+        for stamp, fact in self.replica.newly_safe():
+            if isinstance(fact, records.Epoch):
+                self._begin_epoch(fact, now)
+                continue
+            if type(fact) is records.Decided:
+                self.applications.recorded(fact)
+            if order := self.book.open.get(fact.name):
+                self.changed(order, now)
+            if slot := self.grants.arm(stamp):
+                self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
+        if self.epoch_is_due:
+            self.role.new_condition(now)
+
+    def _begin_epoch(self, epoch: records.Epoch, now: int) -> None:
+        """The one place where every open order is gone through."""
+        replica, orders = self.replica, list(self.book.open.values())
+        is_new_session = replica.state is not SERVING
+        replica.state, replica.caught_up = SERVING, True
+        for order in orders:
+            deadlines.note(order, self.clock, now)
+        if self.hardware.generation:
+            self.grants.begin(epoch, self.qubits.held())
+            self.readout.begin(measuring_nonce(epoch.nonce))
+        self.role.new_epoch(epoch, now)
+        if is_new_session:
+            self.applications.caught_up(now)
+        self.applications.ask_again(now)
+        for order in orders:
+            if order.cancelled and not order.record.ended:
+                self.role.tell(peer.Cancel(order.name, order.cancelled), now)
+            if not order.record.ended:
+                self.role.tell(peer.Attendance(order.name, order.attended), now)
+            if order.record.grant and order.record.grant.stamp not in self.grants.queue:
+                self.fence(order, now)
+            self.changed(order, now)
+        self.role.new_condition(now)

@@ -1,0 +1,116 @@
+"""The following end of a link: it passes its wishes to the lead, and takes its decisions."""
+
+from entlink.link.end import End, Handler
+from entlink.link.hardware.qubits import Hold
+from entlink.link.history import deadlines
+from entlink.link.history.replica import SERVING
+from entlink.link.order import Order
+from entlink.model.delays import MEMORY_NS, Delay, Lag
+from entlink.model.orders import Reason
+from entlink.model.time import MS, NEVER
+from entlink.wire import peer_messages as peer
+from entlink.wire import records
+from entlink.wire.channel import Pace
+
+
+class Follower:
+    def __init__(self, end: End) -> None:
+        self._end = end
+        self._condition: peer.Condition | None = None  # as the lead last heard it
+        self._timing = (0, 0, Delay())
+        self._timed_at = -NEVER
+        self._lags: dict[str, Lag] = {}
+
+    def handlers(self) -> dict[type, Handler]:
+        end = self._end
+        decisions = records.Closed, records.Ended, records.Held, records.Retimed
+        return {
+            peer.Serve: self._on_serve,
+            peer.Answer: lambda answer, now: end.applications.answered(
+                answer.name, answer.quote, now
+            ),
+            peer.Fence: self._on_fence,
+            peer.Table: self._on_table,
+            peer.Retime: lambda retime, now: end.host.lags.retime(retime.app, now),
+            peer.Warm: lambda warm, _: end.grants.warm(warm.cutoff_ns),
+            records.Known: self._on_known,
+            records.Committed: self._on_committed,
+            records.Epoch: self._on_epoch,
+            **dict.fromkeys(decisions, self._on_decision),
+        }
+
+    def tell(self, notice: peer.Notice, now: int) -> None:
+        """Out of step, it is told again when the next epoch is safe."""
+        end = self._end
+        if end.replica.state is SERVING:
+            end.peer.send(notice, Pace.TWICE if type(notice) is peer.Freed else Pace.URGENT)
+
+    def advance(self, order: Order, now: int) -> None:
+        """Only the lead moves an order on."""
+
+    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+        self._report_timing(order.app, Pace.LATER, now)
+
+    def new_session(self) -> None:
+        self._condition, self._timed_at, self._lags = None, -NEVER, {}
+
+    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
+        self._condition = None  # with the deadlines that the lead could not yet move
+
+    def new_condition(self, now: int) -> None:
+        end, told = self._end, self._condition
+        hardware, trouble = end.hardware, end.own_trouble(now)
+        moved = deadlines.corrections(end.book.open.values(), end.clock)
+        self._condition = peer.Condition(hardware.generation, trouble, end.clock.name, moved)
+        if told is None or (told.hardware, told.trouble, told.deadlines.keys()) != (
+            hardware.generation,
+            trouble,
+            moved.keys(),
+        ):
+            end.peer.send(self._condition)
+        self._report_timing(None, Pace.TWICE, now)
+
+    def trouble(self) -> Reason | None:
+        return None
+
+    def _report_timing(self, app: str | None, pace: Pace, now: int) -> None:
+        """For one application, or for all. A slow herald is told again before it is forgotten."""
+        end, load, told = self._end, self._end.host.load, self._lags
+        lags = end.host.lags.by_app
+        names = (
+            [app] if app else [*told, *(n for n, lag in lags.items() if lag.taking.slow_ns > MS)]
+        )
+        news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
+        timing = load.syncs.delay.usual_ns, load.reported_ns(now), end.herald_delays.delay
+        if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
+            self._timing, self._timed_at = timing, now
+            told |= news
+            end.peer.send(peer.Timing(*timing, news), pace)
+
+    def _on_serve(self, serve: peer.Serve, now: int) -> None:
+        if order := self._end.replica.receive(serve.fact):
+            self._end.opened(order, serve.slot, now)
+
+    def _on_known(self, known: records.Known, now: int) -> None:
+        if order := self._end.replica.receive(known):
+            self._end.opened(order, None, now)
+
+    def _on_committed(self, committed: records.Committed, now: int) -> None:
+        if order := self._end.replica.receive(committed):
+            self._end.readout.committed(order, committed.commit)
+
+    def _on_decision(self, fact: records.Fact, now: int) -> None:
+        order = self._end.replica.receive(fact)
+        if order and type(fact) is records.Retimed:
+            deadlines.note(order, self._end.clock, now)
+
+    def _on_epoch(self, epoch: records.Epoch, now: int) -> None:
+        self._end.grants.end_epoch()
+        self._end.replica.receive(epoch)
+
+    def _on_fence(self, fence: peer.Fence, now: int) -> None:
+        if order := self._end.book.open.get(fence.name):
+            self._end.fence(order, now)
+
+    def _on_table(self, table: peer.Table, now: int) -> None:
+        self._end.measure(table)

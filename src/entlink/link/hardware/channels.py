@@ -1,0 +1,55 @@
+"""One end's channels to its link's station and to its own device, and the link's clock."""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from entlink.hardware.device import FromDevice
+from entlink.model.config import LinkEnd
+from entlink.model.time import NEVER
+from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
+from entlink.wire.clock import RemoteClock
+from entlink.wire.datagram import Route
+from entlink.wire.station_messages import FromStation
+
+_FROM_STATION = msgpack.Decoder(FromStation)
+_FROM_DEVICE = msgpack.Decoder(FromDevice)
+
+
+class Hardware:
+    def __init__(
+        self, link: str, node: str, end: LinkEnd, random_bytes: Callable[[int], bytes]
+    ) -> None:
+        self.clock = RemoteClock()
+        self.station = Channel(
+            station_channel_name(link, node),
+            Route(end.station_address, link, (node,), classical=True),
+            end.station_secrets,
+            dials=True,
+            decoder=_FROM_STATION,
+            random_bytes=random_bytes,
+            clock=self.clock,
+            keepalive_ns=KEEPALIVE_NS if node < end.peer else NEVER,
+        )
+        self.device = Channel(
+            device_channel_name(link, node),
+            Route(end.station_address, link, (node,), classical=False),
+            end.station_secrets,
+            dials=True,
+            decoder=_FROM_DEVICE,
+            random_bytes=random_bytes,
+            clock=self.clock,
+            keepalive_ns=NEVER,
+        )
+        self.generation = 0
+        """Grows whenever either channel starts afresh; 0 while one is not ready."""
+
+    def update_generation(self) -> None:
+        for channel in (self.station, self.device):
+            if channel.session and channel.clock_name != self.clock.name:
+                channel.reset()  # a late datagram would bring a reading of the earlier clock
+        station, device = self.station.session, self.device.session
+        self.generation = station + device if station and device and self.clock.known else 0
+
+    def is_silent(self, now: int) -> bool:
+        return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)

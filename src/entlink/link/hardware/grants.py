@@ -1,0 +1,134 @@
+"""One end's copy of the link's queue, from which it arms the station and its own device.
+
+    queued -> armed -> heralded in full, or fenced
+
+A grant is on both disks before it is armed, with its pairs' IDs and labels. So an end hands over on
+the herald alone. It serves only the grants that it has seen made, in the session that made them.
+"""
+
+from bisect import bisect_left
+from dataclasses import dataclass
+
+from entlink.hardware.device import Begin, Discard, Keep, Rule, Streams
+from entlink.link.hardware.channels import Hardware
+from entlink.link.order import Order
+from entlink.model.physics import Basis
+from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
+from entlink.model.time import NEVER
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Fenced, Table
+from entlink.wire.records import Epoch, Grant
+from entlink.wire.station_messages import Arm, Herald, Withdraw
+
+_TWICE = Pace.TWICE
+_NO_TABLE = Table([], (), [])
+
+
+@dataclass(slots=True)
+class _Queued:
+    order: Order
+    grant: Grant
+    slot: Slot
+    armed: bool = False
+
+
+class Grants:
+    def __init__(self, hardware: Hardware) -> None:
+        self.queue: dict[int, _Queued] = {}
+        """By stamp."""
+        self.generation = 0
+        """The hardware's when the device began the epoch; 0 once either is over."""
+        self._hardware = hardware
+        self._table = _NO_TABLE
+        self._rule = Rule()
+        self._warm_ns = 0  # the cut-off while the queue is empty
+
+    def __contains__(self, order: Order) -> bool:
+        return any(queued.order is order for queued in self.queue.values())
+
+    @property
+    def is_armed(self) -> bool:
+        return bool(self.queue) and next(iter(self.queue.values())).armed
+
+    def begin(self, epoch: Epoch, held: list[int]) -> None:
+        """Both ends have fenced all earlier grants, so their T is at most the limit away."""
+        self.generation = self._hardware.generation
+        self._table, self._rule, self._warm_ns = _NO_TABLE, Rule(), 0
+        self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
+
+    def end_epoch(self) -> None:
+        self.generation = 0
+        for queued in list(self.queue.values()):
+            self.fence(queued.order)
+
+    def enqueue(self, order: Order, slot: Slot) -> None:
+        """The device can start on it while the disks sync."""
+        grant = order.record.grant
+        assert grant is not None
+        order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
+        order.witnessed_from = min(order.witnessed_from, grant.position)
+        self.queue[grant.stamp] = _Queued(order, grant, slot)
+        self.warm(slot.recipe.cutoff_ns)
+
+    def warm(self, cutoff_ns: int) -> None:
+        self._warm_ns = cutoff_ns
+        self._retune()
+
+    def arm(self, stamp: int) -> Slot | None:
+        """Call once, when the decision with this stamp is safe. Returns its slot if it has one."""
+        if (queued := self.queue.get(stamp)) is None:
+            return None
+        queued.armed = True
+        self._hardware.station.send(Arm(queued.grant, queued.slot), _TWICE)
+        return queued.slot
+
+    def heralded(self, herald: Herald) -> tuple[Order, Grant] | None:
+        """Whose pairs these are. None if this end has fenced the grant; the other may not have."""
+        queued = self.queue.get(herald.stamp)
+        if queued is None:
+            self._hardware.device.send(Keep(herald.halves, herald.limit), _TWICE)
+            return None
+        order, grant = queued.order, queued.grant
+        order.heralded += len(herald.halves)
+        if order.heralded == grant.end:
+            order.fenced = Fenced(order.name, grant.stamp, grant.end, is_final=True)
+            del self.queue[grant.stamp]
+            self._retune()
+        return order, grant
+
+    def fence(self, order: Order) -> bool:
+        """Hand over no more of the order's pairs. Returns whether it was in the queue."""
+        for stamp, queued in self.queue.items():
+            if queued.order is order:
+                order.fenced = Fenced(order.name, stamp, order.heralded, is_final=not queued.armed)
+                del self.queue[stamp]
+                if queued.armed:
+                    self._hardware.station.send(Withdraw(stamp))
+                self._retune()
+                return True
+        return False
+
+    def dropped(self, before: int) -> None:
+        """In another session this end may have missed a herald, and so not kept its halves."""
+        if self.generation:
+            self._hardware.device.send(Discard(before), _TWICE)
+
+    def measure(self, table: Table, bases: list[tuple[Basis, ...]]) -> None:
+        if self.generation:
+            self._table = table
+            self._hardware.device.send(Streams(table.streams, bases))
+            self._retune()
+
+    def _retune(self) -> None:
+        """The rule follows from the queue alone, so both ends come to the same one."""
+        table = self._table
+        if self.queue:
+            rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in self.queue.items()])
+            slot = self.queue[stamp].slot
+            first = bisect_left(table.ranks, rank)
+            rule = Rule(slot.recipe.cutoff_ns, first, slot.toll, stamp if slot.toll else 0)
+        else:
+            rule = Rule(self._warm_ns, len(table.ranks), NEVER if table.streams else 0)
+        if rule != self._rule and self.generation:
+            self._rule = rule
+            self._hardware.device.send(rule, _TWICE)

@@ -1,0 +1,222 @@
+"""The qubits that one end holds for heralded pairs, and what applications do to them.
+
+    heralded -> handed over -> released, measured or reclaimed
+
+The device's own timer is the backstop: it frees a qubit once T and the hold are both over.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from msgspec import msgpack
+
+from entlink.hardware.device import Done, Keep, Measure, Operate, Release, Rotate
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.channels import Hardware
+from entlink.link.order import Order
+from entlink.model.names import pair_prefix
+from entlink.model.orders import MAX_HOLD_MS
+from entlink.model.recent import Recent
+from entlink.model.runs import covers
+from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.time import MAX_DRIFT, MS, NEVER
+from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
+from entlink.wire.records import Grant
+from entlink.wire.station_messages import Herald
+
+_TWICE = Pace.TWICE
+_NO_HALF = -1
+_LAST_REQUEST_NS = 2 * MS
+"""For a request that an application makes at the very end of its hold."""
+_OVERDUE_NS = 5 * MS
+"""Longer than a hand-over and a release usually add to a hold."""
+_MAX_PENDING_OPERATIONS = 32
+"""The device remembers the results of at least this many, whatever their size."""
+_REMEMBERED_OPERATIONS = 1024
+_LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
+"""Well past any hold, so that an operation which is repeated after this finds no qubits."""
+
+Results = list[int | None]
+
+
+@dataclass(slots=True, eq=False)
+class Hold:
+    """This end's halves of one herald."""
+
+    order: Order
+    grant: Grant
+    herald: Herald
+    position: int
+    end: int
+    prefix: str
+    halves: dict[str, int]
+    """By pair ID, those that the application has not released or measured."""
+    since: int
+    limit: int
+    """They may be handed over before this time on this node's clock."""
+    hold_ns: int
+    """The order's, with room for drift and for a last request."""
+    is_sent: bool = False
+    """An application can act on its qubits only once they have been sent to it."""
+    taken_at: int = NEVER
+    """When the application said that it has them."""
+    corrected: frozenset[int] = frozenset()
+
+
+@dataclass(slots=True, eq=False)
+class _Operation:
+    """One request's rotations and measurements."""
+
+    digest: int
+    """Of the actions that were asked for."""
+    command: Operate
+    measured: list[str]
+    answer: Callable[[Results], None]
+    results: Results | None = None
+
+
+class Qubits:
+    def __init__(
+        self,
+        link: str,
+        hardware: Hardware,
+        alarms: Alarms,
+        first_operation: int,
+        *,
+        corrects: bool,
+        freed: Callable[[Hold, int], None],
+        overdue: Callable[[], None],
+    ) -> None:
+        """`overdue` asks the peer for the acknowledgement that a hold may be waiting for."""
+        self.by_pair: dict[str, Hold] = {}
+        self._link = link
+        self._clock = hardware.clock
+        self._device = hardware.device
+        self._alarms = alarms
+        self._corrects = corrects
+        self._freed = freed
+        self._overdue = overdue
+        self._last_operation = first_operation
+        self._pending: dict[int, _Operation] = {}
+        self._recent = Recent[tuple[str, str, int], _Operation](_REMEMBERED_OPERATIONS)
+
+    def held(self) -> list[int]:
+        return [hold.halves[pair] for pair, hold in self.by_pair.items()]
+
+    def hold(self, order: Order, grant: Grant, herald: Herald, now: int) -> Hold:
+        """The device hears of this before the application does, and so before T."""
+        hold_ns = int(order.record.ticket.terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+        self._device.send(Keep(herald.halves, herald.limit + hold_ns), _TWICE)
+        end = order.heralded
+        position = end - len(herald.halves)
+        prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
+        numbered = enumerate(herald.halves, grant.seq + position - grant.position)
+        halves = {f"{prefix}{seq:012x}": half for seq, half in numbered}
+        limit = self._clock.local_before(herald.limit)
+        hold = Hold(order, grant, herald, position, end, prefix, halves, now, limit, hold_ns)
+        self.by_pair |= dict.fromkeys(halves, hold)
+        self._alarms[self._reclaim, hold] = now + hold_ns + _OVERDUE_NS
+        return hold
+
+    def repeat_commands(self) -> None:
+        """The device has a new session, and may have missed the end of the old one."""
+        for hold in dict.fromkeys(self.by_pair.values()):
+            self._device.send(Keep([*hold.halves.values()], hold.herald.limit + hold.hold_ns))
+        for operation in self._pending.values():
+            self._device.send(operation.command)
+
+    def release(self, app: str, pairs: Iterable[str], now: int) -> None:
+        if halves := self._forget(pairs, app, now):
+            self._device.send(Release(halves, True), _TWICE)
+
+    def operate(
+        self,
+        key: tuple[str, str, int],
+        actions: Sequence[client.Rotation | client.Measurement],
+        answer: Callable[[Results], None],
+        now: int,
+    ) -> client.Error | None:
+        """`key` is (application, client, ref): a repeat is answered, not done again."""
+        (app, _, ref), digest = key, hash(msgpack.encode(actions))
+        if earlier := self._recent.get(key):
+            if earlier.digest != digest:
+                return client.Error("invalid", "this `ref` was used for other actions", ref)
+            earlier.answer = answer
+            if earlier.results is not None:
+                answer(earlier.results)
+            return None
+        if len(self._pending) >= _MAX_PENDING_OPERATIONS:
+            return client.Error("busy", "the device has too many actions waiting", ref)
+        self._last_operation += 1
+        operation = _Operation(digest, Operate(self._last_operation, [], {}), [], answer)
+        for action in actions:
+            self._translate(app, action, operation)
+        self._pending[self._last_operation] = operation
+        self._recent.put(key, operation, now)
+        self._device.send(operation.command)
+        return None
+
+    def done(self, done: Done, now: int) -> None:
+        if operation := self._pending.pop(done.operation, None):
+            self._forget(operation.measured, None, now)
+            operation.results = done.results
+            operation.answer(done.results)
+
+    def fail_operations(self, now: int) -> None:
+        """The device's answers will not come, and its qubits are about to be reset."""
+        for number, operation in list(self._pending.items()):
+            self.done(Done(number, [None] * len(operation.command.actions)), now)
+
+    def forget_operations(self, retention_ns: int, now: int) -> None:
+        self._recent.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
+
+    def _translate(
+        self, app: str, action: client.Rotation | client.Measurement, operation: _Operation
+    ) -> None:
+        command, half = operation.command, _NO_HALF
+        if (hold := self.by_pair.get(action.pair)) and hold.is_sent and hold.order.app == app:
+            half = hold.halves[action.pair]
+            if self._corrects and half not in hold.corrected:  # to the label that was granted
+                index, grant = hold.herald.halves.index(half), hold.grant
+                granted = grant.bells[hold.position - grant.position + index]
+                command.corrections[half] = hold.herald.bells[index] ^ granted
+                hold.corrected |= {half}
+        if isinstance(action, client.Rotation):
+            command.actions.append(Rotate(half, action.axis, action.angle))
+        else:
+            command.actions.append(Measure(half, action.basis))
+            if half != _NO_HALF:
+                operation.measured.append(action.pair)
+
+    def _reclaim(self, hold: Hold, now: int) -> None:
+        """The other end may hand over until T, unless its application has the pairs already."""
+        here, there = hold.order.cursor, hold.order.far_cursor
+        limit = self._clock.local_after(hold.herald.limit)
+        limit = min(limit, hold.since + int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT)))
+        is_there = there.through >= hold.end and not covers(there.lost, hold.position)
+        is_lost = here.through >= hold.end and covers(here.lost, hold.position)
+        used_until = (
+            0 if is_lost and hold.taken_at == NEVER else min(hold.taken_at, limit) + hold.hold_ns
+        )
+        reclaim_at = max(used_until, 0 if is_there and not is_lost else limit)
+        if now >= reclaim_at:
+            self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
+            return
+        if now >= used_until:
+            self._overdue()
+        again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
+        self._alarms[self._reclaim, hold] = min(reclaim_at, again_at)
+
+    def _forget(self, pairs: Iterable[str], app: str | None, now: int) -> list[int]:
+        """Stop holding these pairs, or with `app`, those of them that are that application's."""
+        by_pair, halves = self.by_pair, []
+        for pair in pairs:
+            hold = by_pair.get(pair)
+            if hold and (app is None or (hold.is_sent and app == hold.order.app)):
+                del by_pair[pair]
+                halves.append(hold.halves.pop(pair))
+                if not hold.halves:
+                    self._alarms.pop((self._reclaim, hold), None)
+                    self._freed(hold, now)
+        return halves

@@ -1,0 +1,64 @@
+"""Measured streams' outcomes at one end, on their way from the device to the log.
+
+A batch's outcomes and its commit come by different paths, and either can be first.
+"""
+
+from entlink.hardware import device
+from entlink.link.history.replica import Replica
+from entlink.link.order import Order
+from entlink.wire.records import Commit, Known, Outcomes
+
+_MAX_UNCLAIMED_BATCHES = 4096
+
+
+class Readout:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._nonce: int | None = None
+        self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
+        self._awaited: dict[int, tuple[Order, Commit]] = {}
+
+    def begin(self, nonce: int | None) -> list[Order]:
+        """The device starts an epoch, or with None, has lost its session.
+
+        Returns the orders whose outcomes will now never come.
+        """
+        self._nonce = nonce
+        bereft = [order for order, _ in self._awaited.values()]
+        self._awaited.clear()
+        if nonce is not None:
+            self._unclaimed.clear()
+        return bereft
+
+    def committed(self, order: Order, commit: Commit) -> None:
+        order.witnessed_from = min(order.witnessed_from, commit.position)
+        if batch := self._unclaimed.pop(commit.attempts[0], None):
+            self._save(order, commit, batch)
+        elif commit.nonce == self._nonce:
+            self._awaited[commit.attempts[0]] = (order, commit)
+
+    def read(self, batch: device.Outcomes) -> Order | None:
+        """Returns the order that was waiting for them."""
+        if awaited := self._awaited.pop(batch.first_at, None):
+            self._save(*awaited, batch)
+            return awaited[0]
+        self._unclaimed[batch.first_at] = batch
+        if len(self._unclaimed) > _MAX_UNCLAIMED_BATCHES:
+            del self._unclaimed[next(iter(self._unclaimed))]
+        return None
+
+    def forgo_unshared(self, theirs: list[Known]) -> None:
+        """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
+        replica = self._replica
+        revisions = {known.record.ticket.name: known.record.revision for known in theirs}
+        for order in replica.book.open.values():
+            shared = max(replica.safe_stamp, revisions.get(order.name, 0))
+            order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
+
+    def awaits(self, commit: Commit) -> bool:
+        return commit.attempts[0] in self._awaited
+
+    def _save(self, order: Order, commit: Commit, batch: device.Outcomes) -> None:
+        count = len(commit.seqs)
+        outcomes = Outcomes(order.name, commit.stamp, batch.bases[:count], batch.bits[:count])
+        self._replica.save(outcomes, urgent=True)

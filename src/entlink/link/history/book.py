@@ -1,0 +1,185 @@
+"""One link's orders at one end: the open ones in memory, the finished ones in the archive."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from entlink.link.history import rules
+from entlink.link.order import Order
+from entlink.storage import interface as storage
+from entlink.wire.records import (
+    STAMP_BITS,
+    Acked,
+    Change,
+    Entry,
+    Epoch,
+    Filed,
+    Forgotten,
+    Known,
+    Marks,
+    Outcomes,
+    Record,
+)
+
+_MAX_ANCESTRY = 32
+
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(Record).decode
+
+
+class Book:
+    """Replaying a log's entries through `apply` gives back the book that wrote them."""
+
+    def __init__(
+        self, link: str, node: str, ledger: storage.Ledger, link_of_order: dict[str, str]
+    ) -> None:
+        self.link = link
+        self.open: dict[str, Order] = {}
+        self.open_by_flow: Counter[str] = Counter()
+        self.epoch = 0
+        self._node = node
+        self._ledger = ledger
+        self._link_of_order = link_of_order  # for every open order on this node
+        self._filed_through = 0
+        self._forgotten_through = 0
+        self._lineage = 0
+        self._ancestry: tuple[int, ...] = ()
+
+    @property
+    def marks(self) -> Marks:
+        forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
+        return Marks(self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry)
+
+    @property
+    def next_epoch(self) -> int:
+        """Past every stamp in the archive too, which outlives the log of a link that is removed."""
+        marks = self.marks
+        return max(self.epoch, max(marks.filed_through, marks.forgotten_through) >> STAMP_BITS) + 1
+
+    def is_ahead_of(self, other: Marks) -> bool:
+        """If so, it has every order of the other's that ever reached both disks.
+
+        Epochs' numbers alone do not tell, as they repeat once both ends have lost their disks.
+        """
+        return other.epoch < self.epoch and other.lineage in self._ancestry
+
+    def has(self, name: str) -> bool:
+        return name in self.open or self.filed(name) is not None
+
+    def find(self, name: str) -> Order | None:
+        """An open order, or a copy of a filed one."""
+        if order := self.open.get(name):
+            return order
+        filed = self.filed(name)
+        return Order.at(self._node, filed.record) if filed else None
+
+    def filed(self, name: str) -> Filed | None:
+        entry = self._ledger.find(name)
+        if entry is None or entry.link != self.link:
+            return None
+        return Filed(entry.position, _decode(entry.body))
+
+    def filed_after(self, position: int, limit: int) -> list[Filed]:
+        entries = self._ledger.filed_after(self.link, position, limit)
+        return [Filed(entry.position, _decode(entry.body)) for entry in entries]
+
+    def apply(self, entry: Entry) -> Order | None:
+        """Returns the order that the entry concerns, if this end has it."""
+        if isinstance(entry, Change):
+            return self._change(entry)
+        match entry:
+            case Known(record):
+                return self._learn(record)
+            case Filed(position, record):
+                return self._file(position, record)
+            case Outcomes(name, stamp):
+                if order := self.open.get(name):
+                    order.outcomes[stamp] = entry
+                return order
+            case Forgotten(name):
+                return self._close(name)
+            case Epoch(number, nonce, cold):
+                self.epoch = max(self.epoch, number)
+                if cold:
+                    self._descend(nonce, self._ancestry)
+                    for order in self.open.values():
+                        record = order.record
+                        record.doubted |= not (record.failure and record.verdict)
+            case Marks(epoch, filed_through, forgotten_through, lineage, ancestry):
+                mine = self._ancestry
+                newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry
+                self._descend(lineage, newest_first)
+                self.epoch = max(self.epoch, epoch)
+                self._filed_through = max(self._filed_through, filed_through)
+                self._forgotten_through = max(self._forgotten_through, forgotten_through)
+        return None
+
+    def snapshot(self) -> Iterator[Entry]:
+        yield self.marks
+        for order in self.open.values():
+            yield Known(order.record)
+            yield from order.outcomes.values()
+
+    def succeed(self, old: "Book") -> None:
+        """Take over as from its snapshot, but without reading the archive, which may be corrupt."""
+        self.apply(old.marks)
+        for order in old.open.values():
+            heir = self._open(order.record)
+            heir.outcomes, heir.cancelled = order.outcomes, order.cancelled
+            heir.holder_left, heir.left_at = order.holder_left, order.left_at
+
+    def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
+        known = dict.fromkeys(filter(None, (lineage, *ancestry)))
+        self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]
+
+    def _change(self, change: Change) -> Order | None:
+        if order := self.open.get(change.name):
+            rules.apply(order.record, change)
+            if order.outcomes and isinstance(change, Acked):
+                order.erase_acknowledged_outcomes()
+            return order
+        if filed := self.filed(change.name):
+            rules.apply(filed.record, change)
+            return self._learn(filed.record)
+        return None
+
+    def _learn(self, record: Record) -> Order | None:
+        """Anything new about a filed order opens it again, and the lead files it again."""
+        name = record.ticket.name
+        if order := self.open.get(name):
+            order.record = rules.merge(order.record, record)
+            return order
+        if filed := self.filed(name):
+            record = rules.merge(filed.record, record)
+            if record == filed.record:
+                return None
+        return self._open(record)
+
+    def _open(self, record: Record) -> Order:
+        name = record.ticket.name
+        order = self.open[name] = Order.at(self._node, replace(record))
+        self.open_by_flow[order.flow] += 1
+        self._link_of_order[name] = self.link
+        return order
+
+    def _file(self, position: int, record: Record) -> Order | None:
+        name = record.ticket.name
+        mine = self.find(name)
+        self._ledger.file(storage.Filed(name, self.link, position, record.opened, _encode(record)))
+        self._filed_through = max(self._filed_through, position)
+        if mine is None:
+            return None
+        if mine.record != record:
+            mine.record = rules.merge(mine.record, record)
+        return self._close(name) if mine.record == record else self._learn(mine.record)
+
+    def _close(self, name: str) -> Order | None:
+        if order := self.open.pop(name, None):
+            order.outcomes.clear()
+            self._link_of_order.pop(name, None)
+            self.open_by_flow[order.flow] -= 1
+            if not self.open_by_flow[order.flow]:
+                del self.open_by_flow[order.flow]
+        return order

@@ -1,0 +1,82 @@
+"""Deadlines are recorded on the link's clock, so that they outlive the nodes.
+
+When the station's machine is rebooted or replaced, the link gets a new clock, which is set from
+the wall clock and so may have jumped. Each record names its clock. A deadline on an earlier one is
+corrected by whoever still knows it: an end that has kept running, or the holder. Until then it is
+a guess, for which no order is failed.
+"""
+
+from collections.abc import Iterable
+
+from entlink.link.order import Order
+from entlink.model.orders import Terms
+from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.wire.client_clock import ClientClock
+from entlink.wire.clock import RemoteClock
+
+
+def note(order: Order, clock: RemoteClock, now: int) -> None:
+    """Bring the order's times up to date with its record, and with the link's clock."""
+    record = order.record
+    if not clock.known:
+        return
+    if clock.is_named(record.clock):
+        order.timed_for = order.due = record.deadline
+        order.expires, order.uncertainty_ns = clock.local_before(record.deadline), 0
+        return
+    if order.expires is None:
+        latest = _latest(record.ticket.terms, now)
+        order.expires = min(clock.local_before(record.deadline), latest - 1)
+        order.uncertainty_ns = latest - order.expires
+    order.timed_for, order.due = 0, clock.at_most(order.expires + order.uncertainty_ns)
+
+
+def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) -> bool:
+    """A client says when the deadline is, on its own clock. Returns whether that is news."""
+    if order.expires is not None and not order.uncertainty_ns:
+        return False
+    order.expires = gives_up(order.record.ticket.terms, deadline, client_clock, now)
+    order.uncertainty_ns = 0
+    return True
+
+
+def gives_up(terms: Terms, deadline: int, client_clock: ClientClock, now: int) -> int:
+    """When a client with this deadline will have declared failure, on this node's clock."""
+    return min(client_clock.expected_at(deadline - terms.verdict_margin_ns), _latest(terms, now))
+
+
+def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
+    """The deadlines that this end is sure of, and that are recorded on an earlier clock."""
+    return {
+        order.name: clock.carried_over(order.expires)
+        for order in orders
+        if is_outdated(order, clock) and order.expires is not None and not order.uncertainty_ns
+    }
+
+
+def is_outdated(order: Order, clock: RemoteClock) -> bool:
+    """True too of a stored record that names no clock, which so gets one before any reboot."""
+    return not order.record.ended and clock.name not in (0, order.record.clock)
+
+
+def remaining_ns(order: Order, now: int) -> int:
+    """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
+    drift_ns = _drift_ns(order.record.ticket.terms)
+    return 0 if order.expires is None else max(0, order.expires - now - drift_ns)
+
+
+def passed_at(order: Order) -> int:
+    """When the deadline has surely passed."""
+    if order.expires is None:
+        return NEVER
+    terms = order.record.ticket.terms
+    return order.expires + order.uncertainty_ns + terms.verdict_margin_ns + _drift_ns(terms)
+
+
+def _latest(terms: Terms, now: int) -> int:
+    """The order was submitted before now."""
+    return now + terms.deadline_ns + _drift_ns(terms)
+
+
+def _drift_ns(terms: Terms) -> int:
+    return int(3 * MAX_DRIFT * terms.deadline_ns)

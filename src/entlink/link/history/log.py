@@ -1,0 +1,128 @@
+"""The node's one log, shared by its links so that they share syncs too."""
+
+import logging
+from collections.abc import Callable, Iterable, Iterator
+
+from msgspec import msgpack
+
+from entlink.model.delays import Samples
+from entlink.model.limits import CHECKPOINT_NS, DISK_RETRY_NS, LAZY_SYNC_NS
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.storage.interface import DiskError, Ledger
+from entlink.wire.records import Entry, Filed, Marks
+
+_MAX_UNARCHIVED = 256
+"""A checkpoint does not wait for housekeeping once this many orders are filed, as in a catch-up."""
+_QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
+"""A checkpoint blocks the node, so it waits this long for a moment with no hand-over."""
+_SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
+"""A disk that is slower than this is timed even when idle, so that its recovery is seen."""
+_NOTHING = Marks(0, 0, 0)
+
+_logger = logging.getLogger("entlink.node")
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(tuple[str, Entry]).decode
+
+
+class Log:
+    def __init__(self, ledger: Ledger, times: Samples, now: int) -> None:
+        """`times` gets how long each sync takes."""
+        self.ledger = ledger
+        self.links: dict[str, None] = {}
+        """Those with records that no sync has taken."""
+        self.trouble: str | None = None
+        """Why the disk cannot be trusted with new work."""
+        self.retry_at = 0
+        self.syncs = 0
+        self._times = times
+        self._sync_at = now  # The first is only to be timed.
+        self._began_at: int | None = None
+        self._taken: dict[str, None] = {}
+        self._checkpoint_at = self._checkpoint_by = NEVER
+        self._unarchived = 0
+        self._checkpointed_at = now
+        self._changed_since_checkpoint = False
+
+    def recover(self) -> Iterator[tuple[str, Entry]]:
+        for record in self.ledger.recover():
+            # It may hold outcomes that were due to be erased.
+            self._changed_since_checkpoint, self._checkpointed_at = True, -NEVER
+            yield _decode(record)
+
+    def append(self, link: str, entry: Entry, urgent: bool) -> None:
+        """One that nobody is waiting for goes with the next sync."""
+        self.ledger.append(_encode((link, entry)))
+        self.links[link] = None
+        if urgent:
+            self._sync_at = 0
+        if type(entry) is Filed:
+            self._unarchived += 1
+            if self._unarchived >= _MAX_UNARCHIVED:
+                self._checkpoint_at = self._checkpoint_by = 0
+
+    def hurry(self) -> None:
+        self._sync_at = 0
+
+    def due_at(self, now: int) -> int:
+        """When to sync, or to checkpoint."""
+        if self._began_at is not None:
+            return NEVER
+        if self.links and self._sync_at == NEVER:
+            self._sync_at = now + LAZY_SYNC_NS
+        return self.retry_at if self.trouble else min(self._sync_at, self._checkpoint_at)
+
+    def is_checkpoint_next(self, now: int) -> bool:
+        """Call when due. Whoever waits for a sync goes first, but not for ever."""
+        is_its_turn = now < self._sync_at or now >= self._checkpoint_by
+        return now >= self._checkpoint_at and is_its_turn and not self.trouble
+
+    def put_off_checkpoint(self, now: int) -> bool:
+        """Returns whether it could be."""
+        self._checkpoint_at = min(now + _LOOK_AGAIN_NS, self._checkpoint_by)
+        return now < self._checkpoint_at
+
+    def begin_sync(self, now: int) -> Callable[[], None]:
+        if self.links:
+            self._changed_since_checkpoint = True
+        else:
+            self.ledger.append(_encode(("", _NOTHING)))
+        self._taken, self.links = self.links, {}
+        self._began_at, self._sync_at = now, NEVER
+        return self.ledger.begin_sync()
+
+    def end_sync(self, error: DiskError | None, now: int) -> bool:
+        """Returns whether the disk's speed has changed."""
+        assert self._began_at is not None
+        took_ns, self._began_at = now - self._began_at, None
+        self.ledger.end_sync(error is None)
+        if error:
+            self.links |= self._taken
+            self.report(error, now)
+            return False
+        if self.trouble is not None:
+            _logger.warning("the disk works again")
+        self.trouble = None
+        self.syncs += 1
+        usual_ns = self._times.delay.usual_ns
+        self._times.add(took_ns, now)
+        if self._times.delay.usual_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > usual_ns:
+            self._sync_at = min(self._sync_at, now + max(_RETIME_NS, 4 * took_ns))
+        is_slow = max(usual_ns, self._times.delay.usual_ns) > _SLOW_SYNC_NS // 4
+        return is_slow and self._times.delay.usual_ns != usual_ns
+
+    def keep_house(self, now: int) -> None:
+        is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
+        if self._checkpoint_at == NEVER and (is_stale or self.ledger.wants_checkpoint):
+            self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
+
+    def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
+        self._unarchived, self._checkpoint_at = 0, NEVER
+        self.ledger.checkpoint(map(_encode, entries), now)
+        self._checkpointed_at, self._changed_since_checkpoint = now, False
+
+    def report(self, error: DiskError, now: int) -> None:
+        """Refuse work until a later sync succeeds."""
+        if self.trouble != str(error):
+            _logger.error("refusing orders: %s", error)
+        self.trouble = str(error)
+        self.retry_at = now + DISK_RETRY_NS

@@ -1,0 +1,187 @@
+"""Replication of one link's facts. A fact is *safe* once it is on both ends' disks.
+
+    down -> catching up -> serving
+
+Each session between the ends starts by catching up, and serves once an epoch is safe in it.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from enum import Enum
+
+from msgspec import Struct
+
+from entlink.link.history.book import Book
+from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.log import Log
+from entlink.link.order import Order
+from entlink.model.time import NEVER
+from entlink.wire.channel import Channel, Pace
+from entlink.wire.peer_messages import Synced
+from entlink.wire.records import (
+    STAMP_BITS,
+    Accepted,
+    Acked,
+    Committed,
+    Decided,
+    Entry,
+    Epoch,
+    Fact,
+    Filed,
+    Granted,
+    Known,
+    Marks,
+)
+
+
+class State(Enum):
+    DOWN = "down"
+    CATCHING_UP = "catching up"
+    SERVING = "serving"
+
+
+DOWN, CATCHING_UP, SERVING = State
+
+
+class _Facts:
+    """One end's facts in this session, and how many of them each disk has."""
+
+    __slots__ = ("awaited", "count", "here", "syncing", "there", "unsafe")
+
+    def __init__(self) -> None:
+        self.count = self.syncing = self.here = self.there = 0
+        self.awaited = 0
+        """The count at the last fact that someone is waiting for."""
+        self.unsafe: deque[tuple[int, int, Fact]] = deque()
+        """Those that something follows from: each with its count, and its stamp or 0."""
+
+
+class Replica:
+    def __init__(self, book: Book, channel: Channel, log: Log) -> None:
+        self.book = book
+        self.state = DOWN
+        self.safe_stamp = 0
+        """Every decision of the lead's up to this one is safe."""
+        self.catch_up: CatchUp | None = None
+        self.caught_up = False
+        """Whether this end can answer for the link. Once true, it stays true."""
+        self.cold_at = -NEVER
+        """When both ends last restarted together. Earlier orders may have left no trace."""
+        self.awaits_peer = False
+        """Whether the peer has yet to sync something that is being waited for."""
+        self.unsafe_verdicts: set[str] = set()
+        """The orders whose verdicts this end has sent, and the peer may not have."""
+        self._channel = channel
+        self._log = log
+        self._own, self._received = _Facts(), _Facts()
+        self._syncing_merge: CatchUp | None = None
+
+    def is_safe(self, order: Order) -> bool:
+        """Whether all that the lead has decided about the order is on both disks."""
+        return order.record.revision <= self.safe_stamp
+
+    def is_safely_settled(self, order: Order) -> bool:
+        """Whether a client may skip the order's settled runs, which it could never list again."""
+        if not order.record.settled.position or order.name not in self.book.open:
+            return True
+        unsafe = (fact for facts in (self._own, self._received) for *_, fact in facts.unsafe)
+        settling = any(type(fact) is Acked and fact.name == order.name for fact in unsafe)
+        return self.state is SERVING and not settling
+
+    def restart(self, now: int) -> None:
+        """The session has changed. Whatever was not safe is settled by catching up."""
+        self._own, self._received = _Facts(), _Facts()
+        self.state, self.catch_up, self.awaits_peer = DOWN, None, False
+        self.unsafe_verdicts.clear()
+        if self._channel.session:
+            self.state = CATCHING_UP
+            self.catch_up = CatchUp(
+                self.book,
+                self._channel,
+                self._merge,
+                restarted=not self.caught_up,
+                since_cold_ns=min(now - self.cold_at, NEVER),
+            )
+
+    def save(self, entry: Entry, *, urgent: bool = False) -> Order | None:
+        """Apply and log an entry at this end only."""
+        order = self.book.apply(entry)
+        self._log.append(self.book.link, entry, urgent)
+        return order
+
+    def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> Order | None:
+        """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it.
+
+        One that someone waits for is followed by `Synced`, and so can be sent at no pace.
+        """
+        if not (self.catch_up and self.catch_up.sent_all):
+            return self.save(fact)
+        self._channel.send(within or fact, pace)
+        if type(fact) is Decided:
+            self.unsafe_verdicts.add(fact.name)
+        return self._take(fact, self._own)
+
+    def receive(self, fact: Fact) -> Order | None:
+        return self._take(fact, self._received)
+
+    def begin_sync(self) -> None:
+        self._own.syncing, self._received.syncing = self._own.count, self._received.count
+        if self.catch_up and self.catch_up.awaits_sync:
+            self._syncing_merge = self.catch_up
+
+    def end_sync(self) -> None:
+        own, received = self._own, self._received
+        if own.here != own.syncing or received.here != received.syncing:
+            awaited = own.awaited > own.here or received.awaited > received.here
+            own.here, received.here = own.syncing, received.syncing
+            self._channel.send(Synced(own.here, received.here), Pace(awaited))
+        if self._syncing_merge:
+            if self._syncing_merge is self.catch_up:
+                self._syncing_merge.synced()
+            self._syncing_merge = None
+
+    def synced_there(self, synced: Synced) -> None:
+        own, received = self._own, self._received
+        own.there, received.there = synced.received, synced.own
+        self.awaits_peer = own.there < own.awaited or received.there < received.awaited
+
+    def newly_safe(self) -> Iterator[tuple[int, Fact]]:
+        """Each with its stamp, or 0."""
+        for facts in (self._own, self._received):
+            unsafe = facts.unsafe
+            while unsafe and facts.here >= unsafe[0][0] <= facts.there:
+                _, stamp, fact = unsafe.popleft()
+                if stamp:
+                    self.safe_stamp = stamp
+                elif type(fact) is Decided:
+                    self.unsafe_verdicts.discard(fact.name)
+                yield stamp, fact
+
+    def _merge(self, entry: Entry) -> Order | None:
+        """The lead files only what is safe. The order's reader must hear that before it closes."""
+        if isinstance(entry, Filed):
+            self.safe_stamp = max(self.safe_stamp, entry.record.revision)
+        return self.save(entry, urgent=isinstance(entry, Marks))  # which end a merge
+
+    def _take(self, fact: Fact, facts: _Facts) -> Order | None:
+        facts.count += 1
+        stamp, awaited = 0, True
+        match fact:
+            case Acked(settled=None) | Accepted() | Filed():
+                return self.save(fact)
+            case Decided():
+                awaited = fact.hurry
+            case Known():
+                stamp = fact.record.opened
+            case Committed():
+                stamp = fact.commit.stamp
+            case Granted():
+                stamp = fact.grant.stamp
+            case Epoch():
+                stamp = fact.number << STAMP_BITS
+            case _ if not isinstance(fact, Acked):
+                stamp = fact.stamp
+        facts.unsafe.append((facts.count, stamp, fact))
+        if awaited:
+            facts.awaited, self.awaits_peer = facts.count, True
+        return self.save(fact, urgent=awaited)

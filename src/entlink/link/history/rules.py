@@ -1,0 +1,197 @@
+"""How facts change an order's record, and how two copies of a record become one.
+
+Everything here is a pure function of its arguments, and applying a fact twice changes nothing.
+"""
+
+from msgspec.structs import replace
+
+from entlink.model.physics import Basis
+from entlink.model.runs import count_between, is_long, reaching, room_in, union
+from entlink.wire.records import (
+    RECEIVER,
+    Accepted,
+    Acked,
+    Change,
+    Closed,
+    Commit,
+    Committed,
+    Cursor,
+    Decided,
+    Ended,
+    Grant,
+    Granted,
+    Held,
+    Record,
+    Retimed,
+    Settled,
+    Verdict,
+)
+
+_VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
+
+
+def apply(record: Record, change: Change) -> None:
+    match change:
+        case Acked(_, side, cursor):
+            requester, receiver = record.cursors
+            if side == RECEIVER:
+                record.cursors = (requester, _join_cursors(receiver, cursor))
+            else:
+                record.cursors = (_join_cursors(requester, cursor), receiver)
+            if change.settled:
+                record.settled = max(record.settled, change.settled)
+            _trim(record)
+        case Committed(_, commit) if commit.stamp > record.revision:
+            record.revision = commit.stamp
+            record.commits += (commit,)
+            record.committed = commit.end
+            terms = record.ticket.terms
+            record.ended = terms.mode == "keep" and commit.end >= terms.pairs
+        case Granted(_, grant) if grant.stamp > record.revision:
+            record.revision, record.grant = grant.stamp, grant
+        case Closed(_, stamp, ceiling, in_doubt) if stamp > record.revision:
+            record.revision = stamp
+            if record.grant:
+                _close(record, record.grant, ceiling, in_doubt=in_doubt)
+            _trim(record)
+        case Accepted(_, bases) if record.receiver_bases is None:
+            record.receiver_bases = bases
+        case Decided(_, verdict):
+            record.verdict = _join_verdicts(record.verdict, verdict)
+        case Ended(_, stamp, failure) if stamp > record.revision:
+            record.revision, record.ended, record.failure = stamp, True, failure
+            _trim(record)
+        case Held(_, stamp, holder, replaced) if stamp > record.revision:
+            record.revision, record.holder, record.replaced = stamp, holder, replaced
+        case Retimed(_, stamp, deadline, clock) if stamp > record.revision:
+            record.revision, record.deadline, record.clock = stamp, deadline, clock
+
+
+def merge(one: Record, other: Record) -> Record:
+    """The same answer whichever copy comes first.
+
+    A decision that only the lower revision has was never on both disks, so nobody was told of it.
+    """
+    older, newer = (one, other) if one.revision < other.revision else (other, one)
+    merged = replace(
+        newer,
+        receiver_bases=_join_bases(newer, older),
+        cursors=(
+            _join_cursors(one.cursors[0], other.cursors[0]),
+            _join_cursors(one.cursors[1], other.cursors[1]),
+        ),
+        verdict=_join_verdicts(one.verdict, other.verdict),
+        doubted=one.doubted or other.doubted,
+        settled=max(one.settled, other.settled),
+    )
+    if one.revision == other.revision:  # a record of disk format 1 may lack these
+        merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
+    _trim(merged)
+    return merged
+
+
+def acknowledged(record: Record) -> int:
+    """The position before which both applications have acknowledged every pair."""
+    requester, receiver = record.cursors
+    return min(requester.through, receiver.through)
+
+
+def missing(record: Record) -> int:
+    """How many more pairs must be committed for both applications to get the full number."""
+    return record.ticket.terms.pairs - record.committed + _lost_before(record, record.committed)
+
+
+def has_lost_too_much(record: Record) -> bool:
+    """A stored order may lose nothing. A measured one has no limit, if it can be settled."""
+    requester, receiver = record.cursors
+    longest = max(requester.lost, receiver.lost, key=len)
+    if not longest or record.ticket.terms.mode == "keep":
+        return bool(longest)
+    cannot_settle = any(cursor.told_at < cursor.through for cursor in record.cursors)
+    return room_in(longest) < 0 or (cannot_settle and is_long(longest))
+
+
+def told(far: Cursor, through: int, void_saved: int) -> int:
+    """The position before which an application needs to hear nothing more of the other's losses."""
+    return min(through, far.through, *(run.position for run in far.lost if run.end > void_saved))
+
+
+def settling(record: Record, acked: Acked) -> Acked:
+    """The same acknowledgement, with a settlement if a list is long and that is any further."""
+    if not acked.cursor.lost and not _has_long_list(record):
+        return acked
+    record = replace(record)
+    apply(record, acked)
+    position = min(cursor.told for cursor in record.cursors)
+    if position <= record.settled.position or not _has_long_list(record):
+        return acked
+    settled = Settled(position, _lost_before(record, position), record.committed)
+    return replace(acked, settled=settled)
+
+
+def _has_long_list(record: Record) -> bool:
+    return is_long(record.cursors[0].lost) or is_long(record.cursors[1].lost)
+
+
+def _lost_before(record: Record, position: int) -> int:
+    (requester, receiver), settled = record.cursors, record.settled
+    if not requester.lost and not receiver.lost:
+        return settled.lost
+    listed = union(requester.lost, receiver.lost)
+    return settled.lost + count_between(listed, settled.position, position)
+
+
+def commit_of(grant: Grant, ceiling: int, *, in_doubt: bool = False) -> Commit:
+    count = ceiling - grant.position
+    seqs = list(range(grant.seq, grant.seq + count))
+    place = grant.stamp, grant.position, grant.epoch, grant.nonce
+    return Commit(*place, seqs, grant.bells[:count], [], in_doubt=in_doubt)
+
+
+def _close(record: Record, grant: Grant, ceiling: int, *, in_doubt: bool = False) -> None:
+    if ceiling > grant.position:
+        record.commits += (commit_of(grant, ceiling, in_doubt=in_doubt),)
+    record.grant, record.committed = None, ceiling
+    record.ended = ceiling >= record.ticket.terms.pairs
+
+
+def _trim(record: Record) -> None:
+    """Forget the commits that both applications have acknowledged, and the settled runs.
+
+    A grant that an application has acknowledged in full needs no word from the lead to close it.
+    """
+    requester, receiver = record.cursors
+    done, furthest = sorted((requester.through, receiver.through))
+    if (grant := record.grant) and furthest >= grant.end:
+        _close(record, grant, grant.end)
+    if record.settled.position or (record.ended and record.ticket.terms.mode == "measure"):
+        record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
+    if record.commits and record.commits[0].end <= done:
+        record.commits = tuple(commit for commit in record.commits if commit.end > done)
+
+
+def _trimmed(cursor: Cursor, record: Record) -> Cursor:
+    lost = reaching(cursor.lost, record.settled.position)
+    if record.ended:  # nothing more is settled
+        return Cursor(cursor.through, lost)
+    return replace(cursor, lost=lost)
+
+
+def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
+    lost = one.lost + other.lost
+    if lost:
+        lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each
+    through, told_at = max(one.through, other.through), max(one.told_at, other.told_at)
+    return Cursor(through, lost, max(one.told, other.told), told_at)
+
+
+def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
+    if one is None or other is None:
+        return one or other
+    return max(one, other, key=lambda v: (_VERDICT_RANK[v.state], not v.refused, v.reason or ""))
+
+
+def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:
+    """If the copies differ, either will do, so long as both ends choose the same."""
+    copies = [r.receiver_bases for r in (newer, older) if r.receiver_bases is not None]
+    return max(copies, key=repr, default=None)

@@ -1,0 +1,68 @@
+"""What one end of a link needs from the node that it is in."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from entlink.link.hardware.qubits import Hold
+from entlink.link.history.log import Log
+from entlink.link.load import Load
+from entlink.link.order import Order
+from entlink.model.delays import Lag
+from entlink.model.orders import Quote, Reason
+from entlink.wire.records import Decided, Ticket
+
+
+class Lags(Protocol):
+    @property
+    def by_app(self) -> dict[str, Lag]: ...
+
+    def retime(self, app: str, now: int) -> None:
+        """Measure this application's lag again, if it is long."""
+
+
+@dataclass(slots=True)
+class Host:
+    """Shared by all of a node's links."""
+
+    node: str
+    policy: str
+    reserve: float
+    log: Log
+    load: Load
+    lags: Lags
+    link_of_order: dict[str, str]
+    """For every open order."""
+    random_bytes: Callable[[int], bytes]
+    draining: bool = False
+
+
+class Applications(Protocol):
+    """The side of one link that faces clients. The end calls it when something has happened."""
+
+    def objection(self, ticket: Ticket) -> Reason | None:
+        """Why this end's receiver would not take the order."""
+
+    def answered(self, name: str, quote: Quote, now: int) -> None:
+        """The lead has refused an order, or quoted one."""
+
+    def admitted(self, order: Order, now: int) -> None:
+        """Give a new order its client: the one that asked, or one that accepts it."""
+
+    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+        """Hand these pairs over."""
+
+    def freed(self, hold: Hold, now: int) -> None:
+        """The last of these qubits is free."""
+
+    def report(self, order: Order, now: int) -> None:
+        """The order's record has changed, or has become safe."""
+
+    def recorded(self, decided: Decided) -> None:
+        """Both disks have this verdict."""
+
+    def caught_up(self, now: int) -> None:
+        """A session with the peer has caught up. Each open order is reported next."""
+
+    def ask_again(self, now: int) -> None:
+        """A new epoch is safe, and the lead has ignored what it was asked since the last one."""

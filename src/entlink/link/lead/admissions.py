@@ -1,0 +1,138 @@
+"""The lead's dealings with its policy: new orders' answers, and the jobs of admitted ones."""
+
+from collections.abc import Callable
+
+from entlink.link.end import End
+from entlink.link.history import rules
+from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.timing import Timings
+from entlink.link.order import Order
+from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
+from entlink.model.names import flow_of, origin_of
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.refusals import refusal, too_busy
+from entlink.policy import policies
+from entlink.policy.interface import Job
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Answer, Request, Serve, Warm
+from entlink.wire.records import Known, Record, Ticket
+
+
+class Admissions:
+    def __init__(self, end: End, epochs: Epochs, expire: Callable[[Order, int], None]) -> None:
+        self.policy = policies.create(end.host.policy, end.config.calibration, end.host.reserve)
+        self.timings = Timings(end)
+        self.jobs: dict[str, Job] = {}
+        self._end = end
+        self._epochs = epochs
+        self._expire = expire
+        self._waiting: dict[str, tuple[Request, Job]] = {}  # those whose answers are put off
+
+    def restart(self) -> None:
+        """The session with the follower has changed, and each end asks again."""
+        self.timings.restart()
+        self._waiting.clear()
+
+    def take(self, request: Request, now: int) -> None:
+        ticket = request.ticket
+        if ticket.name in self._waiting:
+            return
+        if quote := self._objection(request, now):
+            self._answer(ticket, quote, now)
+        else:
+            self._judge(request, self._job(ticket, request.deadline, now), now)
+
+    def job_of(self, order: Order, now: int) -> Job:
+        """After a restart, or while its applications were away, an order has none."""
+        if (job := self.jobs.get(order.name)) is None:
+            job = self.jobs[order.name] = self._job(order.record.ticket, order.due, now)
+            job.remaining = max(rules.missing(order.record), 0)
+            self.policy.restore(job, self._end.clock.at_least(now))
+        return job
+
+    def remove(self, order: Order, now: int) -> None:
+        if job := self.jobs.pop(order.name, None):
+            self.policy.remove(job, self._end.clock.at_least(now))
+            for name in self._waiting:
+                self._end.alarms[self._judge_again, name] = now
+
+    def _objection(self, request: Request, now: int) -> Quote | None:
+        """The refusals that need no look at the schedule."""
+        end, ticket = self._end, request.ticket
+        flow, book = flow_of(ticket.name), end.book
+        reason = end.trouble(now) or (Reason.LINK_DOWN if request.clock != end.clock.name else None)
+        if reason is None and request.holder is not None:
+            if origin_of(ticket.name) == end.config.peer:
+                reason = end.applications.objection(ticket)
+            if book.has(ticket.name):
+                reason = Reason.ID_IN_USE
+            elif (
+                len(book.open) >= MAX_OPEN_PER_LINK
+                or book.open_by_flow[flow] >= MAX_OPEN_PER_APPLICATION
+            ):
+                reason = Reason.TOO_MANY_ORDERS
+        if reason:
+            return refusal(reason)
+        elsewhere_ns = self.timings.follower_queueing_ns(now)
+        wait_ns = end.host.load.wait_ns(flow, ticket.weight, elsewhere_ns, now)
+        return too_busy(wait_ns) if wait_ns else None
+
+    def _judge(self, request: Request, job: Job, now: int) -> None:
+        end, ticket = self._end, request.ticket
+        link_now = end.clock.at_least(now)
+        if request.holder is None:
+            self._answer(ticket, self.policy.quote(job, link_now), now)
+            return
+        cutoff_ns = self.policy.cutoff_ns
+        quote = self.policy.admit(job, link_now)
+        if self.policy.cutoff_ns != cutoff_ns:
+            end.grants.warm(self.policy.cutoff_ns)
+            end.peer.send(Warm(self.policy.cutoff_ns), Pace.TWICE)
+        if quote is None:
+            self._waiting[ticket.name] = request, job
+            end.alarms[self._judge_again, ticket.name] = end.clock.local_after(job.judge_at)
+        elif quote.reason:
+            self._answer(ticket, quote, now)
+        else:
+            self._admit(request, request.holder, job, quote.chance, link_now, now)
+
+    def _judge_again(self, name: str, now: int) -> None:
+        if waiting := self._waiting.pop(name, None):
+            request, job = waiting
+            if reason := self._end.trouble(now):
+                self.policy.remove(job, self._end.clock.at_least(now))
+                self._answer(request.ticket, refusal(reason), now)
+            else:
+                self._judge(request, job, now)
+
+    def _admit(
+        self, request: Request, holder: str, job: Job, chance: float, link_now: int, now: int
+    ) -> None:
+        """The order's record is its answer. It leaves at once, so that both disks work together."""
+        end, ticket = self._end, request.ticket
+        self.jobs[ticket.name] = job
+        if ticket.terms.mode == "keep":
+            count, slot = self.policy.grant(job, link_now)
+            grant = self._epochs.grant(0, count)
+            stamp = grant.stamp
+        else:
+            grant, slot, stamp = None, None, self._epochs.stamp()
+        record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
+        record.clock = request.clock
+        known = Known(record)
+        order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
+        assert order is not None
+        end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
+        end.opened(order, slot, now)
+
+    def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
+        end = self._end
+        if quote.cause is Cause.DELAY:
+            self.timings.retime(ticket, now)
+        if origin_of(ticket.name) == end.config.peer:
+            end.peer.send(Answer(ticket.name, quote), Pace.TWICE)
+        end.applications.answered(ticket.name, quote, now)
+
+    def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
+        delays, terms = self.timings.delays(ticket, now), ticket.terms
+        return Job(flow_of(ticket.name), ticket.weight, terms, deadline, terms.pairs, delays)

@@ -1,0 +1,81 @@
+"""When the lead opens an epoch, and the stamps and pair numbers that it gives out in one.
+
+Every new session, with the follower or between either end and the hardware, starts an epoch. So
+within one, the station's numbering is unbroken and no herald or command has been lost.
+
+An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
+epoch than its peer's, and yet lack an order that was acknowledged.
+"""
+
+from random import Random
+
+from entlink.link.end import End
+from entlink.link.history.replica import SERVING
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Condition
+from entlink.wire.records import STAMP_BITS, Epoch, Grant
+
+_FIRST_COUNTS = 1 << (STAMP_BITS - 2)
+"""An epoch counts from a random one, as its number repeats once both ends have lost their disks."""
+_LAST_COUNT = 1 << (STAMP_BITS - 1)
+_LABELS = bytes(byte & 3 for byte in range(256))
+
+
+class Epochs:
+    def __init__(self, end: End) -> None:
+        self.follower = Condition(0, None)
+        self.current: Epoch | None = None
+        self.active = False
+        """The lead decides only in an epoch that is safe, so a stamp is never used twice."""
+        self._end = end
+        self._random = Random(end.host.random_bytes(8))
+        self._hardware = (0, 0)  # each end's generation when the epoch was opened
+        self._stamp = self._seq = 0
+
+    def restart(self) -> None:
+        """The session with the follower has changed."""
+        self.follower, self.active, self.current = Condition(0, None), False, None
+
+    def open_if_due(self) -> None:
+        end = self._end
+        catch_up = end.replica.catch_up
+        hardware = self._generations()
+        end.epoch_is_due = self.current is None or (
+            (hardware != self._hardware and all(hardware))
+            or self._stamp - (self.current.number << STAMP_BITS) > _LAST_COUNT
+        )
+        if not (end.epoch_is_due and catch_up and catch_up.done):
+            return
+        if self.current and (end.replica.awaits_peer or not self.active):
+            return
+        end.epoch_is_due = False
+        cold = catch_up.cold and end.replica.state is not SERVING
+        self.current = Epoch(end.book.next_epoch, int.from_bytes(end.host.random_bytes(8)), cold)
+        self._stamp = (self.current.number << STAMP_BITS) + self.current.nonce % _FIRST_COUNTS
+        self._hardware, self.active, self._seq = hardware, False, 1
+        end.grants.end_epoch()
+        end.replica.publish(self.current, Pace.TWICE)
+
+    def is_equipped(self) -> bool:
+        """Whether both ends still have the hardware sessions that the epoch was opened with.
+
+        If they know different clocks, one has yet to notice a reboot, and a new epoch will follow.
+        """
+        same_clock = self._end.clock.name == self.follower.clock
+        unchanged = self._hardware == self._generations() and all(self._hardware)
+        return self.active and unchanged and same_clock
+
+    def stamp(self) -> int:
+        assert self.active
+        self._stamp += 1
+        return self._stamp
+
+    def grant(self, position: int, count: int) -> Grant:
+        epoch, seq = self.current, self._seq
+        assert epoch is not None
+        self._seq += count
+        bells = self._random.randbytes(count).translate(_LABELS)
+        return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells)
+
+    def _generations(self) -> tuple[int, int]:
+        return self._end.hardware.generation, self.follower.hardware

@@ -1,0 +1,271 @@
+"""The leading end of a link. It admits both ends' orders, and makes every decision about them."""
+
+from entlink.link.end import End, Handler
+from entlink.link.hardware.qubits import Hold
+from entlink.link.history import deadlines, rules
+from entlink.link.lead.admissions import Admissions
+from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.streams import Streams
+from entlink.link.order import Order
+from entlink.model.limits import LINGER_NS, MAX_REPLACED_HOLDERS
+from entlink.model.names import measuring_nonce
+from entlink.model.orders import Reason
+from entlink.wire import peer_messages as peer
+from entlink.wire import records
+from entlink.wire import station_messages as station
+from entlink.wire.channel import Pace
+
+_LATER = Pace.LATER
+
+
+class Lead:
+    def __init__(self, end: End) -> None:
+        self._end = end
+        self._epochs = Epochs(end)
+        self._admissions = Admissions(end, self._epochs, self._expire)
+        self._policy = self._admissions.policy
+        self._jobs = self._admissions.jobs
+        self._streams = Streams(end)
+        self._lit = True
+        self._notices: dict[type, Handler] = {
+            peer.Request: self._admissions.take,
+            peer.Cancel: self._on_cancel,
+            peer.TakeOver: self._on_take_over,
+        }
+
+    def handlers(self) -> dict[type, Handler]:
+        return self._notices | {
+            peer.Attendance: self._on_attendance,
+            peer.Fenced: self._on_fenced,
+            peer.Freed: lambda freed, now: self._on_freed(freed, 1, now),
+            peer.Condition: self._on_condition,
+            peer.Timing: self._admissions.timings.follower_says,
+            station.Waiting: self._on_waiting,
+            station.Measured: self._on_measured,
+            station.Light: self._on_light,
+        }
+
+    # What its own end asks
+
+    def tell(self, notice: peer.Notice, now: int) -> None:
+        if isinstance(notice, peer.Freed):
+            self._on_freed(notice, 0, now)
+        elif isinstance(notice, peer.Attendance | peer.Fenced):  # which the order itself shows
+            if order := self._end.book.open.get(notice.name):
+                self.advance(order, now)
+        else:
+            self._notices[type(notice)](notice, now)
+
+    def advance(self, order: Order, now: int) -> None:
+        """Take the order's next step, if it has one. Between epochs, the next one does it."""
+        if not self._epochs.active:
+            return
+        record, is_open = order.record, order.name in self._end.book.open
+        if not record.ended and is_open:
+            self._run(order, now)
+        if record.ended or not is_open:
+            if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
+                self._admissions.remove(order, now)
+                self._streams.drop(order)
+            if record.verdict and rules.acknowledged(record) >= record.committed:
+                self._file(order, now)
+
+    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+        self._end.watch.answered()
+        if job := self._jobs.get(order.name):
+            herald = hold.herald
+            self._policy.bound(job, herald.halves, herald.spare, herald.bound_at)
+            if not job.remaining:
+                self._admissions.remove(order, now)
+
+    def new_session(self) -> None:
+        self._epochs.restart()
+        self._admissions.restart()
+        for order in self._end.book.open.values():
+            order.attended_there, order.fenced_there = False, None
+
+    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
+        end = self._end
+        self._epochs.active = True
+        self._streams = Streams(end)
+        self._policy.begin(end.clock.name, end.clock.at_least(now))
+        self._jobs.clear()
+        self._retime(deadlines.corrections(end.book.open.values(), end.clock), now)
+        self._retime(self._epochs.follower.deadlines, now)
+
+    def new_condition(self, now: int) -> None:
+        self._epochs.open_if_due()
+        if self._end.clock.known:
+            self._retime(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
+
+    def trouble(self) -> Reason | None:
+        if self._epochs.follower.trouble:
+            return self._epochs.follower.trouble
+        if not self._epochs.is_equipped():
+            return Reason.LINK_DOWN
+        return None if self._lit else Reason.LINK_DARK
+
+    def file_lingering(self, retention_ns: int, now: int) -> None:
+        """File the ended orders whose applications are not coming back for them.
+
+        The follower's cannot while it is away itself, so that time does not count.
+        """
+        to_peer = self._end.peer
+        is_away = not self._epochs.active or to_peer.is_silent(now)
+        short_ns, long_ns = sorted((LINGER_NS, retention_ns))
+        for order in list(self._end.book.open.values()):
+            record, since = order.record, order.quiet_since
+            if since is None or not (record.verdict or (record.failure and not record.doubted)):
+                continue
+            if rules.acknowledged(record) >= record.committed:
+                lingered = now - since >= short_ns
+            else:
+                lingered = to_peer.heard_at - since >= long_ns
+                order.quiet_since = now if is_away and record.verdict else since
+            if lingered and not is_away:
+                self._file(order, now)
+
+    # An order's steps
+
+    def _run(self, order: Order, now: int) -> None:
+        record = order.record
+        if record.verdict:
+            order.failing = order.failing or record.verdict.reason or Reason.HISTORY_LOST
+        elif rules.has_lost_too_much(record):
+            order.failing = order.failing or Reason.HANDOVER_MISSED
+        attended = order.attended and order.attended_there
+        if grant := record.grant:
+            if order.failing or not (attended and self._is_served(order, grant)):
+                self._close(order, grant, now)
+            if record.grant or record.ended:
+                return
+        if order.failing:
+            self._decide(records.Ended(order.name, self._epochs.stamp(), order.failing))
+        elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
+            # If in doubt, its receiver may have heard that it failed, and says so when it returns.
+            if order.vouched or not record.doubted:
+                self._decide(records.Ended(order.name, self._epochs.stamp(), None))
+        elif self._epochs.is_equipped():
+            self._serve(order, attended and record.receiver_bases is not None, now)
+
+    def _serve(self, order: Order, attended: bool, now: int) -> None:
+        """An order that has no open grant, or is measured."""
+        end, record = self._end, order.record
+        if end.config.calibration.life_ns(record.ticket.terms.min_fidelity) < 0:
+            order.failing = Reason.FIDELITY_UNREACHABLE  # the link has been calibrated anew
+            self._run(order, now)
+            return
+        end.alarms[self._expire, order] = end.clock.local_after(order.due)
+        if not order.stored:
+            job = self._admissions.job_of(order, now)
+            job.remaining = max(rules.missing(record), 0)
+            self._policy.pace(job, attended, end.clock.at_least(now))
+            if record.opened <= end.replica.safe_stamp and record.receiver_bases:
+                self._streams.update(order, job, attended=attended)
+        elif attended and rules.acknowledged(record) == record.committed:
+            job = self._admissions.job_of(order, now)
+            count, slot = self._policy.grant(job, end.clock.at_least(now))
+            granted = records.Granted(order.name, self._epochs.grant(record.committed, count))
+            end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
+            end.opened(order, slot, now)
+
+    def _is_served(self, order: Order, grant: records.Grant) -> bool:
+        if order.fenced_there and order.fenced_there.stamp == grant.stamp:
+            return False
+        return grant.stamp in self._end.grants.queue or order.heralded == grant.end
+
+    def _close(self, order: Order, grant: records.Grant, now: int) -> None:
+        """Once both ends have fenced it, no pair beyond the further one can be handed over."""
+        self._admissions.remove(order, now)
+        here, there = self._end.stop_serving(order), order.fenced_there
+        if there is None or there.stamp != grant.stamp:
+            self._end.peer.send(peer.Fence(order.name))
+        elif here:
+            fences = [fence for fence in (here, there) if fence.is_final] or [here, there]
+            ceiling = max(fence.position for fence in fences)
+            in_doubt = all(fence.in_doubt or fence.position < ceiling for fence in fences)
+            self._decide(records.Closed(order.name, self._epochs.stamp(), ceiling, in_doubt))
+
+    def _expire(self, order: Order, now: int) -> None:
+        order.failing = order.failing or Reason.DEADLINE
+        self.advance(order, now)
+
+    def _file(self, order: Order, now: int) -> None:
+        end, record = self._end, order.record
+        undecided = record.verdict is None or record.verdict.state == "unconfirmed"
+        if undecided and now < deadlines.passed_at(order):
+            return  # its holder may yet return
+        if order.name in end.replica.unsafe_verdicts:
+            return  # filing starts the retention time, which the follower's absence could outlast
+        if record.ended and end.replica.is_safe(order) and order.name in end.book.open:
+            self._decide(records.Filed(self._epochs.stamp(), record))
+            end.applications.report(order, now)
+
+    def _decide(self, fact: records.Fact) -> None:
+        self._end.replica.publish(fact, _LATER)
+
+    def _retime(self, corrections: dict[str, int], now: int) -> None:
+        """Move deadlines to the link's present clock."""
+        end = self._end
+        for name, deadline in corrections.items() if self._epochs.is_equipped() else ():
+            if (order := end.book.open.get(name)) and deadlines.is_outdated(order, end.clock):
+                self._decide(records.Retimed(name, self._epochs.stamp(), deadline, end.clock.name))
+                deadlines.note(order, end.clock, now)
+                end.alarms[self._expire, order] = end.clock.local_after(order.due)
+
+    # The follower, or its own end
+
+    def _on_cancel(self, cancel: peer.Cancel, now: int) -> None:
+        if order := self._end.book.open.get(cancel.name):
+            order.failing = order.failing or cancel.reason
+            self.advance(order, now)
+
+    def _on_take_over(self, take_over: peer.TakeOver, now: int) -> None:
+        order = self._end.book.open.get(take_over.name)
+        if order and self._epochs.active and not order.record.ended and not order.record.verdict:
+            replaced = (*order.record.replaced, order.record.holder)[-MAX_REPLACED_HOLDERS:]
+            self._decide(records.Held(order.name, self._epochs.stamp(), take_over.client, replaced))
+
+    def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
+        if order := self._end.book.open.get(attendance.name):
+            order.attended_there = attendance.present
+            order.vouched |= attendance.present and order.side == records.REQUESTER
+            self.advance(order, now)
+
+    def _on_fenced(self, fenced: peer.Fenced, now: int) -> None:
+        if order := self._end.book.open.get(fenced.name):
+            order.fenced_there = fenced
+            self.advance(order, now)
+
+    def _on_freed(self, freed: peer.Freed, end: int, now: int) -> None:
+        self._policy.freed(freed.first_half, end, self._end.clock.at_least(now))
+
+    def _on_condition(self, condition: peer.Condition, now: int) -> None:
+        self._epochs.follower = condition
+        self._epochs.open_if_due()
+        self._retime(condition.deadlines, now)
+
+    # The station
+
+    def _on_waiting(self, waiting: station.Waiting, now: int) -> None:
+        self._end.watch.answered()
+
+    def _on_light(self, light: station.Light, now: int) -> None:
+        self._lit = light.lit
+        self._policy.set_rate(light.rate)
+
+    def _on_measured(self, batch: station.Measured, now: int) -> None:
+        """Only this commit gives a measured pair to an order."""
+        epoch = self._epochs.current
+        if not (epoch and epoch.nonce == batch.nonce and self._epochs.is_equipped()):
+            return
+        order = self._streams.heard(batch.stream, len(batch.bells))
+        if order and not order.record.ended and (missing := rules.missing(order.record)) > 0:
+            bells, stamp = batch.bells[:missing], self._epochs.stamp()
+            seqs = list(range(batch.seq, batch.seq + len(bells)))
+            place = stamp, order.record.committed, epoch.number, measuring_nonce(epoch.nonce)
+            commit = records.Commit(*place, seqs, bells, [batch.first_at])
+            self._decide(records.Committed(order.name, commit))
+            self._end.readout.committed(order, commit)
+        if order:
+            self.advance(order, now)

@@ -1,0 +1,81 @@
+"""The delays that the policy is to reckon with, from what both ends have measured."""
+
+from entlink.link.end import End
+from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
+from entlink.model.names import app_of, flow_of, origin_of
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy.interface import Delays
+from entlink.wire.channel import Pace
+from entlink.wire.peer_messages import Retime, Timing
+from entlink.wire.records import Ticket
+
+_QUICK = Lag()
+_SLOW_ROUND_TRIP_NS = 4 * MS
+_RETIME_EVERY_NS = SECOND // 4
+
+
+class Timings:
+    def __init__(self, end: End) -> None:
+        self._end = end
+        self._follower = Timing()
+        self._heard_at = -NEVER
+        self._lags: dict[str, Lag] = {}  # of the follower's applications
+        self._grace_ns = 0
+
+    def restart(self) -> None:
+        self._follower, self._lags = Timing(), {}
+
+    def follower_says(self, timing: Timing, now: int) -> None:
+        self._follower, self._heard_at = timing, now
+        self._lags |= timing.lags
+
+    def follower_queueing_ns(self, now: int) -> int:
+        return self._follower.queueing_ns if now - self._heard_at < MEMORY_NS else 0
+
+    def delays(self, ticket: Ticket, now: int) -> Delays:
+        end, load, follower = self._end, self._end.host.load, self._follower
+        peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
+        if max(peer_ns, station_ns) > _SLOW_ROUND_TRIP_NS:
+            end.alarms.setdefault((self._retime_channels, None), now + _RETIME_EVERY_NS)
+        queueing_ns = max(load.reported_ns(now), self.follower_queueing_ns(now))
+        if now - end.herald_delays.at < MEMORY_NS:
+            heralds = end.herald_delays.delay, follower.heralds
+        else:
+            end.herald_delays.clear()
+            heralds = Delay(coarse(station_ns)), Delay(queueing_ns, 3 * queueing_ns)
+        here, there = self._apps(ticket)
+        own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
+        herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
+        # A `Keep` must reach the device in this time. Each change of it costs the warm memory.
+        if not self._grace_ns / 8 < MS + 2 * station_ns <= self._grace_ns:
+            self._grace_ns = 3 * (MS + 2 * station_ns) // 2
+        return Delays(
+            herald,
+            taking,
+            max(own.overstay_ns, far.overstay_ns),
+            coarse(peer_ns),
+            max(load.syncs.delay.usual_ns, follower.sync_ns),
+            queueing_ns,
+            self._grace_ns,
+        )
+
+    def retime(self, ticket: Ticket, now: int) -> None:
+        """An order was refused for its delays, and so will not show that they have shrunk."""
+        here, there = self._apps(ticket)
+        self._end.host.lags.retime(here, now)
+        if there in self._lags:
+            self._end.peer.send(Retime(there), Pace.TWICE)
+
+    def _apps(self, ticket: Ticket) -> tuple[str, str]:
+        """At this end and at the follower. A quote names no receiver."""
+        requester = app_of(flow_of(ticket.name))
+        receiver = ticket.receiver or requester
+        is_own = origin_of(ticket.name) == self._end.host.node
+        return (requester, receiver) if is_own else (receiver, requester)
+
+    def _retime_channels(self, _: None, now: int) -> None:
+        """Even an idle link must see a slow spell end."""
+        for channel in (self._end.peer, self._end.hardware.station):
+            if channel.usual_rtt_ns > _SLOW_ROUND_TRIP_NS:
+                channel.probe()
+                self._end.alarms[self._retime_channels, None] = now + _RETIME_EVERY_NS

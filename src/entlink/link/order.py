@@ -1,0 +1,125 @@
+"""An order at one end of its link: the replicated record, and what only this process knows.
+
+    proposed -> acknowledged -> sealed or failed -> decided -> archived
+
+An order is *acknowledged* once both disks have it and its receiver has accepted it. The lead
+*fails* it, or it is *sealed* when it needs no more pairs. A verdict *decides* it.
+"""
+
+from bisect import insort
+from dataclasses import dataclass, field
+
+from entlink.model.orders import Lost, Reason
+from entlink.model.physics import Basis
+from entlink.model.time import NEVER
+from entlink.wire.peer_messages import Fenced
+from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
+
+
+@dataclass(slots=True, eq=False)
+class Order:
+    record: Record
+    name: str
+    flow: str
+    side: int
+    app: str
+    """The application at this end."""
+    stored: bool
+    due: int
+    """When the lead gives up, on the link's present clock."""
+
+    # Its pairs
+    heralded: int = 0
+    """This process has heard of every stored pair before this position."""
+    margin_ns: int = 0
+    """How long a hand-over of its present grant may take."""
+    witnessed_from: int = NEVER
+    """The pairs from this position on were made while this process ran."""
+    sent: list[Lost] = field(default_factory=list)
+    """The runs of those that it has sent to a client, and not as lost. They have no IDs."""
+    fenced: Fenced | None = None
+    """How far this end got with the last grant that it has stopped serving."""
+    outcomes: dict[int, Outcomes] = field(default_factory=dict)
+    """By commit stamp: this end's measurement results, until they are acknowledged."""
+
+    # Its deadline
+    expires: int | None = None
+    """When the holder gives up, on this node's clock."""
+    timed_for: int = 0
+    """The record's deadline that `expires` was taken from."""
+    uncertainty_ns: int = 0
+    """If `expires` is only a guess, how much later the truth may be."""
+
+    # Its clients
+    attended: bool = False
+    """Whether a client at this end is reading it."""
+    cancelled: Reason | None = None
+    """Why this end has asked the lead to fail it."""
+    acknowledged: bool = False
+    """Whether this process has told the holder that it is admitted."""
+    stated_deadline: int = 0
+    """On the holder's clock, if it has told this process."""
+    holder_left: bool = False
+    """Whether this process has had a sign, other than silence, that the holder is gone."""
+    vouched: bool = False
+    """Whether this process knows that a client of the receiver has gone on with the order."""
+    seen_unfulfilled: bool = False
+    """At the requester's end: a client that lacked pairs has resumed it from this process."""
+    left_at: int = 0
+    """When a client of this end last stopped reading it."""
+    quiet_since: int | None = None
+    """When housekeeping first found that it had ended."""
+
+    # At the lead
+    attended_there: bool = True
+    fenced_there: Fenced | None = None
+    failing: Reason | None = None
+    """Why it is to fail, once its grant is closed."""
+
+    @classmethod
+    def at(cls, node: str, record: Record) -> "Order":
+        ticket = record.ticket
+        flow = ticket.name.rpartition("/")[0]
+        origin, _, requester = flow.partition("/")
+        side, app = (REQUESTER, requester) if origin == node else (RECEIVER, ticket.receiver)
+        stored = ticket.terms.mode == "keep"
+        return cls(record, ticket.name, flow, side, app, stored, record.deadline)
+
+    @property
+    def cursor(self) -> Cursor:
+        return self.record.cursors[self.side]
+
+    @property
+    def far_cursor(self) -> Cursor:
+        return self.record.cursors[1 - self.side]
+
+    @property
+    def bases(self) -> tuple[Basis, ...]:
+        """How this end measures."""
+        record = self.record
+        return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
+
+    @property
+    def has_missed_pairs(self) -> bool:
+        """Whether either application has lost stored pairs, which are never made up."""
+        requester, receiver = self.record.cursors
+        return self.stored and bool(requester.lost or receiver.lost)
+
+    @property
+    def only_holder_knows(self) -> bool:
+        """Of an ended order: it is sealed, or two old disks may have lost its fulfilment."""
+        record = self.record
+        return record.failure is None or (record.doubted and not self.seen_unfulfilled)
+
+    def note_sent(self, start: int, end: int) -> None:
+        sent = self.sent
+        if sent and sent[-1].position <= start <= sent[-1].end:
+            start, end = sent[-1].position, max(end, sent.pop().end)
+        elif sent:  # Those that have been acknowledged no longer matter.
+            sent[:] = [run for run in sent if run.end > self.cursor.through]
+        insort(sent, Lost(start, end - start, "", ""))
+
+    def erase_acknowledged_outcomes(self) -> None:
+        through = self.cursor.through
+        wanted = {commit.stamp for commit in self.record.commits if commit.end > through}
+        self.outcomes = {stamp: kept for stamp, kept in self.outcomes.items() if stamp in wanted}

@@ -1,0 +1,83 @@
+"""When one end asks its channels for an answer.
+
+Most messages go twice and are not acknowledged, as an acknowledgement wakes a process. If both
+copies are lost, whatever should have followed is late, and a probe repairs the loss.
+"""
+
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.grants import Grants
+from entlink.link.order import Order
+from entlink.model.slot import Slot
+from entlink.model.time import MAX_DRIFT, MS, SECOND
+from entlink.wire.channel import Channel
+from entlink.wire.records import REQUESTER
+
+_LONGEST_WAIT_NS = SECOND
+_VERDICT_RIDES_NS = 25 * MS
+"""A client may keep its verdict for this long, to send it with its release."""
+_SYNC = None
+
+
+class Watch:
+    def __init__(self, alarms: Alarms, peer: Channel, station: Channel) -> None:
+        self._alarms = alarms
+        self._peer = peer
+        self._station = station
+        self._since: dict[Order | None, int] = {}  # since when the peer has owed a word
+
+    def expect_sync(self, sync_ns: int, now: int) -> None:
+        if _SYNC not in self._since:
+            self._expect(_SYNC, sync_ns, now)
+
+    def forget_sync(self) -> None:
+        self.forget(_SYNC)
+
+    def armed(self, slot: Slot, grants: Grants, link_now: int, now: int, *, leads: bool) -> None:
+        """The station answers the lead's arm, and itself asks for a follower's that is missing."""
+        if leads:
+            self._alarms[self._probe_station, None] = now + 2 * self._station.patience_ns
+        every_ns = max(int(slot.recipe.margin_ns / 8 / MAX_DRIFT), 50 * MS)
+        if slot.expires - link_now > every_ns:
+            self._alarms[self._read_clock, (grants, every_ns)] = now + every_ns
+
+    def answered(self) -> None:
+        self._alarms.pop((self._probe_station, None), None)
+
+    def heralded(self, order: Order, now: int) -> None:
+        """After a grant's last herald comes the other application's acknowledgement, or verdict."""
+        if order.fenced and order.fenced.position == order.heralded:
+            if order.side != REQUESTER:
+                hold_ns = min(order.record.ticket.terms.hold_ns, _VERDICT_RIDES_NS)
+                self._expect(order, hold_ns + 5 * MS, now)
+            elif order.far_cursor.through < order.heralded:
+                self._expect(order, MS, now)
+
+    def acknowledged(self, order: Order) -> None:
+        if order.side == REQUESTER or not order.record.ended:
+            self.forget(order)
+
+    def forget(self, owed: Order | None) -> None:
+        if self._since.pop(owed, 0):
+            del self._alarms[self._probe_peer, owed]
+
+    def _expect(self, owed: Order | None, usual_ns: int, now: int) -> None:
+        self._since[owed] = now
+        self._alarms[self._probe_peer, owed] = now + usual_ns + self._peer.patience_ns
+
+    def _probe_peer(self, owed: Order | None, now: int) -> None:
+        since = self._since[owed]
+        if owed and (owed.record.verdict or now - since > _LONGEST_WAIT_NS):
+            del self._since[owed]  # keep-alives see to the rest
+            return
+        self._peer.probe()
+        self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
+
+    def _probe_station(self, _: None, now: int) -> None:
+        self._station.probe()
+
+    def _read_clock(self, waiting: tuple[Grants, int], now: int) -> None:
+        """In a long wait, drift would eat up the margin of the hand-over."""
+        grants, every_ns = waiting
+        if grants.queue:
+            self._station.probe()
+            self._alarms[self._read_clock, waiting] = now + every_ns

@@ -1,0 +1,50 @@
+"""The protocol's constants, and the bound on everything that a node keeps."""
+
+from entlink.model.time import MS, SECOND
+
+ANSWER_PATIENCE_NS = SECOND
+"""An order that the other end has not stored by then, or by 3/4 of its time, is refused."""
+
+VERDICT_GRACE_NS = 3 * SECOND
+"""Past its deadline, an order whose holder hung up this long ago is `unconfirmed`."""
+
+DEADLINE_SLACK_NS = SECOND
+"""`unconfirmed` comes this long after a recorded deadline, which can be a round trip early."""
+
+SILENT_HOLDER_NS = 60 * SECOND
+"""So is one whose holder, which may only be paused, has said nothing for this long since."""
+
+RECONNECT_GRACE_NS = SECOND // 2
+"""After this, an order whose receiving client has gone passes to another of that application."""
+
+LINGER_NS = 30 * SECOND
+"""How long an ended order stays open for its applications' last acknowledgements."""
+
+HOUSEKEEPING_NS = 2 * SECOND
+"""How often a node looks over its open orders, and sees whether a checkpoint is due."""
+
+LAZY_SYNC_NS = 2 * SECOND
+"""How long a record that nobody is waiting for may wait for another's sync to carry it."""
+
+CHECKPOINT_NS = 60 * SECOND
+"""How long acknowledged outcomes can stay in the log before they are erased."""
+
+DISK_RETRY_NS = 200 * MS
+
+WINDOW = 65_536
+"""How many of a measured order's pairs can be committed ahead of its slower reader."""
+
+MAX_OPEN_PER_LINK = 4096
+MAX_OPEN_PER_APPLICATION = 1024
+"""On one link."""
+MAX_REPLACED_HOLDERS = 8
+MAX_RECORDED_LOST_RUNS = 512
+"""More than fit in one request of a client that lists all its losses, as it must."""
+
+HELLO_WITHIN_NS = 5 * SECOND
+REQUESTS_PER_S = 10_000
+"""For one connection, on average over a second."""
+ACCEPTS_PER_S = 100
+"""An `accept` looks at every open order, so it uses up more of that allowance."""
+MAX_PARKED = 4096
+"""Requests of one connection that wait for their links."""

@@ -1,0 +1,23 @@
+"""Refusals that need no look at the schedule."""
+
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.time import MS
+
+_RETRY_AFTER_MS = {
+    Reason.CATCHING_UP: 100.0,
+    Reason.OVERLOADED: 100.0,
+    Reason.LINK_DARK: 250.0,
+    Reason.LINK_DOWN: 250.0,
+    Reason.DISK_TROUBLE: 1000.0,
+    Reason.DRAINING: 1000.0,
+    Reason.NOT_ACCEPTING: 1000.0,
+    Reason.TOO_MANY_ORDERS: 1000.0,
+}
+
+
+def refusal(reason: Reason) -> Quote:
+    return Quote(0.0, reason, _RETRY_AFTER_MS.get(reason))
+
+
+def too_busy(wait_ns: int) -> Quote:
+    return Quote(0.0, Reason.OVERLOADED, wait_ns // MS + 1.0, cause=Cause.CPU)

@@ -1,0 +1,42 @@
+"""The requests that only an operator may make."""
+
+from entlink.link.host import Host
+from entlink.model.time import SECOND
+from entlink.node.api import reports
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
+from entlink.node.links import Links
+from entlink.wire.client_messages import Drain, Error, Inspect, Ok, Report
+
+
+class Console:
+    def __init__(self, links: Links, clients: Clients, host: Host, started_at: int) -> None:
+        self._links = links
+        self._clients = clients
+        self._host = host
+        self._started_at = started_at
+
+    def handle(self, connection: Connection, request: Inspect | Drain, now: int) -> None:
+        if not self._clients.is_operator(connection):
+            connection.send(Error("denied", "only an operator may ask this", request.ref))
+        elif isinstance(request, Drain):
+            self._host.draining = request.draining
+            self._links.tell_condition(now)
+            connection.send(Ok(request.ref))
+        else:
+            connection.send(self._report(request, now))
+
+    def _report(self, request: Inspect, now: int) -> Report:
+        return Report(
+            request.ref,
+            self._clients.config.name,
+            (now - self._started_at) / SECOND,
+            len(self._clients.connections),
+            self._host.draining,
+            self._host.log.trouble,
+            {"syncs": self._host.log.syncs},
+            [
+                reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
+                for link in self._links
+            ],
+        )

@@ -1,0 +1,64 @@
+"""What became of an order. Only its application at this end, or an operator, is told."""
+
+from entlink.link.order import Order
+from entlink.model.names import flow_of, link_name, origin_of
+from entlink.model.orders import Quote
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.node.service.status import status
+from entlink.wire.client_messages import Error, GetOrders, LookUp, Orders, Status
+
+
+def look_up(
+    links: Links, clients: Clients, connection: Connection, request: LookUp, now: int
+) -> Status:
+    name, ref, node = request.order, request.ref, clients.config.name
+    operator = clients.is_operator(connection)
+    if (link := links.of_order(name)) and link.end.replica.caught_up:
+        order = link.end.book.find(name)
+        if order and (operator or order.app == connection.app):
+            return _found(link, order, connection, ref, now)
+        return Status(name, "unknown", ref)
+
+    possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
+    caught_up = [link for link in possible if link.end.replica.caught_up]
+    if operator or flow_of(name) == f"{node}/{connection.app}":
+        for link in caught_up:
+            if (refused := link.tally.refusals.get(name)) and name not in link.placing.asked:
+                peer, terms, quote = link.end.config.peer, refused.terms, refused.quote
+                return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
+    return Status(name, "unknown" if caught_up == possible else "catching_up", ref)
+
+
+def open_orders(
+    links: Links, node: str, connection: Connection, request: GetOrders, now: int
+) -> Orders | Error:
+    link = links.use(link_name(node, request.peer))
+    if link is None:
+        return Error("invalid", f"{request.peer} is not a neighbour", request.ref)
+    if not link.end.replica.caught_up:
+        return Error("busy", f"the link to {request.peer} is catching up", request.ref)
+    listed = []
+    for order in link.end.book.open.values():
+        if order.app == connection.app:
+            found = status(link.end, order, now, attended=order in link.readers)
+            has_unread = not order.stored and order.cursor.through < found.committed
+            if found.state == "running" or has_unread:
+                listed.append(found)
+    return Orders(request.ref, listed)
+
+
+def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
+    record, found = (
+        order.record,
+        status(link.end, order, now, ref=ref, attended=order in link.readers),
+    )
+    if record.verdict and record.verdict.refused:
+        quote = Quote(0.0, found.reason)
+        return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
+    awaits_verdict = record.failure and not (record.verdict or record.doubted)
+    if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
+        found.state, found.reason = "failed", record.failure
+    return found

@@ -1,0 +1,112 @@
+"""New orders and quotes: answered at once if this end can, or else put to the link's lead."""
+
+from msgspec.structs import replace
+
+from entlink.link.history import deadlines
+from entlink.link.order import Order
+from entlink.model.names import flow_of, link_name, order_name
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.physics import Basis
+from entlink.model.refusals import refusal, too_busy
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.node.service.status import status
+from entlink.wire import client_messages as client
+from entlink.wire.peer_messages import Request
+from entlink.wire.records import Ticket
+
+
+class Ordering:
+    def __init__(self, links: Links, clients: Clients) -> None:
+        self._node = clients.config.name
+        self._links = links
+        self._clients = clients
+        self._quotes = 0
+
+    def place(
+        self, name: str, link: Link | None, connection: Connection, request: client.Order, now: int
+    ) -> None:
+        if link is None:
+            connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
+            return
+        ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
+        deadline = min(request.submitted, request.now) + request.terms.deadline_ns
+        used_on = self._links.asked_on(name) or self._links.of_order(name)
+        if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
+            _place_again(link, order, connection, ticket, deadline, now)
+        elif used_on is not None and used_on is not link:
+            connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+        elif quote := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
+            connection.send(client.Refused(name, quote))
+        elif _may_have_been_forgotten(link, connection, request.submitted):
+            connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
+        elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
+            link.tally.refuse(connection, ticket, quote, now)
+        else:
+            asking = _request(link, connection, ticket, deadline, connection.client, now)
+            link.placing.ask(asking, connection, None, deadline, now)
+
+    def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
+        link = self._links.use(link_name(self._node, request.peer))
+        if link is None:
+            connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
+        elif reason := link.end.trouble(now):
+            connection.send(client.Quoted(request.ref, refusal(reason)))
+        else:
+            self._quotes += 1
+            name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
+            ticket = self._ticket(name, connection, request.terms, "", ())
+            deadline = request.now + request.terms.deadline_ns
+            asking = _request(link, connection, ticket, deadline, None, now)
+            link.placing.ask(asking, connection, request.ref, deadline, now)
+
+    def _ticket(
+        self,
+        name: str,
+        connection: Connection,
+        terms: Terms,
+        receiver: str,
+        bases: tuple[Basis, ...],
+    ) -> Ticket:
+        weight = self._clients.config.applications[connection.app].weight
+        return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
+
+
+def _objection(link: Link, ticket: Ticket, now: int) -> Quote | None:
+    """A follower refuses what it can before the lead has any work."""
+    end = link.end
+    if reason := end.trouble(now):
+        return refusal(reason)
+    wait_ns = 0 if end.leads else end.host.load.wait_ns(flow_of(ticket.name), ticket.weight, 0, now)
+    return too_busy(wait_ns) if wait_ns else None
+
+
+def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int) -> bool:
+    """Whether it may have had a first life, on two lost disks, that any answer could contradict."""
+    is_retry = submitted < connection.greeted_at
+    return is_retry and connection.clock.expected_at(submitted) < link.end.replica.cold_at
+
+
+def _place_again(
+    link: Link, order: Order, connection: Connection, ticket: Ticket, deadline: int, now: int
+) -> None:
+    """The link already has an order of this name."""
+    placed = order.record.ticket
+    if replace(placed, weight=ticket.weight) != ticket:
+        connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
+    elif order.record.holder != connection.client:
+        connection.send(status(link.end, order, now, attended=order in link.readers))
+    else:
+        order.seen_unfulfilled = True  # its holder has yet to hear the answer
+        link.restate(order, deadline, connection.clock, now)
+        link.placing.reconnect(order, connection, now)
+
+
+def _request(
+    link: Link, connection: Connection, ticket: Ticket, deadline: int, holder: str | None, now: int
+) -> Request:
+    clock, terms = link.end.clock, ticket.terms
+    gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
+    return Request(ticket, clock.at_least(gives_up), holder, clock.name)

@@ -1,0 +1,243 @@
+"""Checks each request of a client, and takes it to the link that it concerns."""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from entlink.link.order import Order
+from entlink.model.names import flow_of, link_name, order_name, origin_of
+from entlink.model.orders import Reason
+from entlink.model.physics import Basis, can_be_drawn
+from entlink.node.api import reports
+from entlink.node.api.console import Console
+from entlink.node.api.look_up import look_up, open_orders
+from entlink.node.api.ordering import Ordering
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
+from entlink.node.link import Link
+from entlink.node.links import Links
+from entlink.wire import client_messages as client
+from entlink.wire.records import REQUESTER
+
+_AboutPairs = client.Ack | client.Resume | client.Verdict
+
+
+class Requests:
+    def __init__(self, links: Links, clients: Clients, console: Console) -> None:
+        self._node = clients.config.name
+        self._links = links
+        self._clients = clients
+        self._parking = links.parking
+        self._parking.handle = self.handle
+        self._ordering = Ordering(links, clients)
+        self._handlers: dict[type, Callable[[Connection, Any, int], None]] = {
+            client.Order: self._order,
+            client.Ack: self._follow_up,
+            client.Verdict: self._follow_up,
+            client.Resume: self._follow_up,
+            client.Release: self._release,
+            client.Operate: self._operate,
+            client.Pong: self._pong,
+            client.Cancel: self._cancel,
+            client.Accept: self._accept,
+            client.GetQuote: self._ordering.quote,
+            client.LookUp: self._look_up,
+            client.GetOrders: self._get_orders,
+            client.GetLinks: self._get_links,
+            client.Inspect: console.handle,
+            client.Drain: console.handle,
+            client.Hello: _refuse_hello,
+        }
+
+    def handle(self, connection: Connection, request: client.Request, now: int) -> None:
+        if connection.app:
+            self._handlers[type(request)](connection, request, now)
+            return
+        if replaced := self._clients.greet(connection, request):
+            self.hang_up(replaced, now)
+        if connection.app:  # its pong also says more of its clock than a `hello` that waited
+            self._clients.lags.opened(connection, now)
+
+    def hang_up(self, connection: Connection, now: int) -> None:
+        """The orders of a closed connection wait for their clients to come back."""
+        read = self._orders_read_by(connection)
+        awaited = (link.end.book.open.get(name) for link, name in self._parking.forget(connection))
+        for order in (*filter(None, awaited), *(order for _, order in read)):
+            if order.record.holder == connection.client:
+                order.holder_left, order.left_at = not connection.rejected, now
+        for link, order in read:
+            link.readers.detach(order, now)
+
+    def _release(self, connection: Connection, request: client.Release, now: int) -> None:
+        for name in _links_of(request.pairs):
+            if link := self._links.use(name):
+                link.end.qubits.release(connection.app, request.pairs, now)
+
+    def _look_up(self, connection: Connection, request: client.LookUp, now: int) -> None:
+        connection.send(look_up(self._links, self._clients, connection, request, now))
+
+    def _get_orders(self, connection: Connection, request: client.GetOrders, now: int) -> None:
+        connection.send(open_orders(self._links, self._node, connection, request, now))
+
+    def _get_links(self, connection: Connection, request: client.GetLinks, now: int) -> None:
+        neighbours = [reports.neighbour(link, now) for link in self._links]
+        connection.send(client.Links(request.ref, neighbours))
+
+    def _order(self, connection: Connection, request: client.Order, now: int) -> None:
+        if not _check_bases(connection, request.bases, None):
+            return
+        name = order_name(self._node, connection.app, request.id)
+        link = self._links.use(link_name(self._node, request.peer))
+        is_retry = request.submitted < connection.greeted_at
+        if link and is_retry and not link.end.replica.caught_up:
+            # An earlier process of this node may have admitted it.
+            self._parking.park(name, link, connection, request)
+        else:
+            self._ordering.place(name, link, connection, request, now)
+
+    def _follow_up(self, connection: Connection, request: _AboutPairs, now: int) -> None:
+        name = request.order
+        if isinstance(request, client.Ack):
+            link = self._link_of(name)
+        else:
+            link = self._links.use(link_name(self._node, request.peer))
+        if link and link.must_wait(name) and self._could_be_its_own(connection, name, link):
+            self._parking.park(name, link, connection, request)
+            return
+
+        order = link.end.book.find(name) if link else None
+        if link is None or order is None or not _may(connection, order, request):
+            _answer_unknown(connection, request)
+            return
+        match request:
+            case client.Ack():
+                link.progress.acknowledge(order, connection, request, now)
+            case client.Verdict():
+                link.verdicts.decide(order, connection, request, now)
+            case client.Resume():
+                holds = request.take_over or order.record.holder == connection.client
+                if request.deadline is not None and order.side == REQUESTER and holds:
+                    link.restate(order, request.deadline, connection.clock, now)
+                link.progress.resume(order, connection, request, now)
+
+    def _cancel(self, connection: Connection, request: client.Cancel, now: int) -> None:
+        """`ok` says that the order will not go on, which is also true of one that was refused."""
+        name, ref = request.order, request.ref
+        operator = self._clients.is_operator(connection)
+        own = self._placed_by(connection, name)
+        link = self._link_of(name)
+        if link is None and (own or operator):
+            link = self._link_asked_for(name)
+        incoming_on = self._links.use(link_name(self._node, origin_of(name)))
+        if link is None and incoming_on and not incoming_on.end.replica.caught_up:
+            link = incoming_on  # this disk may have lost the order
+        if link and link.must_wait(name):
+            asked = link.placing.asked.get(name)
+            if asked and asked.connection is None and (own or operator):
+                connection.send(client.Ok(ref))  # refused, and cancelled if it turns out admitted
+            else:
+                self._parking.park(name, link, connection, request)
+            return
+
+        order = link.end.book.find(name) if link else None
+        if link and order and (operator or order.app == connection.app):
+            link.end.cancel(order, Reason.CANCELLED, now)
+            connection.send(client.Ok(ref))
+        elif not own and not (operator and link):
+            connection.send(client.Error("invalid", "there is no such order here", ref))
+        elif link or all(each.end.replica.caught_up for each in self._links):
+            connection.send(client.Ok(ref))
+        else:
+            connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
+
+    def _could_be_its_own(self, connection: Connection, name: str, link: Link) -> bool:
+        """A request that waits draws those about the same order to its link, whoever sends them."""
+        comes_over_link = origin_of(name) == link.end.config.peer
+        return comes_over_link or self._placed_by(connection, name)
+
+    def _placed_by(self, connection: Connection, name: str) -> bool:
+        return flow_of(name) == f"{self._node}/{connection.app}"
+
+    def _link_of(self, name: str) -> Link | None:
+        parked = self._parking.orders.get(name)
+        return parked.link if parked else self._links.of_order(name)
+
+    def _link_asked_for(self, name: str) -> Link | None:
+        """The link that has yet to answer this order, or else one that has refused it."""
+        refused_on = (link for link in self._links if name in link.tally.refusals)
+        return self._links.asked_on(name) or next(refused_on, None)
+
+    def _pong(self, connection: Connection, _: client.Pong, now: int) -> None:
+        """Hand-overs may have been waiting for it, but only if it was asked for."""
+        if connection.owes_pong:
+            connection.owes_pong = False
+            self._clients.lags.ponged(connection, now)
+            for link, order in self._orders_read_by(connection):
+                link.readers.report(order, now)
+
+    def _orders_read_by(self, connection: Connection) -> list[tuple[Link, Order]]:
+        return [
+            (link, order)
+            for name, link_of_order in connection.reading.items()
+            if (link := self._links.use(link_of_order)) and (order := link.end.book.open.get(name))
+        ]
+
+    def _accept(self, connection: Connection, request: client.Accept, now: int) -> None:
+        if not _check_bases(connection, request.bases, request.ref):
+            return
+        connection.accept(request)
+        connection.send(client.Ok(request.ref))
+        for link in self._links:
+            if link.end.book.open and link.end.replica.caught_up:
+                self._links.stirred[link] = None
+                link.receiving.adopt_orphans(now)
+
+    def _operate(self, connection: Connection, request: client.Operate, now: int) -> None:
+        ref = request.ref
+        name, *others = _links_of(action.pair for action in request.actions)
+        if others:
+            connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
+        elif (link := self._links.use(name)) is None:
+            connection.send(client.Results(ref, [None] * len(request.actions)))
+        elif error := link.end.qubits.operate(
+            (connection.app, connection.client, ref),
+            request.actions,
+            lambda results: connection.send(client.Results(ref, results)),
+            now,
+        ):
+            connection.send(error)
+
+
+def _links_of(pairs: Iterable[str]) -> dict[str, None]:
+    return dict.fromkeys([pair.partition("/")[0] for pair in pairs])
+
+
+def _refuse_hello(connection: Connection, _: client.Hello, now: int) -> None:
+    connection.reject(client.Error("invalid", "`hello` comes only once"))
+
+
+def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | None) -> bool:
+    """Whether they are valid. If not, the client is told; with no `ref` to answer, by closing."""
+    if can_be_drawn(bases):
+        return True
+    error = client.Error("invalid", "each basis needs a positive, finite weight", ref)
+    if ref is None:
+        connection.reject(error)
+    else:
+        connection.send(error)
+    return False
+
+
+def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
+    own = order.app == connection.app
+    if isinstance(request, client.Verdict) and order.side == REQUESTER:
+        return own and order.record.holder == connection.client
+    return own
+
+
+def _answer_unknown(connection: Connection, request: _AboutPairs) -> None:
+    """Another application's order gets the same answers as one that does not exist."""
+    match request:
+        case client.Resume():
+            connection.send(client.Status(request.order, "unknown"))
+        case client.Verdict():
+            connection.send(client.Recorded(request.order))

@@ -1,0 +1,124 @@
+"""Who is connected to a node, and which of them will receive an order."""
+
+from hashlib import sha256
+from hmac import compare_digest
+
+from entlink.model.config import NodeConfig
+from entlink.model.limits import HELLO_WITHIN_NS
+from entlink.model.orders import Reason, Terms
+from entlink.node.connection import Connection
+from entlink.node.lags import Lags
+from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
+
+ALWAYS_SEATED = 4
+"""An application may have so many connections, however full the node is."""
+
+
+class Clients:
+    def __init__(self, config: NodeConfig) -> None:
+        self.config = config
+        self.connections: dict[int, Connection] = {}
+        self.strangers: dict[Connection, int] = {}
+        """Those that have yet to say `hello`, and by when they must."""
+        self.outbox: dict[Connection, list[Event]] = {}
+        self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self.lags = Lags(self._by_app)
+
+    @property
+    def wake_at(self) -> int:
+        if self.strangers:
+            return min(self.lags.wake_at, next(iter(self.strangers.values())))
+        return self.lags.wake_at
+
+    def open(self, number: int, now: int) -> None:
+        connection = Connection(number, self.outbox, now)
+        self.connections[number] = connection
+        self.strangers[connection] = now + HELLO_WITHIN_NS
+
+    def forget(self, connection: Connection) -> None:
+        connection.closed = True
+        connection.incoming.clear()
+        self.connections.pop(connection.number, None)
+        self.strangers.pop(connection, None)
+        self.lags.closed(connection)
+        clients = self._by_app.get(connection.app, {})
+        if clients.get(connection.client) is connection:
+            del clients[connection.client]
+            if not clients:
+                del self._by_app[connection.app]
+
+    def greet(self, connection: Connection, hello: Request) -> Connection | None:
+        """Returns the same client's earlier connection, which this one replaces."""
+        if not isinstance(hello, Hello):
+            connection.reject(Error("denied", "the first request must be `hello`"))
+        elif hello.version != VERSION:
+            connection.reject(Error("version", f"this node speaks version {VERSION}"))
+        elif not self._admits(hello.app, digest := sha256(hello.token.encode()).digest()):
+            connection.reject(Error("denied", "wrong application or token for this node"))
+        elif not self._has_seat(hello):
+            connection.reject(Error("busy", f"{hello.app} has too many connections to this node"))
+        else:
+            return self._welcome(connection, hello, digest)
+        return None
+
+    def _has_seat(self, hello: Hello) -> bool:
+        """No application takes more seats than it leaves free."""
+        own = self._by_app.get(hello.app, {})
+        free = self.config.max_clients - (len(self.connections) - len(self.strangers))
+        return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
+
+    def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
+        connection.app, connection.client = hello.app, hello.client
+        connection.token_digest, connection.greeted_at = digest, hello.now
+        connection.clock.trust(steady=hello.steady)
+        del self.strangers[connection]
+        clients = self._by_app.setdefault(hello.app, {})
+        if stale := clients.get(hello.client):
+            stale.reject(Error("busy", "this client has connected again"))
+        clients[hello.client] = connection
+        retention_ms = self.config.retention_s * 1000.0
+        connection.send(Welcome(self.config.name, VERSION, retention_ms, settles=True))
+        return stale
+
+    def reconfigure(self, config: NodeConfig) -> None:
+        self.config = config
+        for connection in self.connections.values():
+            if connection.app and not self._admits(connection.app, connection.token_digest):
+                connection.reject(Error("busy", "this token has been withdrawn"))
+
+    def advance(self, now: int) -> None:
+        self.lags.advance(now)
+        for connection, limit in self.strangers.items():
+            if limit <= now:
+                connection.reject(Error("busy", "no `hello` came in time"))
+
+    def is_operator(self, connection: Connection) -> bool:
+        return self.config.applications[connection.app].operator
+
+    def find(self, app: str, client: str) -> Connection | None:
+        return self._by_app.get(app, {}).get(client)
+
+    def accepting(self, app: str, flow: str) -> list[Connection]:
+        return [
+            connection
+            for connection in self._by_app.get(app, {}).values()
+            if not connection.closed and connection.accepts(flow)
+        ]
+
+    def receiver(self, app: str, flow: str, terms: Terms) -> Connection | Reason:
+        """The connection that would take a new order, or why none would."""
+        candidates = self.accepting(app, flow)
+        for connection in candidates:
+            limits = connection.acceptance
+            if (
+                limits
+                and terms.pairs <= limits.max_pairs
+                and terms.hold_ms <= limits.max_hold_ms
+                and len(connection.incoming) < limits.max_open
+            ):
+                return connection
+        return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING
+
+    def _admits(self, app: str, digest: bytes) -> bool:
+        known = self.config.applications.get(app)
+        return known is not None and any(compare_digest(digest, d) for d in known.token_digests)

@@ -1,0 +1,130 @@
+"""One client's connection: its lines, its limits, and what this node knows of its clock."""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from entlink.model.limits import ACCEPTS_PER_S, MAX_PARKED, REQUESTS_PER_S
+from entlink.model.time import SECOND
+from entlink.wire.client_clock import ClientClock
+from entlink.wire.client_messages import (
+    MAX_REQUEST_BYTES,
+    Accept,
+    Error,
+    Event,
+    Ping,
+    Pong,
+    Request,
+)
+
+_decode = msgspec.json.Decoder(Request).decode
+_COST_NS = SECOND // REQUESTS_PER_S
+_REMEMBERED_SENDERS = 1024
+
+
+class Connection:
+    def __init__(self, number: int, outbox: "dict[Connection, list[Event]]", now: int) -> None:
+        self.number = number
+        self.app = ""
+        """Empty until the client has proved who it is."""
+        self.client = ""
+        self.token_digest = b""
+        self.greeted_at = 0
+        """On the client's clock."""
+        self.clock = ClientClock()
+        self.heard_at = now
+        self.pinged = False
+        """Since it was last heard from."""
+        self.owes_pong = False
+        self.closed = False
+        self.rejected = False
+        """Whether it was this node that closed it."""
+        self.acceptance: Accept | None = None
+        self.reading: dict[str, str] = {}
+        """The link of each order whose pairs go to this connection."""
+        self.incoming: set[str] = set()
+        """The orders that it receives, and that have not ended."""
+        self.parked = 0
+        self._accepts: dict[str, bool] = {}  # by sender
+        self._outbox = outbox
+        self._partial = b""
+        self._paid_until = now  # each request costs time, of which it may owe a second
+
+    def send(self, event: Event) -> None:
+        if not self.closed:
+            self._outbox.setdefault(self, []).append(event)
+
+    def reject(self, error: Error) -> None:
+        """Say why, and close."""
+        self.send(error)
+        self.closed = self.rejected = True
+
+    def park(self) -> None:
+        """Count one more request that must wait."""
+        self.parked += 1
+        if self.parked > MAX_PARKED:
+            self.reject(Error("busy", f"over {MAX_PARKED} requests are waiting"))
+
+    def ping(self, now: int) -> None:
+        if not self.pinged:
+            self.clock.pinged(now)
+            self.pinged = self.owes_pong = True
+            self.send(Ping())
+
+    def accept(self, acceptance: Accept) -> None:
+        self.acceptance, self._accepts = acceptance, {}
+        self._paid_until += SECOND // ACCEPTS_PER_S
+
+    def accepts(self, sender: str) -> bool:
+        if sender not in self._accepts:
+            if len(self._accepts) >= _REMEMBERED_SENDERS:
+                self._accepts.clear()
+            patterns = self.acceptance.senders if self.acceptance else ()
+            self._accepts[sender] = any(_matches(sender, pattern) for pattern in patterns)
+        return self._accepts[sender]
+
+    def requests(self, data: bytes, now: int) -> Iterator[Request]:
+        """The requests that `data` completes, up to the first bad one."""
+        *lines, self._partial = (self._partial + data).split(b"\n")
+        for line in lines:
+            if self.closed or not self._within_limits(line, now):
+                return
+            try:
+                request: Request = _decode(line)
+            except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as cause:
+                if line.strip() or not self.app:
+                    self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
+                continue
+            self.heard_at, self.pinged = now, False
+            is_suspect = self.clock.heard(request.now, now)
+            if type(request) is Pong:
+                self.clock.ponged(request.now)
+            if is_suspect:
+                self.ping(now)
+            yield request
+        if len(self._partial) > MAX_REQUEST_BYTES:
+            self._within_limits(self._partial, now)
+            self._partial = b""
+
+    def _within_limits(self, line: bytes, now: int) -> bool:
+        self._paid_until = max(self._paid_until, now) + _COST_NS
+        if len(line) > MAX_REQUEST_BYTES:
+            self.reject(Error("too_large", f"a request is at most {MAX_REQUEST_BYTES} bytes"))
+        elif self._paid_until > now + SECOND:
+            self.reject(Error("too_fast", f"the limit is {REQUESTS_PER_S} requests a second"))
+        return not self.closed
+
+
+def _matches(text: str, pattern: str) -> bool:
+    """`*` stands for anything. `fnmatch` would take half a millisecond to compile each pattern."""
+    if "*" not in pattern:
+        return text == pattern
+    head, *middle, tail = pattern.split("*")
+    if not text.startswith(head):
+        return False
+    rest = text[len(head) :]
+    for part in filter(None, middle):
+        _, found, rest = rest.partition(part)
+        if not found:
+            return False
+    return rest.endswith(tail)

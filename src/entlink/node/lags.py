@@ -1,0 +1,114 @@
+"""How slow each application is to take its pairs and to let them go, for the leads to allow for.
+
+Hand-overs show it. Before the first, and when its orders are refused for being slow, pings do.
+"""
+
+from dataclasses import dataclass, field
+
+from entlink.model.delays import Delay, Lag, Samples
+from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.node.connection import Connection
+
+_QUICK_NS = 800 * US
+_CREDIBLE_NS = 20 * MS
+"""One ping alone is believed only up to this."""
+_UNREAD_NS = 100 * MS
+"""A connection that keeps a ping for longer is not far but idle, and does not count."""
+_FIRST_PAUSE_NS, _LONGEST_PAUSE_NS = 100 * MS, 10 * SECOND
+_LAST_OPENING_PAUSE_NS = 2 * SECOND
+_LEAST_NS = 100 * US
+
+
+@dataclass(slots=True)
+class _Application:
+    taking: Samples = field(default_factory=Samples)
+    overstay: Samples = field(default_factory=Samples)
+    retime_at: int = 0
+    pause_ns: int = _FIRST_PAUSE_NS
+    """It doubles with each missed hand-over, so that quick pings do not hide a slow reader."""
+
+
+@dataclass(slots=True)
+class _Pinging:
+    sent_at: int | None = None
+    next_at: int = NEVER
+    pause_ns: int = 0
+    last_ns: int = _CREDIBLE_NS
+
+
+class Lags:
+    def __init__(self, connections: dict[str, dict[str, Connection]]) -> None:
+        """`connections` are by application, then by client."""
+        self.by_app: dict[str, Lag] = {}
+        self.has_news = False
+        """Whether pings have shown something that every lead should hear. The node clears it."""
+        self.wake_at = NEVER
+        self._connections = connections
+        self._apps: dict[str, _Application] = {}
+        self._pinging: dict[Connection, _Pinging] = {}
+
+    def opened(self, connection: Connection, now: int) -> None:
+        self._pinging[connection] = _Pinging(now)
+        connection.ping(now)
+
+    def closed(self, connection: Connection) -> None:
+        self._pinging.pop(connection, None)
+
+    def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
+        state = self._apps.get(app) or self._apps.setdefault(app, _Application())
+        state.pause_ns = _FIRST_PAUSE_NS if in_time else min(2 * state.pause_ns, _LONGEST_PAUSE_NS)
+        if state.taking.add(max(after_ns, _LEAST_NS), now):
+            self._publish(app, state)
+
+    def freed(self, app: str, late_ns: int, now: int) -> None:
+        """`late_ns` is from the herald and the hold that was ordered."""
+        if state := self._apps.get(app):
+            overstay_ns = max(late_ns - state.taking.delay.usual_ns, 2 * _LEAST_NS)
+            if state.overstay.add(overstay_ns, now):
+                self._publish(app, state)
+
+    def retime(self, app: str, now: int) -> None:
+        if (state := self._apps.get(app)) and now >= state.retime_at:
+            state.retime_at = now + state.pause_ns
+            for connection in self._connections.get(app, {}).values():
+                self._pinging[connection] = _Pinging(
+                    now, pause_ns=_LAST_OPENING_PAUSE_NS, last_ns=NEVER
+                )
+                connection.ping(now)
+
+    def ponged(self, connection: Connection, now: int) -> None:
+        """The better of the last two counts, so a crowd that dials at once is soon forgotten."""
+        pinging = self._pinging.get(connection)
+        if pinging is None or pinging.sent_at is None:
+            return
+        round_trip_ns, pinging.sent_at = now - pinging.sent_at, None
+        if round_trip_ns <= _UNREAD_NS:
+            self._believe(connection.app, min(round_trip_ns, pinging.last_ns), now)
+            pinging.last_ns = round_trip_ns
+        if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
+            del self._pinging[connection]
+        else:
+            pinging.next_at = now + pinging.pause_ns
+            pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
+            self.wake_at = min(self.wake_at, pinging.next_at)
+
+    def advance(self, now: int) -> None:
+        """Call at `wake_at`."""
+        for connection, pinging in self._pinging.items():
+            if now >= pinging.next_at:
+                pinging.sent_at, pinging.next_at = now, NEVER
+                connection.ping(now)
+        self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
+
+    def _believe(self, app: str, round_trip_ns: int, now: int) -> None:
+        if round_trip_ns > _QUICK_NS or app in self._apps:
+            state = self._apps.setdefault(app, _Application())
+            state.taking, state.overstay = Samples(), Samples()
+            state.taking.add(round_trip_ns, now)
+            before = self.by_app.get(app)
+            self._publish(app, state)
+            self.has_news |= self.by_app[app] != before
+
+    def _publish(self, app: str, state: _Application) -> None:
+        usual_ns, slow_ns = state.overstay.delay
+        self.by_app[app] = Lag(Delay(*state.taking.delay), (2 * usual_ns + slow_ns) // 3)

@@ -1,1 +1,0 @@
-"""Admission and scheduling for one link."""

@@ -1,1 +1,0 @@
-"""How likely an order is to finish in time."""

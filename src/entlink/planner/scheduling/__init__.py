@@ -1,1 +1,0 @@
-"""What the link does next for the orders that it has admitted."""

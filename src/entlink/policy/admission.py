@@ -1,0 +1,273 @@
+"""The admission rule. An order gets in if all of these hold.
+
+1. Its chance is at least its confidence, and so is that of every order that it goes before.
+2. It leaves the reserve free, further ahead than a newcomer could wait.
+3. If its flow has had more than its share, an order of those that have had less still fits.
+"""
+
+from typing import NamedTuple
+
+from entlink.model.orders import Cause, Quote
+from entlink.model.physics import Calibration
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy import explanations
+from entlink.policy.bookings import pace_of
+from entlink.policy.duration import risk
+from entlink.policy.interface import Job
+from entlink.policy.plans import EASY, TIGHT, Plan
+from entlink.policy.queue import Change, Entry
+from entlink.policy.schedule import Schedule
+from entlink.policy.service import measured_work
+from entlink.policy.shares import Flow, Room, Shares, allowed
+
+PLACES = 128
+"""Orders that still need pairs, on one link."""
+NEWCOMER_WAITS_NS = SECOND
+BOOKING_NS = 5 * SECOND
+"""A measured order with a later deadline than this is paced, and not queued."""
+LEAST_RISK = 0.001
+"""Stated of every order. What its forecast does not need of this is its allowance."""
+PUT_OFF_NS = 80 * MS
+"""The longest that a modest flow's order waits for the one in front, to be judged again."""
+
+
+class Judgement(NamedTuple):
+    chance: float
+    cause: Cause | None = None
+    """None if the order gets in."""
+    entry: Entry | None = None
+    changes: list[Change] = []  # noqa: RUF012 (never changed)
+    part: float = 0.0
+    """Of the link, for a booking."""
+
+
+class Admission(Schedule):
+    def __init__(self, link: Calibration, reserve: float) -> None:
+        super().__init__(link, reserve)
+        self._shares = Shares()
+        self._flows: dict[Job, Flow] = {}  # of the admitted jobs
+        self._put_off: set[Job] = set()
+
+    def begin(self, clock: int, now: int) -> None:
+        if clock != self._clock:
+            self._shares = Shares()
+        super().begin(clock, now)
+        for flow in self._flows.values():
+            flow.queued = 0
+        self._flows.clear()
+        self._put_off.clear()
+
+    def quote(self, job: Job, now: int) -> Quote:
+        if refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
+            return refusal
+        flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
+        return self._answer(job, flow, self.judge(job, flow, now), now)
+
+    def admit(self, job: Job, now: int) -> Quote | None:
+        if job in self._put_off:
+            self._put_off.remove(job)
+            flow = self._shares.flows[job.flow]
+        elif refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
+            return refusal
+        else:
+            flow = self._note(job, now)
+        judgement = self.judge(job, flow, now)
+        if judgement.cause is None:
+            self._take(job, flow, judgement, now)
+            return Quote(judgement.chance)
+        if self._may_wait(job, flow, judgement, now):
+            self._put_off.add(job)
+            return None
+        if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
+            self.queue.warm_for(recipe.cutoff_ns, now)
+        return self._answer(job, flow, judgement, now)
+
+    def restore(self, job: Job, now: int) -> None:
+        """It goes where it harms nobody, and gets what the reserve allows."""
+        self.count_gap(now)
+        flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, TIGHT), now)
+        if job.terms.mode == "measure" and job.terms.deadline_ns > BOOKING_NS:
+            own, others = self.bookings.booked(job.flow)
+            most = max(allowed(1, others, self.reserve) - own, 0)
+            judgement = Judgement(0, part=min(pace_of(job, now) / self.full_rate, most))
+        else:
+            entry, changes = self._place(job, self.plan(job, TIGHT), flow, 0.0, now)
+            entry.allowance = 1 - job.terms.confidence
+            judgement = Judgement(0, None, entry, changes)
+        self._take(job, flow, judgement, now)
+
+    def remove(self, job: Job, now: int) -> None:
+        super().remove(job, now)
+        self._put_off.discard(job)
+        if flow := self._flows.pop(job, None):
+            flow.queued -= 1
+
+    def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
+        self.count_gap(now)
+        if flow.queued + 1 > allowed(PLACES, len(self._flows) - flow.queued, self.reserve):
+            return Judgement(0, Cause.PLACES)
+        if self._is_booking(job, now):
+            return self._judge_booking(job, now)
+        is_calm = self._shares.level == float("inf")
+        judgement = self._judge_queued(job, self.plan(job, EASY if is_calm else TIGHT), flow, now)
+        if is_calm and judgement.cause is Cause.QUEUE:
+            return self._judge_queued(job, self.plan(job, TIGHT), flow, now)
+        return judgement
+
+    def _note(self, job: Job, now: int) -> Flow:
+        """An order is charged its time at the head of the queue, and its part of the memory's."""
+        plan = self.plan(job, EASY if self._shares.level == float("inf") else TIGHT)
+        cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
+            plan.recipe
+        )
+        cost_ns *= not self._is_booking(job, now)
+        return self._shares.asked(job, plan, cost_ns, 1 - self.bookings.pace / self.full_rate, now)
+
+    def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
+        self._flows[job] = flow
+        flow.queued += 1
+        if judgement.entry:
+            flow.had += flow.grain
+            self.enter(judgement.entry, judgement.changes, now)
+        else:
+            self.book(job, judgement.part, now)
+
+    def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
+        if judgement.cause is None:
+            return Quote(judgement.chance)
+        offers = self._shares.is_modest(flow)
+        return explanations.refusal(
+            self, job, judgement.chance, judgement.cause, now,
+            (lambda other: self._chance_of(other, flow, now)) if offers else None,
+        )  # fmt: skip
+
+    def _chance_of(self, job: Job, flow: Flow, now: int) -> float | None:
+        if explanations.is_beyond_the_hardware(self.link, job.terms):
+            return None
+        judgement = self.judge(job, flow, now)
+        return None if judgement.cause else judgement.chance
+
+    def _may_wait(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> bool:
+        """Two modest orders in a row can find the one place taken. The first is soon done."""
+        job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
+        is_squeezed = self._shares.level < float("inf") and self._shares.is_modest(flow)
+        is_near = judgement.cause is Cause.QUEUE and judgement.chance > 0.3 and now < job.judge_at
+        return is_squeezed and is_near and len(self._put_off) < len(self.queue.entries)
+
+    # Orders that are queued
+
+    def _judge_queued(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
+        shares, confidence = self._shares, job.terms.confidence
+        room = shares.room(flow)
+        is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
+        keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
+        entry, changes = self._place(job, plan, flow, keep, now)
+        chance = (1 - entry.risk) * (1 - plan.miss)
+        if min(chance, 1 - LEAST_RISK) < min(confidence, 1 - LEAST_RISK) or entry.risk == 1:
+            return Judgement(min(chance, 1 - LEAST_RISK), Cause.QUEUE, entry)
+
+        # Later orders with nearer deadlines may go first, for as long as they stay within this.
+        is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
+        wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
+        entry.allowance = max(min(wanted, chance - confidence), 0)
+        chance -= entry.allowance
+        if self._takes_the_reserve(entry, keep, now):
+            return Judgement(chance, Cause.RESERVE, entry)
+        if (self._put_off and not shares.is_modest(flow)) or (
+            room and not self._leaves(room, entry, now)
+        ):
+            return Judgement(chance, Cause.SHARE, entry)
+        return Judgement(chance, None, entry, changes)
+
+    def _place(
+        self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
+    ) -> tuple[Entry, list[Change]]:
+        """By its deadline if the jobs that this passes can afford it, or else last."""
+        entry = self._forecast(job, plan, flow, job.deadline, now)
+        changes = self.queue.passing(entry, keep, NEWCOMER_WAITS_NS, now)
+        if changes is None:
+            return self._forecast(job, plan, flow, self.queue.entries[-1].rank, now), []
+        return entry, changes
+
+    def _forecast(self, job: Job, plan: Plan, flow: Flow, rank: int, now: int) -> Entry:
+        queue, bookings = self.queue, self.bookings
+        if not bookings.pace:
+            return queue.forecast(job, plan, rank, 0, now, is_warm=True)
+        # The toll is for its whole wait. A long order pays it grant by grant.
+        mean_ns = plan.alone.time[0] * job.remaining / plan.pairs
+        first_ns = mean_ns * min(plan.grant / job.remaining, 1) if plan.recipe else mean_ns
+        until = now + queue.ahead(queue.position_of(rank), now)[0] + first_ns
+        toll = bookings.toll(until, now, lenient=self._shares.is_modest(flow))
+        toll_rate = bookings.pace / max(1 - bookings.pace / self.full_rate, 0.01)
+        later = round(toll_rate * (mean_ns - first_ns))
+        entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False)
+        entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
+        if toll and not plan.recipe:  # A measured order cannot pay one, and must wait for a gap.
+            entry.risk = 1.0
+        return entry
+
+    def _takes_the_reserve(self, entry: Entry, keep: float, now: int) -> bool:
+        plan, limit = entry.plan, entry.expires - now
+        if limit > NEWCOMER_WAITS_NS:
+            busy_ns = entry.start_ns + entry.time[0]
+            own = entry.plan.alone.time[0] / limit
+            keep = self.reserve if own > self.reserve else keep
+            if busy_ns > limit - keep * (limit - NEWCOMER_WAITS_NS):
+                return True
+        if plan.kept_ns <= NEWCOMER_WAITS_NS:
+            return False
+        own, others = self.queue.long_held(
+            entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS
+        )
+        own += sum([count for _, count in entry.work.leaves])
+        is_too_many = own >= allowed(self.link.qubits, others, self.reserve) + 1
+        return is_too_many or plan.source.rate_beside(own + others) < self.bookings.pace
+
+    def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
+        """Whether the others' orders would fit in as well after this one as before, or well enough.
+
+        An idle link takes a short order whatever it leaves.
+        """
+        queue = self.queue
+        if not queue.entries and entry.plan.kept_ns < self._shares.shortest_ns / 2:
+            return True
+        with queue.supposing(entry, now):
+            return all(self._fits(flow, room.part, now) for flow in room.examples)
+
+    def _fits(self, flow: Flow, part: float, now: int) -> bool:
+        """Modest orders come in bunches, the larger the more of the link they ask for."""
+        last, plan = flow.job, flow.plan
+        bunch_ns = plan.alone.time[0] * part / (1 - min(part, 0.9))
+        deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
+        example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
+        if self._is_booking(example, now):
+            return True
+        example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
+        entry = self._forecast(example, plan, flow, deadline, now)
+        if self.queue.passing(entry, 0.0, NEVER, now) is None:
+            entry = self._forecast(example, plan, flow, self.queue.entries[-1].rank, now)
+        return entry.risk <= 1 - last.terms.confidence
+
+    # Orders that are paced
+
+    def _is_booking(self, job: Job, now: int) -> bool:
+        """Tolls start only with new orders, so a long queue would keep it waiting."""
+        if job.terms.mode != "measure" or job.terms.deadline_ns <= BOOKING_NS:
+            return False
+        return self.queue.ahead(len(self.queue.entries), now)[0] < job.terms.deadline_ns / 10
+
+    def _judge_booking(self, job: Job, now: int) -> Judgement:
+        queue, plan, full_rate = self.queue, self.plan(job, TIGHT), self.full_rate
+        own, others = self.bookings.booked(job.flow)
+        waits_ns = queue.ahead(len(queue.entries), now)[0] + plan.opening_ns
+        limit = job.deadline - plan.closing_ns - now - waits_ns
+        source = plan.source._replace(rate=plan.source.rate * max(1 - own - others, 1e-9))
+        work = measured_work(source, job.remaining, queue.holds(now + waits_ns, len(queue.entries)))
+        chance = min(1 - risk(*work.time, limit), 1 - LEAST_RISK) if limit > 0 else 0.0
+        if chance < min(job.terms.confidence, 1 - LEAST_RISK) or not chance:
+            return Judgement(chance, Cause.QUEUE)
+        part = job.remaining / full_rate / limit
+        if own + part > allowed(1, others, self.reserve):
+            return Judgement(chance, Cause.RESERVE)
+        needed = (job.remaining + 3 * job.remaining**0.5) / full_rate / limit
+        return Judgement(chance, part=min(needed, 1 - own - others))

@@ -1,0 +1,107 @@
+"""Long measured orders. Each books a steady part of the link, and together they fill its gaps.
+
+When gaps are too few to keep them on pace, stored orders pay a toll: so many pairs go first.
+"""
+
+import math
+from dataclasses import dataclass
+
+from entlink.model.time import NEVER, SECOND
+from entlink.policy.interface import Job
+
+LEAD_NS = SECOND
+"""Gaps put the bookings at most this far ahead of their pace."""
+TOLERANCE = 0.02
+"""They may fall behind by this part of the time that they have left."""
+_GAP_YIELD = 0.9
+"""The part of a gap that is counted on. The next batch shows the truth."""
+MAX_BATCH_NS = 4 * SECOND
+_WEIGHT_PER_RATE = 1 << 50
+
+
+def batch_ns(job: Job, now: int) -> int:
+    """A restart loses the open batch, so that is a small part of the time left."""
+    return min(max((job.deadline - now) // 4, 0), MAX_BATCH_NS)
+
+
+def pace_of(job: Job, now: int) -> float:
+    """The pairs a nanosecond with which it ends in time, even from as far behind as it may be."""
+    left_ns = max(job.deadline - now, 1)
+    return job.remaining / max(left_ns * (1 - TOLERANCE) - 1.5 * LEAD_NS, left_ns / 2)
+
+
+@dataclass(slots=True)
+class _Booking:
+    booked: float
+    """The part of the link that it was given. It can need less by now, but is owed no more."""
+    pace: float = 0.0
+    """0 while it has no readers."""
+    weighed: float = 0.0
+
+
+class Bookings:
+    def __init__(self) -> None:
+        self.jobs: dict[Job, _Booking] = {}
+        self.pace = 0.0
+        """Of all together."""
+        self._paid_until = 0.0
+        self._soonest = NEVER
+
+    def clear(self) -> None:
+        self.jobs.clear()
+        self.pace = 0.0
+
+    def booked(self, flow: str) -> tuple[float, float]:
+        """The parts of the link that this flow has booked, and that the others have."""
+        own = sum([b.booked for job, b in self.jobs.items() if job.flow == flow])
+        return own, sum([b.booked for b in self.jobs.values()]) - own
+
+    def add(self, job: Job, part: float, now: int) -> None:
+        if not self.jobs:
+            self._paid_until = now + LEAD_NS
+        self.jobs[job], job.batch_ns = _Booking(part), batch_ns(job, now)
+
+    def update(self, job: Job, attended: bool, full_rate: float, most: float, now: int) -> None:
+        """After an outage they may need more than they booked, and get up to the part `most`."""
+        booking, pace = self.jobs[job], pace_of(job, now)
+        booking.pace = pace if attended else 0.0
+        booking.booked = min(booking.booked, pace / full_rate)
+        if not job.stream_weight or not 0.75 < pace / (booking.weighed or math.inf) < 1.1:
+            booking.weighed, job.stream_weight = pace, int(pace * _WEIGHT_PER_RATE) + 1
+        self._add_up(full_rate, most)
+
+    def remove(self, job: Job, full_rate: float, most: float) -> None:
+        del self.jobs[job]
+        self._add_up(full_rate, most)
+
+    def had_gap(self, since: int, now: int, rate: float) -> None:
+        if self.pace and now > since:
+            paid_until = self._paid_until + (now - since) * _GAP_YIELD * rate / self.pace
+            self._paid_until = max(min(paid_until, now + LEAD_NS), self._paid_until)
+
+    def toll(self, until: float, now: int, *, lenient: bool) -> int:
+        """The pairs that keep them on pace up to that time, or only within their tolerance."""
+        if not self.pace:
+            return 0
+        behind_ns = until - self._paid_until
+        if lenient:
+            behind_ns -= TOLERANCE * (self._soonest - now)
+        return max(math.ceil(behind_ns * self.pace), 0)
+
+    def soonest_end_ns(self, full_rate: float) -> float:
+        """When the first of them ends, if they have the link to themselves."""
+        paces = [
+            (job.remaining, booking.pace) for job, booking in self.jobs.items() if booking.pace
+        ]
+        total = sum([pace for _, pace in paces])
+        return min([left / pace * total / full_rate for left, pace in paces], default=0.0)
+
+    def paid(self, toll: int) -> None:
+        if self.pace:
+            self._paid_until += toll / self.pace
+
+    def _add_up(self, full_rate: float, most: float) -> None:
+        bookings = self.jobs.values()
+        allowed = min(max(most, 1.3 * sum([b.booked for b in bookings])), 1.0)
+        self.pace = min(sum([b.pace for b in bookings]), allowed * full_rate)
+        self._soonest = min([job.deadline for job in self.jobs], default=NEVER)

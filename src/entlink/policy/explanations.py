@@ -1,0 +1,218 @@
+"""A refusal's true cause, when to try again, and nearby orders that would get in."""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
+from entlink.model.physics import Calibration, werner_fidelity
+from entlink.model.time import MS, SECOND
+from entlink.policy.duration import quantile, risk
+from entlink.policy.interface import Delays, Job
+from entlink.policy.plans import TIGHT, Plan, plan_for
+from entlink.policy.schedule import Schedule
+
+Trial = Callable[[Job], float | None]
+"""A job's chance, if it would be admitted."""
+
+_NO_DELAYS = Delays()
+_MOST_CONFIDENT = 0.999
+_RETRY_WHEN_SLOW_MS = 250.0
+
+
+def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
+    """The chance on a link that has nothing else to do."""
+    limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
+    work = plan.alone
+    late = work.gathering.risk(limit) if work.gathering else risk(*work.time, limit)
+    if is_warm and work.gathering and plan.recipe:
+        idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
+        late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
+    return (1 - late) * (1 - plan.miss)
+
+
+@lru_cache(maxsize=1024)
+def _objection(link: Calibration, terms: Terms) -> Quote | None:
+    """What no state of the link could change: this takes it to be idle, warm and instant."""
+    if link.life_ns(terms.min_fidelity) < (
+        0 if terms.mode == "measure" else link.herald_delay_ns + 1
+    ):
+        return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
+    if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
+        return Quote(0.0, Reason.TOO_FEW_QUBITS)
+    plan = plan_for(link, 1.0, terms, _NO_DELAYS, TIGHT)
+    confidence = min(terms.confidence, _MOST_CONFIDENT)
+    if alone(plan, terms, is_warm=False) >= confidence:
+        return None
+    chance = alone(plan, terms, is_warm=True)
+    return None if chance >= confidence else Quote(chance, Reason.HOPELESS)
+
+
+def is_beyond_the_hardware(link: Calibration, terms: Terms) -> bool:
+    return _objection(link, terms) is not None
+
+
+def beyond_the_hardware(link: Calibration, reserve: float, job: Job) -> Quote | None:
+    if (quote := _objection(link, job.terms)) is None:
+        return None
+    return replace(quote, counter_offers=_idle_offers(link, reserve, job.terms, job.delays))
+
+
+def refusal(
+    schedule: Schedule, job: Job, chance: float, cause: Cause, now: int, trial: Trial | None
+) -> Quote:
+    """Without a `trial` it makes no offer, which keeps the refusal of a flood cheap."""
+    queue, terms = schedule.queue, job.terms
+    backlog_ns = quantile(*queue.ahead(len(queue.entries), now), 0.1)
+    holds = queue.holds(now + backlog_ns, len(queue.entries))
+    held_ns = holds[-1][0] if holds else 0.0
+    clear_ns = backlog_ns + held_ns
+    if cause is Cause.QUEUE:
+        cause = _true_cause(schedule, job, held_ns > backlog_ns)
+    if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
+        clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
+    retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)
+    if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
+        retry_ms = _RETRY_WHEN_SLOW_MS
+    elif cause is Cause.COLD:
+        retry_ms = math.ceil(queue.cutoff_ns / MS) * 2.0
+    offers: tuple[CounterOffer, ...] = ()
+    if cause is Cause.RESERVE and not fits_an_idle_link(
+        schedule.link, schedule.reserve, terms, job.delays
+    ):
+        retry_ms, offers = None, _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
+    elif trial and cause is not Cause.PLACES:
+        offers = _later(job, clear_ns, trial)
+    reason = {
+        Cause.PLACES: Reason.TOO_MANY_ORDERS,
+        Cause.RESERVE: Reason.OVER_SHARE,
+        Cause.SHARE: Reason.OVER_SHARE,
+    }
+    return Quote(chance, reason.get(cause, Reason.OVERLOADED), retry_ms, offers, cause)
+
+
+def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
+    """Of a chance that is too low."""
+    terms, delays, plan = job.terms, job.delays, schedule.plan(job, TIGHT)
+    confidence = min(terms.confidence, _MOST_CONFIDENT)
+    is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
+    if alone(plan, terms, is_warm=True) >= confidence:
+        return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
+
+    def would_do(rate: float, delays: Delays) -> bool:
+        plan = plan_for(schedule.link, rate, terms, delays, TIGHT)
+        return alone(plan, terms, is_warm=True) >= confidence
+
+    if schedule.rate < 1 and would_do(1.0, delays):
+        return Cause.DIM
+    if delays.sync_ns > delays.queueing_ns and would_do(schedule.rate, delays._replace(sync_ns=0)):
+        return Cause.DISK
+    return Cause.CPU if delays.queueing_ns else Cause.DELAY
+
+
+def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
+    terms = job.terms
+    for factor in (1.0, 2.0, 8.0):
+        deadline_ms = _rounded(
+            (terms.deadline_ms + max(clear_ns / MS, terms.deadline_ms / 4)) * factor
+        )
+        if deadline_ms > MAX_DEADLINE_MS:
+            break
+        later = replace(terms, deadline_ms=deadline_ms)
+        more_ns = (
+            later.deadline_ns
+            - later.verdict_margin_ns
+            - terms.deadline_ns
+            + terms.verdict_margin_ns
+        )
+        if chance := trial(
+            Job(job.flow, job.weight, later, job.deadline + more_ns, job.remaining, job.delays)
+        ):
+            return (CounterOffer(later, chance),)
+    return ()
+
+
+def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: Delays) -> float:
+    """The chance, if an idle link with an empty memory would admit the terms; otherwise 0."""
+    if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
+        return 0.0
+    plan = plan_for(link, 1.0, terms, delays, TIGHT)
+    chance = min(alone(plan, terms, is_warm=False), _MOST_CONFIDENT)
+    held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
+    is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
+    if is_too_long or held >= (1 - reserve) * link.qubits + 1:
+        return 0.0
+    return chance if chance >= min(terms.confidence, _MOST_CONFIDENT) else 0.0
+
+
+@lru_cache(maxsize=256)
+def _idle_offers(
+    link: Calibration, reserve: float, terms: Terms, delays: Delays
+) -> tuple[CounterOffer, ...]:
+    """Each changes one thing if that will do. Failing that, one changes all that it must."""
+
+    def offers(terms: Terms) -> Iterator[CounterOffer]:
+        for family in _nearby(link, reserve, terms, delays):
+            for near in family:
+                if near != terms and (chance := fits_an_idle_link(link, reserve, near, delays)):
+                    yield CounterOffer(near, chance)
+                    break
+
+    possible = _possible(link, terms, delays)
+    if possible != terms and (chance := fits_an_idle_link(link, reserve, possible, delays)):
+        return (CounterOffer(possible, chance),)
+    return tuple(offers(possible)) or tuple(offers(replace(possible, pairs=1, together=False)))[:1]
+
+
+def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
+    """The nearest terms whose pairs the link can make, hand over and hold."""
+    needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
+    best = werner_fidelity(link.fidelity, link.decay_ms, needs_ns * (terms.mode == "keep"))
+    pairs = (
+        min(terms.pairs, link.qubits) if terms.together and terms.mode == "keep" else terms.pairs
+    )
+    return replace(terms, pairs=pairs, min_fidelity=min(terms.min_fidelity, _floor(best)))
+
+
+def _nearby(
+    link: Calibration, reserve: float, terms: Terms, delays: Delays
+) -> Iterator[Iterator[Terms]]:
+    """Families of terms, each from the nearest on."""
+    plan, allowed_risk = plan_for(link, 1.0, terms, delays, TIGHT), max(1 - terms.confidence, 0.001)
+    time = plan.alone.time
+    needs_ns = max(
+        quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)
+    )
+    needs_ms = (needs_ns + plan.opening_ns + plan.closing_ns) / MS * 1.025 + 3
+    if needs_ms > terms.deadline_ms:
+        yield (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
+
+    within_ns = terms.deadline_ns * (1 if terms.deadline_ns < SECOND else 1 - reserve) * 0.98
+    made = within_ns * plan.source.rate_beside(0)
+    most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
+    if plan.kept_ns > SECOND:
+        most = min(most, int((1 - reserve) * link.qubits))
+    yield (replace(terms, pairs=pairs) for pairs in _counting_down(most))
+    if terms.mode == "keep" and terms.together and terms.pairs > 1:
+        yield iter([replace(terms, together=False)])
+        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, terms.deadline_ns))
+        if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
+            yield iter([replace(terms, min_fidelity=fidelity)])
+
+
+def _counting_down(count: int) -> Iterator[int]:
+    while count >= 1:
+        yield count
+        count -= 1 + count // 6
+
+
+def _floor(fidelity: float) -> float:
+    return math.floor(fidelity * 1000) / 1000
+
+
+def _rounded(ms: float) -> float:
+    """Up, to two figures."""
+    unit = math.pow(10, math.floor(math.log10(ms)) - 1)
+    return round(math.ceil(ms / unit) * unit, 3)

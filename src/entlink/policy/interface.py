@@ -1,0 +1,88 @@
+"""What the lead of a link asks of a policy. All times are on the link's clock."""
+
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from entlink.model.delays import Delay
+from entlink.model.orders import Quote, Terms
+from entlink.model.slot import Slot
+
+
+class Delays(NamedTuple):
+    """What has been measured of the software around one order, at the slower end."""
+
+    herald: Delay = Delay()
+    """From binding a pair until a node reads its herald."""
+    taking: Delay = Delay()
+    """From there until its application has it."""
+    overstay_ns: int = 0
+    peer_ns: int = 0
+    """A round trip between the ends."""
+    sync_ns: int = 0
+    queueing_ns: int = 0
+    """How late the nodes' processes run, if at all."""
+    grace_ns: int = 0
+    """For `Recipe`."""
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    """An order as a policy sees it."""
+
+    flow: str
+    """Who is asking, for fairness: `node/application`."""
+    weight: float
+    terms: Terms
+    deadline: int
+    """When the holder must have heard that the order is complete."""
+    remaining: int
+    delays: Delays
+
+    # Set by the policy
+    rank: int = 0
+    """Its place in the queue."""
+    stream_weight: int = 0
+    """Above 0, a measured order has no place in the queue, but this part of its gaps and tolls."""
+    batch_ns: int = 0
+    judge_at: int = 0
+    """If its answer is put off: until when."""
+
+
+class Policy(Protocol):
+    """One link's admission and order of service. `policies.create` makes one by name."""
+
+    @property
+    def cutoff_ns(self) -> int:
+        """What an idle memory is to be kept warm for."""
+
+    def begin(self, clock: int, now: int) -> None:
+        """An epoch starts, on the clock of this name, with no jobs and an empty memory."""
+
+    def set_rate(self, rate: float) -> None:
+        """The success chance that the station sees, over the calibration's."""
+
+    def quote(self, job: Job, now: int) -> Quote:
+        """What `admit` would answer, changing nothing."""
+
+    def admit(self, job: Job, now: int) -> Quote | None:
+        """Take the job on, unless the answer has a reason.
+
+        With None, ask again after the next `remove`, or at the job's `judge_at`.
+        """
+
+    def restore(self, job: Job, now: int) -> None:
+        """Take on a job that was admitted earlier, and has since been removed."""
+
+    def remove(self, job: Job, now: int) -> None: ...
+
+    def grant(self, job: Job, now: int) -> tuple[int, Slot]:
+        """How many of a stored job's pairs to grant next, and how to serve them."""
+
+    def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
+        """The station has bound these to a stored job, and had `spare` left."""
+
+    def freed(self, first_half: int, end: int, now: int) -> None:
+        """One end's qubits of those are free early."""
+
+    def pace(self, job: Job, attended: bool, now: int) -> None:
+        """A measured job's `remaining`, or whether it has its readers, may have changed."""

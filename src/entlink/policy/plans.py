@@ -1,0 +1,154 @@
+"""How to serve an order of one shape, given the delays that have been measured.
+
+A margin of life is kept for the hand-over. A wide one makes a set slower to gather, and a narrow
+one lets more hand-overs come too late. The margin is where the two costs balance.
+"""
+
+import math
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from entlink.model.delays import coarse
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
+from entlink.model.slot import HANDOVER_LIMIT_NS, Recipe
+from entlink.model.time import MAX_DRIFT, MS, SECOND
+from entlink.policy.interface import Delays
+from entlink.policy.service import (
+    Emitters,
+    Holds,
+    Work,
+    gathering,
+    measured_work,
+    one_by_one_work,
+    power_of_two,
+    set_work,
+)
+
+TIGHT, EASY = 8, 2000
+"""How much link time, in orders, a missed hand-over is worth: on a busy link, and on a calm one."""
+GRANT_PAIRS = 256
+"""A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
+BATCH_WAIT_NS = 30 * MS
+"""On a calm link, one-by-one pairs wait this long to share a herald."""
+LONGEST_LIFE_NS = 60 * SECOND
+FRESH_DECAYS = 1 / 8
+"""Pairs are not used past this part of the decay time, unless the order needs them to be."""
+_ACK_RIDES_NS = 25 * MS
+"""A requester's client may keep an acknowledgement for this long, to send it with its release."""
+
+
+@dataclass(slots=True, eq=False)
+class Plan:
+    source: Emitters
+    pairs: int
+    recipe: Recipe | None
+    """None for a measured order."""
+    is_set: bool = False
+    miss: float = 0.0
+    """The chance that a hand-over comes too late."""
+    kept_ns: float = 0.0
+    """From its binding until a qubit is free again."""
+    opening_ns: int = 0
+    """From the admission until the first pair can be given to it."""
+    closing_ns: int = 0
+    """From its last pair until its holder knows that it is complete."""
+    grant: int = 0
+    regrant_ns: int = 0
+    delay_ns: int = 0
+    alone: Work = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.alone = self._work(self.pairs, [])
+
+    def work(self, pairs: int, holds: Holds) -> Work:
+        return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
+
+    def _work(self, pairs: int, holds: Holds) -> Work:
+        if (recipe := self.recipe) is None:
+            return measured_work(self.source, pairs, holds)
+        if self.is_set:
+            usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
+            return set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
+        work = one_by_one_work(self.source, pairs, self.kept_ns + recipe.patience_ns * 0.6, holds)
+        mean, variance, third = work.time
+        mean += (pairs - 1) // self.grant * self.regrant_ns
+        return work._replace(time=(mean, variance, third))
+
+
+class HandOver:
+    """The time from binding until both applications have a pair: a power law through two points."""
+
+    def __init__(self, delays: Delays) -> None:
+        herald, taking = delays.herald, delays.taking
+        self.usual_ns = max(herald.usual_ns + taking.usual_ns, 2)
+        slow_ns = max(herald.slow_ns + taking.usual_ns, herald.usual_ns + taking.slow_ns)
+        self.slow_ns = max(slow_ns, 3 * self.usual_ns // 2)
+        self._power = min(max(math.log(5) / math.log(self.slow_ns / self.usual_ns), 2), 3)
+
+    def later_than(self, ns: float) -> float:
+        return min(0.1 * math.pow(self.slow_ns / max(ns, 1), self._power), 1.0)
+
+    def exceeded_by(self, chance: float) -> float:
+        return self.slow_ns * math.pow(0.1 / chance, 1 / self._power)
+
+    def mean_excess(self, ns: float) -> float:
+        return max(self.later_than(ns) * ns / (self._power - 1), self.usual_ns - ns)
+
+
+@lru_cache(maxsize=1024)
+def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int) -> Plan:
+    """The link must be able to make such pairs, and to hold such a set."""
+    source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
+    hand_over, taking_ns = HandOver(delays), delays.taking.slow_ns
+    opening_ns = delays.sync_ns + delays.peer_ns + 2 * delays.herald.usual_ns
+    closing_ns = hand_over.slow_ns + delays.peer_ns + taking_ns + link.herald_delay_ns
+    if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
+        closing_ns += 4 * delays.sync_ns + 2 * delays.peer_ns
+        return Plan(source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns)
+
+    is_set = terms.together or terms.pairs == 1
+    at_once = terms.pairs if is_set else 1
+    life_ns = _life_to_use(link, source, terms, at_once, hand_over)
+    widest_ns = min(max(life_ns / 4, min(8 * hand_over.slow_ns, 0.9 * life_ns)), HANDOVER_LIMIT_NS)
+    slowing = _slowing(source, at_once, life_ns) * life_ns / at_once
+    margin_ns = coarse(hand_over.exceeded_by(max(slowing / worth, 1e-12)))
+    margin_ns = min(margin_ns, int(widest_ns))
+    usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
+    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth == EASY)
+    recipe = Recipe(life_ns, margin_ns, delays.grace_ns, terms.pairs, patience_ns, worth == EASY)
+    # The oldest of k pairs is near its end k times as often as one is.
+    miss = hand_over.mean_excess(margin_ns) * at_once / usable_ns
+    late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
+    grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
+    return Plan(
+        source,
+        terms.pairs,
+        recipe,
+        is_set,
+        min(miss + late * (1 if is_set else terms.pairs), 1.0),
+        hand_over.usual_ns + terms.hold_ns + delays.overstay_ns + delays.herald.usual_ns,
+        opening_ns,
+        closing_ns,
+        terms.pairs if is_set else grant,
+        opening_ns + closing_ns + min(terms.hold_ns, _ACK_RIDES_NS),
+        link.herald_delay_ns,
+    )
+
+
+def _life_to_use(
+    link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver
+) -> int:
+    filling_ns = sum(1 / source.rate_beside(taken) for taken in range(1, at_once))
+    needed_ns = power_of_two(8 * filling_ns + 40 * max(hand_over.slow_ns, MS))
+    enough_ns = min(max(int(link.decay_ms * MS * FRESH_DECAYS), needed_ns), LONGEST_LIFE_NS)
+    return max(min(int(link.life_ns(terms.min_fidelity) * (1 - MAX_DRIFT)), enough_ns), 1)
+
+
+def _slowing(source: Emitters, pairs: int, life_ns: int) -> float:
+    """By what part a set's mean time grows, for each nanosecond of margin."""
+    if pairs == 1:
+        return 0.0
+    step_ns = max(life_ns // 16, 1)
+    full, short = (gathering(source, 0, pairs, life_ns - cut, life_ns) for cut in (0, step_ns))
+    return max(math.log(short.left()[0] / full.left()[0]), 0) / step_ns

@@ -1,0 +1,272 @@
+"""The lead's forecast of the station's queue: when each job ends, and what another costs it."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from operator import attrgetter
+
+from entlink.model.time import NEVER
+from entlink.policy.duration import Cumulants, risk
+from entlink.policy.interface import Job
+from entlink.policy.plans import Plan
+from entlink.policy.service import Holds, Work, measured_work
+
+_RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
+_SAFE_SPREADS = 12
+"""A job that is this many standard deviations early runs no risk worth working out."""
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    job: Job
+    plan: Plan
+    rank: int
+    expires: int
+    """When its last pair must have come."""
+    work: Work
+    time: Cumulants
+    """What it has left, with its toll."""
+    toll: int = 0
+    toll_ns: float = 0.0
+    toll_rate: float = 0.0
+    """The pairs a nanosecond that its later grants pay."""
+    risk: float = 0.0
+    allowance: float = 0.0
+    """How much risk later orders may yet add to it, by going first."""
+    start_ns: float = 0.0
+    """How long it was to wait for its turn."""
+    counted: int = 0
+    """Its job's `remaining` when `work` was worked out."""
+    served_ns: float = 0.0
+    """How long it has been first in line since its last news, before the present turn."""
+
+
+Change = tuple[Entry, Work, Cumulants, float]
+"""An entry that a new one goes before: its work and time then, and the risk that this adds."""
+
+
+@dataclass(slots=True)
+class _Held:
+    flow: str
+    count: int
+    free_at: int
+    freed_by: int | None = None
+    """The end that has let go early, if only one has."""
+
+
+class Queue:
+    def __init__(self) -> None:
+        self.entries: list[Entry] = []
+        self.cutoff_ns = 0
+        """What an idle memory is kept warm for."""
+        self.since = 0
+        """When the first in line became that, or the queue empty."""
+        self._warm_ns = 0.0  # how long the memory had been filling by then
+        self._held: dict[int, _Held] = {}  # by first half
+
+    def clear(self, now: int) -> None:
+        self.entries, self.cutoff_ns = [], 0
+        self.since, self._warm_ns = now, 0.0
+
+    def forget_holds(self) -> None:
+        self._held.clear()
+
+    def hold(self, entry: Entry, halves: list[int], at: int) -> None:
+        self._held = {half: held for half, held in self._held.items() if held.free_at > at}
+        self._held[halves[0]] = _Held(entry.job.flow, len(halves), at + int(entry.plan.kept_ns))
+
+    def freed(self, first_half: int, end: int, now: int) -> None:
+        if held := self._held.get(first_half):
+            if held.freed_by == 1 - end:
+                held.free_at = min(held.free_at, now)
+            held.freed_by = end
+
+    def holds(self, start: float, position: int = 0) -> Holds:
+        """The qubits that are held when the job at `position` starts, as it does at `start`."""
+        holds = [(h.free_at - start, h.count) for h in self._held.values() if h.free_at > start]
+        if position:
+            entries, ago = self.entries, 0.0
+            longest_ns = max(map(_KEPT, entries))
+            while position and ago < 2 * longest_ns:
+                position -= 1
+                entry = entries[position]
+                holds += [(at - ago, n) for at, n in entry.work.leaves if at > ago]
+                ago += entry.time[0]
+        holds.sort()
+        return holds
+
+    def position_of(self, rank: int) -> int:
+        return bisect_right(self.entries, rank, key=_RANK)
+
+    def ahead(self, position: int, now: int) -> Cumulants:
+        """The time until the job at `position` starts."""
+        if not position:
+            return 0.0, 0.0, 0.0
+        entries = self.entries
+        entries[0].time = self._left_of_first(now)
+        if position == 1:
+            return entries[0].time
+        mean, variance, third = map(sum, zip(*map(_TIME, entries[:position]), strict=True))
+        return mean, variance, third
+
+    def forecast(
+        self, job: Job, plan: Plan, rank: int, toll: int, now: int, *, is_warm: bool
+    ) -> Entry:
+        """The job as it would be in the queue, with its risk of not ending in time."""
+        position, expires = self.position_of(rank), job.deadline - plan.closing_ns
+        waits, variance, third = self.ahead(position, now)
+        waits = max(waits, plan.opening_ns)
+        holds, toll_ns = self.holds(now + waits, position), 0.0
+        if toll:
+            toll_ns, toll_variance, _ = measured_work(plan.source, toll, holds).time
+            holds = [(at - toll_ns, count) for at, count in holds if at > toll_ns]
+            variance += toll_variance
+        work = plan.work(job.remaining, holds)
+        own, limit = work.time, expires - now - waits - toll_ns
+        if work.gathering and not (self.entries or toll):
+            warm_ns = self._warmth_for(plan, now) if is_warm else 0.0
+            late = work.gathering.risk((limit - work.shift) / work.stretch, 0, warm_ns)
+        else:
+            late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
+        time = own[0] + toll_ns, own[1], own[2]
+        return Entry(
+            job,
+            plan,
+            rank,
+            expires,
+            work,
+            time,
+            toll,
+            toll_ns,
+            0.0,
+            late,
+            0.0,
+            waits,
+            job.remaining,
+        )
+
+    def passing(self, new: Entry, keep: float, wait_ns: int, now: int) -> list[Change] | None:
+        """What going first costs each job behind the new one. None if one cannot afford it.
+
+        Beyond `wait_ns`, the part `keep` of the time before each of them must stay free.
+        """
+        entries, position = self.entries, self.position_of(new.rank)
+        if position == len(entries):
+            return []
+        before = list(self.ahead(position, now))
+        if not position:
+            entries[0].time = self._left_of_first(now)
+        after = [ahead + own for ahead, own in zip(before, new.time, strict=True)]
+        changes, ago = [], 0.0
+        for behind, entry in enumerate(entries[position:], position):
+            work, time, old = entry.work, entry.time, entry.time
+            leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
+            if leaves:  # It also has to do without the new one's qubits.
+                holds = sorted(self.holds(now + after[0], behind) + leaves)
+                work = entry.plan.work(entry.job.remaining, holds)
+                more = [
+                    max(new - old, 0) for new, old in zip(work.time, entry.work.time, strict=True)
+                ]
+                time = old[0] + more[0], old[1] + more[1], old[2] + more[2]
+            ago = ago + time[0] if leaves else NEVER
+            before = [before[0] + old[0], before[1] + old[1], before[2] + old[2]]
+            after = [after[0] + time[0], after[1] + time[1], after[2] + time[2]]
+            limit, added = entry.expires - now, 0.0
+            if limit > wait_ns and after[0] > limit - keep * (limit - wait_ns):
+                return None
+            if limit - after[0] < _SAFE_SPREADS * math.sqrt(after[1]):
+                late = risk(after[0], after[1], after[2], limit)
+                added = late - risk(before[0], before[1], before[2], limit)
+                if added > entry.allowance or late > 1 - entry.job.terms.confidence:
+                    return None
+            if added > 0 or leaves:
+                changes.append((entry, work, time, max(added, 0)))
+        return changes
+
+    def insert(self, new: Entry, changes: list[Change], now: int, *, is_warm: bool) -> None:
+        for entry, work, time, added in changes:
+            entry.work, entry.time = work, time
+            entry.allowance -= added
+        position = self.position_of(new.rank)
+        if not position:
+            warm_ns = self._warmth_for(new.plan, now) if is_warm and not self.entries else 0.0
+            if self.entries:
+                self.entries[0].served_ns += now - self.since
+                self.entries[0].time = self.entries[0].work.time
+            self.since, self._warm_ns = now + int(new.plan.opening_ns), warm_ns
+        self.entries.insert(position, new)
+
+    @contextmanager
+    def supposing(self, entry: Entry, now: int) -> Iterator[None]:
+        """The queue as if it had the entry too."""
+        state = self.entries, self.since, self._warm_ns
+        self.entries = self.entries.copy()
+        if not (position := self.position_of(entry.rank)):
+            self.since, self._warm_ns = now, 0.0
+        self.entries.insert(position, entry)
+        time = entry.time
+        yield
+        self.entries, self.since, self._warm_ns = state
+        entry.time = time
+
+    def long_held(self, flow: str, until: int, longer_ns: int) -> tuple[int, int]:
+        """The qubits held past that time, or to be held for longer: this flow's, and others'."""
+        counts = [(held.flow, held.count) for held in self._held.values() if held.free_at > until]
+        for entry in self.entries:
+            if entry.plan.kept_ns > longer_ns:
+                counts += [(entry.job.flow, count) for _, count in entry.work.leaves]
+        own = sum([count for whose, count in counts if whose == flow])
+        return own, sum([count for _, count in counts]) - own
+
+    def cool(self, now: int) -> None:
+        """The link has been measuring, and so has not filled its memory."""
+        if not self.entries:
+            self.since, self._warm_ns = now, 0.0
+
+    def progressed(self, entry: Entry, spare: int, at: int) -> None:
+        """The job has had some pairs, and the station had `spare` more."""
+        entry.served_ns, entry.toll_ns, entry.counted = 0.0, 0.0, entry.job.remaining
+        if entry.job.remaining and not entry.plan.is_set:
+            entry.work = entry.plan.work(entry.job.remaining, self.holds(at))
+            entry.time = entry.work.time
+        if self.entries[0] is entry:
+            self.since, self._warm_ns = at, spare / entry.plan.source.rate_beside(0)
+
+    def remove(self, entry: Entry, now: int) -> None:
+        """The halves of a job that has failed pass to the next, but are not counted on."""
+        if self.entries[0] is entry and entry.job.remaining:
+            self.since, self._warm_ns = now, 0.0
+        self.entries.remove(entry)
+
+    def warm_for(self, cutoff_ns: int, now: int) -> None:
+        if cutoff_ns != self.cutoff_ns:
+            self.cool(now)
+        self.cutoff_ns = cutoff_ns
+
+    def _warmth_for(self, plan: Plan, now: int) -> float:
+        """Qubits that were held meanwhile did not fill."""
+        if plan.recipe is None or plan.recipe.cutoff_ns != self.cutoff_ns:
+            return 0.0
+        freed_at = max([self.since, *(held.free_at for held in self._held.values())])
+        return max(now - freed_at + self._warm_ns, 0) if freed_at <= now else 0.0
+
+    def _left_of_first(self, now: int) -> Cumulants:
+        first = self.entries[0]
+        work, served = first.work, float(now - self.since)
+        if work.gathering:
+            served -= first.toll_ns + work.shift
+            stretch = work.stretch
+            mean, variance, third = work.gathering.left(max(served, 0) / stretch, self._warm_ns)
+            mean, variance = mean * stretch + max(-served, 0), variance * stretch**2
+            third *= stretch**3
+        else:
+            mean, variance, third = work.time
+            mean += first.toll_ns - served - first.served_ns
+            mean = math.sqrt(max(mean, 0) ** 2 + variance) if served > 0 else mean
+        return (
+            (mean, variance, third)
+            if mean < first.expires - now
+            else (max(first.expires - now, 0), 0, 0)
+        )

@@ -1,0 +1,53 @@
+"""Simple policies, to compare ours with. They state a chance of 0, as they work none out."""
+
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.policy import explanations
+from entlink.policy.admission import PLACES
+from entlink.policy.interface import Job
+from entlink.policy.plans import TIGHT
+from entlink.policy.schedule import Schedule
+
+
+class FirstComeFirstServed(Schedule):
+    """The published protocol's policy. Like all of these, it passes a failed order's halves on."""
+
+    places = PLACES
+
+    def quote(self, job: Job, now: int) -> Quote:
+        if explanations.is_beyond_the_hardware(self.link, job.terms):
+            return explanations.beyond_the_hardware(self.link, 0, job) or Quote(0.0)
+        if len(self.queue.entries) >= self.places:
+            return Quote(0.0, Reason.TOO_MANY_ORDERS, 100.0, cause=Cause.PLACES)
+        return Quote(0.0)
+
+    def admit(self, job: Job, now: int) -> Quote:
+        if (quote := self.quote(job, now)).reason is None:
+            self.restore(job, now)
+        return quote
+
+    def restore(self, job: Job, now: int) -> None:
+        plan = self.plan(job, TIGHT)
+        rank = self._rank(job, plan.alone.time[0], now)
+        self.enter(self.queue.forecast(job, plan, rank, 0, now, is_warm=False), [], now)
+
+    def _rank(self, job: Job, mean_ns: float, now: int) -> int:
+        return now
+
+
+class ShortQueue(FirstComeFirstServed):
+    """The strongest simple rival that we know of for sensing orders."""
+
+    places = 3
+
+
+class EarliestDeadlineFirst(FirstComeFirstServed):
+    def _rank(self, job: Job, mean_ns: float, now: int) -> int:
+        return job.deadline
+
+
+class WeightedFairQueueing(FirstComeFirstServed):
+    """By when an order would end if each flow had the link to itself, at a speed by its weight."""
+
+    def _rank(self, job: Job, mean_ns: float, now: int) -> int:
+        own = [entry.rank for entry in self.queue.entries if entry.job.flow == job.flow]
+        return max([now, *own]) + int(mean_ns / job.weight)

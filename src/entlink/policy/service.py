@@ -1,0 +1,121 @@
+"""How long a link takes over one order, by itself and beside qubits that others hold."""
+
+import math
+from bisect import insort
+from functools import lru_cache
+from typing import NamedTuple
+
+from entlink.policy.duration import FOREVER, Cumulants
+from entlink.policy.gathering import Gathering
+
+Holds = list[tuple[float, int]]
+"""When qubits are free again, and how many: soonest first."""
+
+
+class Emitters(NamedTuple):
+    """A link's source of pairs, as it is seen to work."""
+
+    qubits: int
+    emitters: int
+    rate: float
+    """Successes a nanosecond from one emitter."""
+
+    def rate_beside(self, held: float) -> float:
+        return max(min(self.emitters, self.qubits - held), 0) * self.rate
+
+
+class Work(NamedTuple):
+    """The link time that an order takes."""
+
+    time: Cumulants
+    leaves: Holds
+    """Its own qubits, timed from its end."""
+    gathering: Gathering | None = None
+    """For a set, the exact law of that time, before it is put off by `shift` and stretched."""
+    shift: float = 0.0
+    stretch: float = 1.0
+
+
+@lru_cache(maxsize=1024)
+def gathering(source: Emitters, held: int, pairs: int, usable_ns: int, cutoff_ns: int) -> Gathering:
+    rates = [source.rate_beside(busy) for busy in range(held, source.qubits)]
+    return Gathering(rates[:pairs], usable_ns, cutoff_ns, rates[pairs:])
+
+
+def set_work(
+    source: Emitters, pairs: int, usable_ns: int, cutoff_ns: int, kept_ns: float, holds: Holds
+) -> Work:
+    """Held qubits slow the set down until they are free, which puts its end off."""
+    alone = gathering(source, 0, pairs, usable_ns, cutoff_ns)
+    mean, variance, third = alone.left()
+    held, at, left, speed = sum([count for _, count in holds]), 0.0, mean, 1.0
+    for free_at, count in holds:
+        if 2 * free_at < min(mean, usable_ns):  # It has only begun, and needs few qubits yet.
+            made = min(source.rate_beside(0) * free_at, pairs) / 2
+            speed = source.rate_beside(held + made) / source.rate_beside(made)
+        elif source.qubits - held >= pairs:
+            speed = mean / gathering(source, held, pairs, usable_ns, cutoff_ns).left()[0]
+        else:
+            speed = 0.0
+        if speed * (free_at - at) > left:
+            break
+        held, at, left, speed = held - count, free_at, left - speed * (free_at - at), 1.0
+    end, stretch = at + left / speed, 1 / speed
+    time = end, variance * stretch**2, third * stretch**3
+    return Work(time, [(kept_ns, pairs)], alone, end - mean * stretch, stretch)
+
+
+def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:
+    """Each pair keeps a qubit for `kept_ns`. The first few are followed, and the rest are alike."""
+    busy, held = [(free_at, count, False) for free_at, count in holds], sum(c for _, c in holds)
+    followed, at, variance, third = min(pairs, 2 * source.qubits), 0.0, 0.0, 0.0
+    for _ in range(followed):
+        left = 1.0
+        while busy and (made := source.rate_beside(held) * (busy[0][0] - at)) <= left:
+            at, left, held = max(busy[0][0], at), left - max(made, 0), held - busy.pop(0)[1]
+        wait = 1 / source.rate_beside(held)
+        at, variance, third = at + left * wait, variance + wait**2, third + 2 * wait**3
+        insort(busy, (at + kept_ns, 1, True))
+        held += 1
+    leaves = [(free_at - at, 1) for free_at, _, own in busy if own]
+    if rest := pairs - followed:
+        others = [(free_at - at, count) for free_at, count, own in busy if not own]
+        wait = _steady_wait(source, 0, kept_ns)
+        lost = sum(
+            (1 - wait / _steady_wait(source, sum(c for _, c in others[i:]), kept_ns)) * (t - since)
+            for i, (since, t) in enumerate(
+                zip([0, *(t for t, _ in others)], (t for t, _ in others), strict=False)
+            )
+        )
+        at, variance, third = (
+            at + rest * wait + lost,
+            variance + rest * wait**2,
+            third + 2 * rest * wait**3,
+        )
+    return Work((at, variance, third), leaves)
+
+
+def measured_work(source: Emitters, pairs: float, holds: Holds) -> Work:
+    held, at, left = sum([count for _, count in holds]), 0.0, pairs
+    for free_at, count in holds:
+        if (made := source.rate_beside(held) * (free_at - at)) > left:
+            break
+        held, at, left = held - count, free_at, left - made
+    wait = 1 / source.rate_beside(held)
+    return Work((at + left * wait, pairs * wait**2, 2 * pairs * wait**3), [])
+
+
+@lru_cache(maxsize=256)
+def _steady_wait(source: Emitters, held: int, kept_ns: float) -> float:
+    """The mean time between pairs once as many qubits come back as are taken: Engset's system."""
+    rate, fullest = source.rate_beside(held), 1.0
+    mean_rate = rate
+    for taken in range(1, source.qubits - held + 1):
+        weight = fullest * rate * kept_ns / taken
+        rate, fullest = source.rate_beside(held + taken), weight / (1 + weight)
+        mean_rate += (rate - mean_rate) * fullest
+    return 1 / mean_rate if mean_rate > 0 else FOREVER
+
+
+def power_of_two(ns: float) -> int:
+    return 1 << math.ceil(math.log2(max(ns, 1)))

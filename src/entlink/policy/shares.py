@@ -1,0 +1,156 @@
+"""Who has had how much of a link lately, and for whom an order must leave room.
+
+A flow is one application at one end. Its share of a link that is asked for more than it has is the
+max-min one: flows that ask for less than the level get all that they ask, and the rest the level,
+in proportion to their weights.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.policy.interface import Job
+from entlink.policy.plans import Plan
+
+MEMORY_NS = 3 * SECOND
+"""Demand and use are averaged over about this long."""
+EXPECTED_NS = 90 * SECOND
+"""A flow is expected back for this long after its first order; later, for three times its pause."""
+_LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
+_SURVEY_NS, _SURVEY_NS_PER_FLOW = 100 * MS, 200 * US
+_SIGMAS = 3
+_HOARDING = 0.25
+"""A flow that holds qubits for more of the time than this is in the way, however few they are."""
+_MAX_FLOWS = 16_384
+
+
+def allowed(total: float, others: float, reserve: float) -> float:
+    """How much of something one flow may book, beside what others have.
+
+    Everyone together stops short of the reserve. Beyond that, a flow may have a part of the reserve
+    or of what is left of it, so that there is always some for the next.
+    """
+    kept = total * reserve
+    return max(total - kept - others, (1 - reserve) * min(kept, total - others))
+
+
+@dataclass(slots=True, eq=False)
+class Flow:
+    """`asked` and `had` are parts of the link's time, for each unit of weight."""
+
+    job: Job
+    plan: Plan
+    """Of its last order that the link could serve."""
+    at: int
+    asked: float = 0.0
+    had: float = 0.0
+    holding: float = 0.0
+    """The part of the time for which it has asked to hold qubits."""
+    grain: float = 0.0
+    """What one of its orders adds to those."""
+    expected_until: int = 0
+    pause_ns: int = 0
+    queued: int = 0
+
+    def fade(self, now: int) -> None:
+        if now > self.at:
+            fading = math.exp((self.at - now) / MEMORY_NS)
+            self.asked, self.had, self.at = self.asked * fading, self.had * fading, now
+            self.holding *= fading
+
+
+class Room(NamedTuple):
+    part: float
+    """Of the link's time, that others are owed."""
+    examples: list[Flow]
+    """Those of them whose orders are hardest to fit in."""
+
+
+class Shares:
+    def __init__(self) -> None:
+        self.flows: dict[str, Flow] = {}
+        self.level = math.inf
+        """Infinite while the link has time for everything that is asked of it."""
+        self.shortest_ns = NEVER
+        """Of the expected flows' deadlines."""
+        self._survey_at = 0
+        self._owed = 0.0
+        self._least: list[Flow] = []  # the flows that have asked for least, and had least
+        self._examples: list[Flow] = []
+
+    def asked(self, job: Job, plan: Plan, cost_ns: float, capacity: float, now: int) -> Flow:
+        if (flow := self.flows.get(job.flow)) is None:
+            flow = Flow(job, plan, now, expected_until=now + EXPECTED_NS)
+            if len(self.flows) < _MAX_FLOWS:
+                self.flows[job.flow] = flow
+            if len(self.flows) < 16:
+                self._survey_at = now
+        else:
+            pause_ns = (
+                job.deadline
+                - job.terms.deadline_ns
+                - flow.job.deadline
+                + flow.job.terms.deadline_ns
+            )
+            flow.pause_ns = max(pause_ns, flow.pause_ns * 7 // 8)
+            expected_ns = min(max(3 * flow.pause_ns, _LEAST_EXPECTED_NS), _MOST_EXPECTED_NS)
+            flow.job, flow.plan, flow.expected_until = job, plan, now + expected_ns
+            flow.fade(now)
+        flow.grain = cost_ns / MEMORY_NS / job.weight
+        flow.asked += min(flow.grain, 1 / job.weight)
+        flow.holding += plan.kept_ns / MEMORY_NS
+        if now >= self._survey_at:
+            self._survey(capacity, now)
+        return flow
+
+    def is_modest(self, flow: Flow) -> bool:
+        return flow.asked <= self.level
+
+    def room(self, flow: Flow) -> Room | None:
+        """A flow over its share leaves room for those that have had less. So does a hoarder."""
+        hoards = flow.holding > _HOARDING
+        if not (hoards or (flow.asked > self.level and flow.had > 0.75 * self.level)):
+            return None
+        had = flow.had + flow.grain
+        if not hoards and not any(_has_less(other, flow) for other in self._least):
+            return None
+        examples = [other for other in self._examples if other is not flow and other.had < had]
+        return Room(self._owed, examples) if examples else None
+
+    def _survey(self, capacity: float, now: int) -> None:
+        """It goes through every flow, and so is the rarer the more there are."""
+        self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
+        flows = list(self.flows.values())
+        self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(flows))
+        self.level, asked = math.inf, 0.0
+        for flow in flows:
+            flow.fade(now)
+            asked += flow.asked * flow.job.weight
+        self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
+        if asked > capacity:
+            weight = sum([flow.job.weight for flow in flows])
+            for flow in sorted(flows, key=lambda flow: flow.asked):
+                if flow.asked * weight > capacity:
+                    self.level = capacity / weight
+                    break
+                capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
+        under = [flow for flow in flows if flow.had < self.level]
+        self._owed, self._least, self._examples = 0.0, [], []
+        if len(flows) > 1 and under:
+            if self.level < math.inf:
+                self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])
+                self._least = [min(under, key=lambda f: f.asked), min(under, key=lambda f: f.had)]
+            tightest = sorted(
+                under, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0]
+            )
+            widest = sorted(under, key=lambda f: -f.plan.pairs * f.plan.is_set)
+            self._examples = list(dict.fromkeys([*tightest[:2], *widest[:2]]))
+
+
+def _has_less(other: Flow, flow: Flow) -> bool:
+    """Whether luck cannot explain that it asks for less, or that it gets less."""
+    asked_noise = math.sqrt((other.asked * other.grain + flow.asked * flow.grain) / 2)
+    had_noise = math.sqrt((other.had * other.grain + flow.had * flow.grain) / 2)
+    asks_less = other.asked + _SIGMAS * asked_noise < flow.asked and other.had < flow.had
+    return asks_less or other.had + _SIGMAS * had_noise < flow.had

@@ -1,0 +1,54 @@
+"""Runs a node's syncs on a thread, so that the node can hand pairs over meanwhile."""
+
+import os
+from collections.abc import Callable
+from queue import SimpleQueue
+from threading import Thread
+
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.linux import now_ns
+from entlink.storage.interface import DiskError
+
+Sync = Callable[[], None]
+
+
+class Syncer:
+    """One sync at a time. `done` is called on the loop's thread, with its error and the time."""
+
+    def __init__(self, loop: Loop, done: Callable[[DiskError | None, int], None]) -> None:
+        self.is_busy = False
+        self._done = done
+        self._syncs: SimpleQueue[Sync] | None = None
+        self._error: DiskError | None = None
+        self._finished = os.eventfd(0, os.EFD_CLOEXEC)
+        loop.watch(self._finished, self.finish)
+
+    def run(self, sync: Sync) -> None:
+        """Here and now, which saves two wake-ups."""
+        self._done(_attempt(sync), now_ns())
+
+    def start(self, sync: Sync) -> None:
+        if self._syncs is None:
+            self._syncs = SimpleQueue()
+            Thread(target=self._work, args=(self._syncs,), name="syncer", daemon=True).start()
+        self.is_busy = True
+        self._syncs.put(sync)
+
+    def finish(self, _events: int = 0) -> None:
+        """Waits for the sync that was started."""
+        os.eventfd_read(self._finished)
+        self.is_busy = False
+        self._done(self._error, now_ns())
+
+    def _work(self, syncs: "SimpleQueue[Sync]") -> None:
+        while True:
+            self._error = _attempt(syncs.get())
+            os.eventfd_write(self._finished, 1)
+
+
+def _attempt(sync: Sync) -> DiskError | None:
+    try:
+        sync()
+    except DiskError as error:
+        return error
+    return None

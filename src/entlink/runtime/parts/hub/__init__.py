@@ -1,1 +1,0 @@
-"""The processes of a node that has workers."""

@@ -1,0 +1,100 @@
+"""What both devices do under a rule that measures: the streams, their turns and their batches."""
+
+import heapq
+from random import Random
+from typing import NamedTuple
+
+from entlink.hardware.device import Rule, Streams
+from entlink.model.recent import Recent
+from entlink.model.time import NEVER
+from entlink.simulator.streams import Progress, Turns
+from entlink.simulator.successes import Successes
+from entlink.simulator.werner import Readings, StreamStatistics
+
+_REMEMBERED_ACCOUNTS = 256
+
+
+class Closed(NamedTuple):
+    at: int
+    first_at: int
+    last_at: int
+    stream: int
+    epoch: tuple[int, int]
+    readings: Readings
+
+
+class Measuring:
+    def __init__(self, fidelity: float, seed: int) -> None:
+        self.turns: Turns | None = None
+        """Who gets the coming successes. None while they are not measured."""
+        self.closed: list[Closed] = []
+        """A heap of the batches that the station has yet to take."""
+        self._fidelity = fidelity
+        self._seed = seed
+        self._epoch = (0, 0)
+        self._streams: dict[int, Progress] = {}
+        self._accounts = Recent[int, int](_REMEMBERED_ACCOUNTS)
+        self._account = 0  # the one that the present turns count towards
+
+    def begin(self, epoch: tuple[int, int], now: int) -> None:
+        self.follow(Streams((), []), Streams((), []), now)
+        self._epoch = epoch
+
+    def follow(self, lead: Streams, follower: Streams, now: int) -> None:
+        """Both ends have the same streams, each with its own bases."""
+        earlier, self._streams = self._streams, {}
+        for terms, *bases in zip(lead.streams, lead.bases, follower.bases, strict=True):
+            progress = earlier.pop(terms.stream, None)
+            if progress is None and all(bases):
+                progress = Progress(terms, StreamStatistics(self._fidelity, *bases), self._close)
+            if progress:
+                progress.revise(terms, now)
+                self._streams[terms.stream] = progress
+        for progress in earlier.values():
+            progress.close(now)
+
+    def set_fidelity(self, fidelity: float, now: int) -> None:
+        self._fidelity = fidelity
+        for progress in self._streams.values():
+            progress.close(now)
+            progress.statistics = StreamStatistics(fidelity, *progress.statistics.bases)
+
+    def choose(self, rule: Rule, table: Streams) -> None:
+        self.turns, self._account = None, 0
+        for terms in table.streams[: rule.first]:
+            if (progress := self._streams.get(terms.stream)) and progress.room > 0:
+                self.turns = Turns([progress], NEVER)
+                return
+        owed = rule.shared - (self._accounts.get(rule.account) or 0)
+        sharing = [p for p in self._streams.values() if p.terms.weight and p.room > 0]
+        if owed > 0 and sharing:
+            self.turns, self._account = Turns(sharing, owed), rule.account
+
+    def deal(self, turns: Turns, times: list[int]) -> None:
+        turns.deal(times)
+        if account := self._account:
+            self._accounts.put(account, (self._accounts.get(account) or 0) + len(times), times[-1])
+
+    def close_ripe(self, now: int) -> None:
+        for progress in self._streams.values():
+            if progress.ripe_at <= now:
+                progress.close(progress.ripe_at)
+
+    def next_close(self, successes: Successes, fastest: float, now: int) -> int:
+        """When a batch next closes, or the turns are over. `fastest` bounds the success rate."""
+        soonest = min([NEVER, *(progress.ripe_at for progress in self._streams.values())])
+        if turns := self.turns:
+            for count, batch_ns in sorted(turns.openings()):
+                if successes.work_out(count, soonest - batch_ns):
+                    soonest = min(soonest, successes.times[count - 1] + batch_ns)
+            count = turns.until_full()
+            is_in_reach = count < 2 * fastest * (soonest - now) + 20
+            if is_in_reach and successes.work_out(count, soonest):
+                soonest = min(soonest, successes.times[count - 1])
+        return min(soonest, self.closed[0].at) if self.closed else soonest
+
+    def _close(self, progress: Progress, times: list[int], now: int) -> None:
+        # A generator for each batch, since a late wake-up closes them in a different order.
+        readings = progress.statistics.draw(len(times), Random(self._seed + times[0]))
+        batch = Closed(now, times[0], times[-1], progress.terms.stream, self._epoch, readings)
+        heapq.heappush(self.closed, batch)
