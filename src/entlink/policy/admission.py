@@ -13,8 +13,8 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import explanations
 from entlink.policy.bookings import pace_of
 from entlink.policy.duration import risk
-from entlink.policy.interface import Job
-from entlink.policy.plans import EASY, TIGHT, Plan
+from entlink.policy.interface import Delays, Job
+from entlink.policy.plans import EASY, TIGHT, Plan, plan_for, worth_at
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
@@ -28,7 +28,8 @@ BOOKING_NS = 5 * SECOND
 LEAST_RISK = 0.001
 """Stated of every order. What its forecast does not need of this is its allowance."""
 PUT_OFF_NS = 80 * MS
-"""The longest that a modest flow's order waits for the one in front, to be judged again."""
+"""The longest that an order waits for the one in front, to be judged again."""
+SHORT_QUEUE, OVERLOADED = 3, 1.1
 
 
 class Judgement(NamedTuple):
@@ -46,7 +47,8 @@ class Admission(Schedule):
         super().__init__(link, reserve)
         self._shares = Shares()
         self._flows: dict[Job, Flow] = {}  # of the admitted jobs
-        self._put_off: set[Job] = set()
+        self.waiting: dict[Job, Flow] = {}
+        """The jobs whose answers are put off, in the order in which to judge them."""
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
@@ -55,7 +57,7 @@ class Admission(Schedule):
         for flow in self._flows.values():
             flow.queued = 0
         self._flows.clear()
-        self._put_off.clear()
+        self.waiting.clear()
 
     def quote(self, job: Job, now: int) -> Quote:
         if refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
@@ -64,9 +66,8 @@ class Admission(Schedule):
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
-        if job in self._put_off:
-            self._put_off.remove(job)
-            flow = self._shares.flows[job.flow]
+        if job in self.waiting:
+            flow = self.waiting.pop(job)
         elif refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
             return refusal
         else:
@@ -75,8 +76,7 @@ class Admission(Schedule):
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
             return Quote(judgement.chance)
-        if self._may_wait(job, flow, judgement, now):
-            self._put_off.add(job)
+        if self._puts_off(job, flow, judgement, now):
             return None
         if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
             self.queue.warm_for(recipe.cutoff_ns, now)
@@ -98,7 +98,7 @@ class Admission(Schedule):
 
     def remove(self, job: Job, now: int) -> None:
         super().remove(job, now)
-        self._put_off.discard(job)
+        self.waiting.pop(job, None)
         if flow := self._flows.pop(job, None):
             flow.queued -= 1
 
@@ -108,15 +108,15 @@ class Admission(Schedule):
             return Judgement(0, Cause.PLACES)
         if self._is_booking(job, now):
             return self._judge_booking(job, now)
-        is_calm = self._shares.level == float("inf")
-        judgement = self._judge_queued(job, self.plan(job, EASY if is_calm else TIGHT), flow, now)
-        if is_calm and judgement.cause is Cause.QUEUE:
+        worth = worth_at(self._shares.load)
+        judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
+        if worth != TIGHT and judgement.cause is Cause.QUEUE:
             return self._judge_queued(job, self.plan(job, TIGHT), flow, now)
         return judgement
 
     def _note(self, job: Job, now: int) -> Flow:
         """An order is charged its time at the head of the queue, and its part of the memory's."""
-        plan = self.plan(job, EASY if self._shares.level == float("inf") else TIGHT)
+        plan = plan_for(self.link, self.rate, job.terms, Delays(), TIGHT)
         cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
             plan.recipe
         )
@@ -147,12 +147,29 @@ class Admission(Schedule):
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance
 
-    def _may_wait(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> bool:
-        """Two modest orders in a row can find the one place taken. The first is soon done."""
+    def _puts_off(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> bool:
+        """Where the queue is short, the link would often idle before the next order came.
+
+        So this one waits for the job in front to end, which holds no place and promises nothing.
+        Of the flows over their share, only the newest order does.
+        """
+        shares, queued = self._shares, len(self.queue.entries)
         job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
-        is_squeezed = self._shares.level < float("inf") and self._shares.is_modest(flow)
-        is_near = judgement.cause is Cause.QUEUE and judgement.chance > 0.3 and now < job.judge_at
-        return is_squeezed and is_near and len(self._put_off) < len(self.queue.entries)
+        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < job.judge_at
+        if not (shares.load > OVERLOADED and is_near):
+            return False
+        if not shares.is_modest(flow):
+            rivals = [other for other, whose in self.waiting.items() if not shares.is_modest(whose)]
+            if queued > SHORT_QUEUE or any(other.deadline > job.deadline for other in rivals):
+                return False
+            for other in rivals:
+                other.judge_at = now
+        elif len(self.waiting) > SHORT_QUEUE:
+            return False
+        waiting = [*self.waiting.items(), (job, flow)]
+        waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), -entry[0].deadline))
+        self.waiting = dict(waiting)
+        return True
 
     # Orders that are queued
 
@@ -173,9 +190,8 @@ class Admission(Schedule):
         chance -= entry.allowance
         if self._takes_the_reserve(entry, keep, now):
             return Judgement(chance, Cause.RESERVE, entry)
-        if (self._put_off and not shares.is_modest(flow)) or (
-            room and not self._leaves(room, entry, now)
-        ):
+        is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
+        if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
         return Judgement(chance, None, entry, changes)
 
@@ -236,7 +252,7 @@ class Admission(Schedule):
 
     def _fits(self, flow: Flow, part: float, now: int) -> bool:
         """Modest orders come in bunches, the larger the more of the link they ask for."""
-        last, plan = flow.job, flow.plan
+        last, plan = flow.job, self.plan(flow.job, TIGHT)
         bunch_ns = plan.alone.time[0] * part / (1 - min(part, 0.9))
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)

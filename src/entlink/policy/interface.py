@@ -1,5 +1,6 @@
 """What the lead of a link asks of a policy. All times are on the link's clock."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -55,6 +56,10 @@ class Policy(Protocol):
     def cutoff_ns(self) -> int:
         """What an idle memory is to be kept warm for."""
 
+    @property
+    def waiting(self) -> Collection[Job]:
+        """In the order in which to ask again."""
+
     def begin(self, clock: int, now: int) -> None:
         """An epoch starts, on the clock of this name, with no jobs and an empty memory."""
 
@@ -67,7 +72,7 @@ class Policy(Protocol):
     def admit(self, job: Job, now: int) -> Quote | None:
         """Take the job on, unless the answer has a reason.
 
-        With None, ask again after the next `remove`, or at the job's `judge_at`.
+        With None the job is `waiting`: ask again after each `remove`, and at its `judge_at`.
         """
 
     def restore(self, job: Job, now: int) -> None:

@@ -25,8 +25,8 @@ from entlink.policy.service import (
     set_work,
 )
 
-TIGHT, EASY = 8, 2000
-"""How much link time, in orders, a missed hand-over is worth: on a busy link, and on a calm one."""
+TIGHT, FAIR, EASY = 8, 100, 2000
+"""How much link time, in orders, a missed hand-over is worth: on a full, busy or calm link."""
 GRANT_PAIRS = 256
 """A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
@@ -96,6 +96,10 @@ class HandOver:
         return max(self.later_than(ns) * ns / (self._power - 1), self.usual_ns - ns)
 
 
+def worth_at(load: float) -> int:
+    return EASY if load < 0.35 else FAIR if load < 0.7 else TIGHT
+
+
 @lru_cache(maxsize=1024)
 def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int) -> Plan:
     """The link must be able to make such pairs, and to hold such a set."""
@@ -115,7 +119,7 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     margin_ns = coarse(hand_over.exceeded_by(max(slowing / worth, 1e-12)))
     margin_ns = min(margin_ns, int(widest_ns))
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
-    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth == EASY)
+    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth != TIGHT)
     recipe = Recipe(life_ns, margin_ns, delays.grace_ns, terms.pairs, patience_ns, worth == EASY)
     # The oldest of k pairs is near its end k times as often as one is.
     miss = hand_over.mean_excess(margin_ns) * at_once / usable_ns

@@ -12,6 +12,7 @@ class FirstComeFirstServed(Schedule):
     """The published protocol's policy. Like all of these, it passes a failed order's halves on."""
 
     places = PLACES
+    waiting = ()
 
     def quote(self, job: Job, now: int) -> Quote:
         if explanations.is_beyond_the_hardware(self.link, job.terms):

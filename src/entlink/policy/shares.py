@@ -20,6 +20,7 @@ EXPECTED_NS = 90 * SECOND
 _LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
 _SURVEY_NS, _SURVEY_NS_PER_FLOW = 100 * MS, 200 * US
 _SIGMAS = 3
+_QUICKER, _CLEARLY = 4, 0.85
 _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MAX_FLOWS = 16_384
@@ -72,8 +73,12 @@ class Shares:
         self.flows: dict[str, Flow] = {}
         self.level = math.inf
         """Infinite while the link has time for everything that is asked of it."""
+        self.load = 0.0
+        """What is asked of the link, over what it has. It follows a clear jump quickly."""
         self.shortest_ns = NEVER
         """Of the expected flows' deadlines."""
+        self._asked = self._lately = 0.0
+        self._at = 0
         self._survey_at = 0
         self._owed = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
@@ -100,6 +105,11 @@ class Shares:
         flow.grain = cost_ns / MEMORY_NS / job.weight
         flow.asked += min(flow.grain, 1 / job.weight)
         flow.holding += plan.kept_ns / MEMORY_NS
+        fading = math.exp(min(self._at - now, 0) / MEMORY_NS)
+        part, self._at = min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, now
+        self._asked = self._asked * fading + part
+        self._lately = self._lately * fading**_QUICKER + part * _QUICKER
+        self.load = max(self._asked, self._lately * _CLEARLY) / max(capacity, 0.01)
         if now >= self._survey_at:
             self._survey(capacity, now)
         return flow

@@ -26,7 +26,7 @@ class Admissions:
         self._end = end
         self._epochs = epochs
         self._expire = expire
-        self._waiting: dict[str, tuple[Request, Job]] = {}  # those whose answers are put off
+        self._waiting: dict[Job, Request] = {}  # those whose answers are put off
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -35,7 +35,7 @@ class Admissions:
 
     def take(self, request: Request, now: int) -> None:
         ticket = request.ticket
-        if ticket.name in self._waiting:
+        if self._waiting and any(r.ticket.name == ticket.name for r in self._waiting.values()):
             return
         if quote := self._objection(request, now):
             self._answer(ticket, quote, now)
@@ -53,8 +53,8 @@ class Admissions:
     def remove(self, order: Order, now: int) -> None:
         if job := self.jobs.pop(order.name, None):
             self.policy.remove(job, self._end.clock.at_least(now))
-            for name in self._waiting:
-                self._end.alarms[self._judge_again, name] = now
+            if self._waiting:
+                self._end.alarms[self._judge_again, True] = now
 
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""
@@ -89,21 +89,34 @@ class Admissions:
             end.grants.warm(self.policy.cutoff_ns)
             end.peer.send(Warm(self.policy.cutoff_ns), Pace.TWICE)
         if quote is None:
-            self._waiting[ticket.name] = request, job
-            end.alarms[self._judge_again, ticket.name] = end.clock.local_after(job.judge_at)
+            self._waiting[job] = request
+            self._watch_the_waiting()
         elif quote.reason:
             self._answer(ticket, quote, now)
         else:
             self._admit(request, request.holder, job, quote.chance, link_now, now)
 
-    def _judge_again(self, name: str, now: int) -> None:
-        if waiting := self._waiting.pop(name, None):
-            request, job = waiting
-            if reason := self._end.trouble(now):
-                self.policy.remove(job, self._end.clock.at_least(now))
-                self._answer(request.ticket, refusal(reason), now)
-            else:
-                self._judge(request, job, now)
+    def _judge_again(self, has_room: bool, now: int) -> None:
+        """Those whose time is up, or all if a job has ended. An epoch's end leaves none waiting."""
+        end = self._end
+        link_now, trouble = end.clock.at_least(now), end.trouble(now)
+        for job in dict.fromkeys([*self.policy.waiting, *self._waiting]):
+            if job not in self._waiting:
+                self.policy.remove(job, link_now)
+            elif trouble or job not in self.policy.waiting:
+                self.policy.remove(job, link_now)
+                self._answer(self._waiting.pop(job).ticket, refusal(trouble or Reason.LINK_DOWN), now)
+            elif has_room or job.judge_at <= link_now:
+                self._judge(self._waiting.pop(job), job, now)
+        self._watch_the_waiting()
+
+    def _watch_the_waiting(self) -> None:
+        end = self._end
+        if self._waiting:
+            soonest = min([waiting.judge_at for waiting in self._waiting])
+            end.alarms[self._judge_again, False] = end.clock.local_after(soonest)
+        else:
+            end.alarms.pop((self._judge_again, False), None)
 
     def _admit(
         self, request: Request, holder: str, job: Job, chance: float, link_now: int, now: int
