@@ -75,6 +75,46 @@ The two clients, called as an application would, with a hold of 5 ms:
 - An async release is written at once. The price: an order placed straight after it is a second write, and
   reaches the node 0.3 ms later, while the qubits are free 0.14 ms sooner.
 
+## The bytecodes of a stored order
+
+A process wakes with cold caches, so its cost follows the distinct code that it runs. These are from
+`benchmarks/client_bytecodes.py` on Python 3.11, for one order of 8 pairs at the requester, with the event loop's own.
+
+| Before → after | Executed | Distinct | Functions | Arrival to delivery | System calls |
+|---|---|---|---|---|---|
+| Callbacks on uvloop | 4,593 → 3,152 | 2,317 → 1,822 | 73 → 59 | 446 → 335 | 12.4 → 12.4 |
+| `AsyncClient` | 9,920 → 7,584 | 3,624 → 3,088 | 129 → 111 | 941 → 755 | 18 → 17 |
+| `Client` | 11,404 → 7,837 | 3,852 → 3,285 | 142 → 122 | 1,267 → 604 | 14 → 14, and futexes |
+
+Four lines arrive and two writes leave, so 10 system calls is the least. Run hot, the session alone went from 42 to 32 µs, on
+a busy machine. By function, in executed bytecodes:
+
+| Change | Gain |
+|---|---|
+| The fidelity bounds in one comprehension, and the IDs in one `map` | 340 |
+| A table from a line's type to its handler, and expiry checked only when something could have expired | 240 |
+| `Order`, `PairStream` and `Voids` are structs, whose defaults are set in C | 170 |
+| One index of all known orders, and `is_over` as a field | 170 |
+| An order's timer only ever moves earlier, so the narrower margin after `acknowledged` sets none | 100 |
+| The default bases are not checked | 70 |
+| `AsyncClient` writes an order at once, not in a further turn of the loop. A burst of orders is now a write each. | 250, and a system call |
+| `Client` leaves the pairs' timer to the caller that they woke, as `AsyncClient` did | 480 before delivery |
+| `Client` has a plain lock for each waiting call, not one `Condition` that wakes them all | about 250 |
+
+- `map` with `str.format` ran no bytecode for an ID but was slower than the loop (257 against 219 ns). With `%` it takes 157.
+- Half of what is left before an async delivery is asyncio's own turn, which a future needs to wake its task.
+- Not built: leaving a finished order's timer to ring, which trades 40 bytecodes for a wake-up; and a `timerfd` for each
+  client, which any thread could set, but at a system call each time.
+
+## Repeating an ID
+
+A repeat that took the order over at once could take it from a living client, whose node has just restarted. So the
+node says whether the order is `attended`, and the library asks again after half a second, or five redials. `resume` does not
+ask, as its caller says that the earlier client is gone.
+
+A caller that gives up while `create` waits sends a verdict, not `cancel`. Only the holder's verdict counts, whereas `cancel`
+would have ended the earlier client's order of that ID.
+
 ## The margin of a verdict
 
 Each millisecond of the 4 ms margin costs 0.001 of `overload`'s capacity, so we asked whether a better timer
@@ -125,4 +165,5 @@ request with the node's decoder first. That costs 3.1 µs an order, and needs no
 - The last 256 finished orders are remembered, because a restarted node may offer their pairs again
   as lost. A repeat is told from a new order with the same name by its pair IDs, which only increase.
 - Closing cancels open orders, measured ones too, unless they were detached. Otherwise a forgotten
-  order would keep its share of the link until its deadline.
+  order would keep its share of the link until its deadline. An exception detaches them, as it should not do more
+  harm than a kill.

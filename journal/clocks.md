@@ -57,3 +57,4 @@ each kind usually keeps one. A link's bounds stay narrow afterwards, as both of 
 On the same boot, `CLOCK_BOOTTIME` can still be read. So a cursor's deadline is converted when it is resumed, and a
 link's clock is carried over with its reading and its name. Treating the upgrade as a reboot would have been
 less code, but would have set the link's clock from the wall clock, and put every recorded deadline in doubt.
+A network of the earlier release, stopped in mid-order and started with this one, fulfilled the order from its old cursor.

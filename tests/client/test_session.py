@@ -9,7 +9,7 @@ import pytest
 from entlink.client import book, events
 from entlink.client.errors import Denied, InvalidRequest, ProtocolError
 from entlink.client.stream import Cursor
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis, X, Z
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
@@ -216,3 +216,17 @@ def test_a_backlog_of_verdicts_is_repeated_a_window_at_a_time():
         script.say(*map(wire.Recorded, window))
         said = script.sent()
     assert repeated == names and script.session.settled
+
+
+def test_it_remembers_only_so_many_orders_however_they_end(monkeypatch):
+    monkeypatch.setattr(book, "MAX_FINISHED", 3)
+    script = Script()
+    session = script.session
+    for number in range(20):
+        ended, refused, detached = (
+            session.place("b", "bob", MEASURE, script.now, id=f"{kind}{number}") for kind in "erd"
+        )
+        script.say(wire.Ended(ended.name, "failed", Reason.DEADLINE), wire.Recorded(ended.name))
+        script.say(wire.Refused(refused.name, Quote(0, Reason.OVERLOADED)))
+        session.detach(detached, script.now)
+    assert list(session._orders.known) == [f"a/alice/e{number}" for number in (17, 18, 19)]

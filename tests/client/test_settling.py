@@ -7,7 +7,6 @@ from tests.support.scripted_node import INCOMING, MEASURE, Script, lost, lost_ru
 
 def receiving():
     script = Script()
-    script.say(wire.Welcome("a", wire.VERSION, settles=True))
     return script, script.incoming(MEASURE)
 
 
@@ -32,8 +31,6 @@ def test_a_client_does_not_seem_old_while_it_waits_for_a_new_welcome():
     script.disconnect()
     script.session.connection_made(script.now)
     assert acknowledge(script, order, 1).void_saved == 0
-    script.say(wire.Welcome("a", wire.VERSION))  # as a node that is too old does
-    assert acknowledge(script, order, 2).void_saved is None
 
 
 def test_pairs_that_are_given_up_are_reported_to_the_node_only_once_saved(monkeypatch):

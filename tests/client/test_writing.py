@@ -9,9 +9,11 @@ import msgspec
 import pytest
 
 from entlink import AsyncClient, Client, Credential, StoredPair, Terms, now_ns
+from entlink.client.connection import MAX_UNSENT_BYTES
 from entlink.model.physics import Bell
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
+from tests.support.cluster import eventually
 from tests.support.scripted_node import KEEP, OWN, Script, stored
 
 decode = msgspec.json.Decoder(wire.Request).decode
@@ -72,6 +74,16 @@ def test_lines_stay_whole_and_in_order_when_the_socket_is_full(connected):
         client.release(pair(id_))
         read += [next(lines) for _ in range(4)]
     assert [decode(line).pairs[0] for line in read] == ids
+
+
+def test_a_client_hangs_up_on_a_node_that_reads_nothing(connected):
+    client, lines = connected
+    line_bytes = 64_000
+    count = 2 * MAX_UNSENT_BYTES // line_bytes
+    for _ in range(count):
+        client.release(pair("x" * line_bytes))
+    eventually(lambda: not client.session.connected)
+    assert sum(1 for _ in lines) < count // 2
 
 
 class Node(asyncio.Protocol):

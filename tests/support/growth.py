@@ -28,6 +28,7 @@ SURVIVORS = ("node b", "station b:c", "client b/steady", "client b/sloppy")
 CAPPED = {
     "OrderBook.finished": "a client's last 256 orders",
     "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
+    "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "Device._operations": "a simulated device's last 256 results",
     "Agreement._left": "a station's last 64 epochs",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",

@@ -7,7 +7,7 @@ import time
 from entlink.bench.load.freezes import FreezeWatch
 from entlink.bench.load.generator import run_generator
 from entlink.client import events
-from entlink.client.session import Session
+from entlink.client.connection import Connection
 from entlink.runtime import linux
 
 HOLD_UP_S = 0.5
@@ -46,13 +46,15 @@ def watch(hold_up):
 
 
 def run_generator_with_a_busy_client(*arguments):
-    next_event = Session.next_event
+    create = Connection.__init__
 
-    def slowly(session):
-        event = next_event(session)
-        if isinstance(event, events.OrderEnded | events.OrderRefused):
-            busy_loop()
-        return event
+    def create_slow(connection, credential, on_event):
+        def slowly(event):
+            if isinstance(event, events.OrderEnded | events.OrderRefused):
+                busy_loop()
+            on_event(event)
 
-    Session.next_event = slowly
+        create(connection, credential, slowly)
+
+    Connection.__init__ = create_slow
     run_generator(*arguments)

@@ -1,5 +1,6 @@
 """A measured order survives any number of lost runs, with short lists and the same pairs."""
 
+import re
 from random import Random
 
 import msgspec
@@ -93,9 +94,8 @@ def test_pairs_that_were_given_up_and_not_saved_are_not_void(node, monkeypatch):
 def test_a_client_that_cannot_settle_fails_the_order_and_hears_every_void(node, old, monkeypatch):
     shrink_bounds(monkeypatch, 3, 5)
     cluster = Cluster([SLOW])
-    session, welcome = cluster.app(old).session, cluster.app(old).session._receive_welcome
-    session._out.settles = False
-    session._receive_welcome = lambda _, now: welcome(wire.Welcome(old, wire.VERSION), now)
+    session, data_to_send = cluster.app(old).session, cluster.app(old).session.data_to_send
+    session.data_to_send = lambda: re.sub(rb',"void_saved":\d+', b"", data_to_send())
     order = LongOrder(cluster, "a", key(600, WEEK_MS))
     for _ in range(3):
         assert not order.is_over

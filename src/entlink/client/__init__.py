@@ -1,5 +1,5 @@
 """The client library.
 
 `session` holds the whole protocol and does no I/O. `connection` runs a session on a socket.
-`operations` spells out each call that waits, once, for both `aio` and `blocking`.
+`calls` spells out each call that waits, once, for both `aio` and `blocking`.
 """

@@ -11,7 +11,6 @@ from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
-from entlink.client.order import Order
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.timer import sleep_s
 from entlink.clock import now_ns
@@ -70,8 +69,6 @@ class AsyncClient(BaseClient):
             print(block.outcomes)
     """
 
-    _connection: Connection
-
     create = _order_method(calls.create)
     create_keep = _order_method(calls.create_keep)
     create_measure = _order_method(calls.create_measure)
@@ -100,7 +97,6 @@ class AsyncClient(BaseClient):
         on_event: Callable[[Event], object] | None = None,
     ) -> None:
         super().__init__(credential, timeout_s, on_event)
-        self._waiters: dict[object, list[asyncio.Future[None]]] = {}
 
     async def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -121,7 +117,7 @@ class AsyncClient(BaseClient):
             try:
                 await self._connection.close(detach=detach)
             finally:
-                self._wake(None)
+                self._wake_all()
 
     async def __aenter__(self) -> Self:
         return await self.connect()
@@ -130,50 +126,38 @@ class AsyncClient(BaseClient):
         await self.close(detach=error is not None)
 
     def _act(self, action: Callable[[], object]) -> None:
+        """The first lines of a turn of the loop go at once, and the rest together."""
         action()
         if self._connection.needs_flush:
-            self._connection.hurry()
-
-    def _flush(self) -> None:
-        if self._session and self._connection.needs_flush:
+            self._connection.flush_unless_due()
             self._connection.flush_soon()
-
-    def _wake(self, subject: object) -> None:
-        for key in list(self._waiters) if subject is None else (subject,):
-            for waiter in self._waiters.get(key, ()):
-                _finish(waiter)
-                if isinstance(key, Order) and key.stream.waiting:
-                    self._connection.leave_timer()
 
     async def _run(self, steps: Steps[T]) -> T:
         try:
             while True:
                 subject, until = next(steps)
-                self._flush()
-                await self._news_of(subject, until)
+                waiter: asyncio.Future[None] = asyncio.Future()
+                wake = functools.partial(_finish, waiter)
+                self._waiters.setdefault(subject, []).append(wake)
+                if self._connection.needs_flush:
+                    self._connection.flush_unless_due()
+                timer = None
+                if until < NEVER:
+                    timer = waiter.get_loop().call_later(sleep_s(until - now_ns()), wake)
+                try:
+                    await waiter
+                finally:
+                    if timer:
+                        timer.cancel()
+                    if subject in self._waiters:
+                        self._stop_waiting(subject, wake)
         except StopIteration as stop:
             result: T = stop.value
             return result
         finally:
             steps.close()
-            self._flush()
-
-    async def _news_of(self, subject: object, until: int) -> None:
-        loop = asyncio.get_running_loop()
-        waiter = loop.create_future()
-        waiters = self._waiters.setdefault(subject, [])
-        waiters.append(waiter)
-        timer = None
-        if until < NEVER:
-            timer = loop.call_later(sleep_s(until - now_ns()), _finish, waiter)
-        try:
-            await waiter
-        finally:
-            if timer:
-                timer.cancel()
-            waiters.remove(waiter)
-            if not waiters:
-                del self._waiters[subject]
+            if self._session and self._connection.needs_flush:
+                self._connection.flush_soon()  # not now: pairs that were just delivered are waiting
 
 
 def _finish(waiter: asyncio.Future[None]) -> None:

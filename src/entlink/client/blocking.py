@@ -78,9 +78,9 @@ class Client(BaseClient):
             print(block.outcomes)
     """
 
-    _connection: Connection
     _loop: asyncio.AbstractEventLoop
     _closing: asyncio.Event
+    _thread_id: int
 
     create = _order_method(calls.create)
     create_keep = _order_method(calls.create_keep)
@@ -110,7 +110,7 @@ class Client(BaseClient):
         on_event: Callable[[Event], object] | None = None,
     ) -> None:
         super().__init__(credential, timeout_s, on_event)
-        self._news = threading.Condition()
+        self._lock = threading.RLock()
         self._thread: threading.Thread | None = None
         self._detaches = False
 
@@ -137,7 +137,7 @@ class Client(BaseClient):
             atexit.unregister(self._close_at_exit)
             self._detaches |= detach
             self._in_loop(self._closing.set)
-            if threading.current_thread() is not self._thread:
+            if threading.get_ident() != self._thread_id:
                 self._thread.join()
 
     def __enter__(self) -> Self:
@@ -151,8 +151,9 @@ class Client(BaseClient):
 
     async def _serve(self, connected: Future[None]) -> None:
         self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
+        self._thread_id = threading.get_ident()
         try:
-            self._connection = Connection(self._source, self._dispatch, self._news)
+            self._connection = Connection(self._source, self._dispatch, self._lock)
             self._session = self._connection.session
             await self._connection.ready(self.timeout_s)
         except Exception as error:
@@ -162,11 +163,11 @@ class Client(BaseClient):
             await self._closing.wait()
         if self._session:
             await self._connection.close(detach=self._detaches)
-            with self._news:
-                self._wake(None)
+            with self._lock:
+                self._wake_all()
 
     def _act(self, action: Callable[[], object]) -> None:
-        with self._news:
+        with self._lock:
             action()
             self._flush()
 
@@ -174,29 +175,36 @@ class Client(BaseClient):
         """Leave to the client's thread only `on_event`, timers and what cannot be written now."""
         if not (session := self._session):
             return
-        while not self._on_event and (event := session.next_event()):
-            self._dispatch(event)
-        if not session.has_events:  # `on_event` hears of a delivery before the node does
+        while session.events and not self._on_event:
+            self._dispatch(session.events.popleft())
+        if not session.events:  # `on_event` hears of a delivery before the node does
             self._connection.write_from_thread()
         if self._connection.needs_flush:
             self._in_loop(self._connection.flush)
 
-    def _wake(self, subject: object) -> None:
-        self._news.notify_all()
-
     def _run(self, steps: Steps[T]) -> T:
-        with self._news:
-            try:
-                while True:
-                    _, until = next(steps)
-                    if threading.current_thread() is self._thread:
+        subject: object = None
+        waiter = threading.Lock()
+        wake = waiter.release
+        try:
+            while True:
+                with self._lock:
+                    if subject in self._waiters:
+                        self._stop_waiting(subject, wake)
+                    subject, until = next(steps)
+                    if threading.get_ident() == self._thread_id:
                         raise InvalidRequest("`on_event` must not make a call that waits")
+                    waiter.acquire(blocking=False)
+                    self._waiters.setdefault(subject, []).append(wake)
                     self._flush()
-                    self._news.wait(sleep_s(until - now_ns()) if until < NEVER else None)
-            except StopIteration as stop:
-                result: T = stop.value
-                return result
-            finally:
+                waiter.acquire(timeout=max(sleep_s(until - now_ns()), 0) if until < NEVER else -1)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+        finally:
+            with self._lock:
+                if subject in self._waiters:
+                    self._stop_waiting(subject, wake)
                 steps.close()
                 self._flush()
 

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from msgspec import Struct
 
 from entlink.client.frame import outcome_flips
-from entlink.model.names import pair_id
+from entlink.model.names import pair_ids
 from entlink.model.physics import Basis, Bell
 
 if TYPE_CHECKING:
@@ -71,7 +71,7 @@ class Block(_Doubt, frozen=True):
 
     @property
     def ids(self) -> list[str]:
-        return [pair_id(self.prefix, seq) for seq in self.seqs]
+        return pair_ids(self.prefix, self.seqs)
 
 
 class StoredBlock(Block, frozen=True):

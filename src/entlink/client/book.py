@@ -21,20 +21,21 @@ As many again are kept of those that may yet hear of a void, so that no others c
 
 class OrderBook:
     def __init__(self) -> None:
+        self.known: dict[str, Order] = {}
+        """Each is in one of the next four too."""
         self.open: dict[str, Order] = {}
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
         self.voidable: OrderedDict[str, Order] = OrderedDict()
         self.failures = Failures()
         self.to_repeat: deque[Order] = deque()
+        self.wake_at = NEVER
+        """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
+        self.untimed: dict[Order, None] = {}
+        """Those that may need an earlier timer. Pairs that are taken at once never get one."""
         self._repeating: set[str] = set()
         self._timers: list[tuple[int, int, Order]] = []
         self._timers_set = 0
-        self._changed: dict[Order, None] = {}  # their timers are set when next asked for
-
-    def find(self, name: str) -> Order | None:
-        live = self.open.get(name) or self.unrecorded.get(name)
-        return live or self.finished.get(name) or self.voidable.get(name)
 
     def unfulfilled(self, active_since: int) -> Iterator[Order]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
@@ -44,25 +45,27 @@ class OrderBook:
                 yield order
 
     def add(self, order: Order) -> None:
-        self.finished.pop(order.name, None)
-        self.voidable.pop(order.name, None)
-        self.failures.discard(order.name)
-        self.unrecorded.pop(order.name, None)
-        self._repeating.discard(order.name)
-        self.open[order.name] = order
+        name = order.name
+        if name in self.known:
+            for earlier in (self.unrecorded, self.finished, self.voidable):
+                earlier.pop(name, None)
+            self._repeating.discard(name)
+        if not order.is_requester:
+            self.failures.discard(name)
+        self.known[name] = self.open[name] = order
 
     def remove(self, order: Order) -> None:
+        """Forget an open order."""
         if self.open.get(order.name) is order:
-            del self.open[order.name]
-        order.scheduled_at = NEVER
-        self._changed.pop(order, None)
+            del self.known[order.name]
+            self._close(order)
 
     def review(self, order: Order) -> None:
         """Call after anything that may have changed the order."""
         if order.is_over:
             self._file(order)
-        else:
-            self._changed[order] = None
+        elif order.stream.waiting or order.fail_at < order.scheduled_at:
+            self.untimed[order] = None
 
     def restart_verdicts(self) -> None:
         self.to_repeat = deque(self.unrecorded.values())
@@ -76,40 +79,44 @@ class OrderBook:
                 self._repeating.add(order.name)
                 yield order
 
-    @property
-    def wake_at(self) -> int:
-        if self._changed:
-            for order in self._changed:
-                if (wake_at := order.wake_at) != order.scheduled_at:
-                    self._set_timer(wake_at, order)
-            self._changed.clear()
-        timers = self._timers
-        while timers and timers[0][0] != timers[0][2].scheduled_at:
-            heapq.heappop(timers)
-        return timers[0][0] if timers else NEVER
+    def set_timers(self) -> None:
+        for order in self.untimed:
+            if (wake_at := order.wake_at) < order.scheduled_at:
+                order.scheduled_at = wake_at
+                self._timers_set += 1
+                heapq.heappush(self._timers, (wake_at, self._timers_set, order))
+                if wake_at < self.wake_at:
+                    self.wake_at = wake_at
+        self.untimed.clear()
+        if len(self._timers) > 4 * len(self.open) + 64:
+            self._timers = sorted(t for t in self._timers if t[0] == t[2].scheduled_at)
 
     def due(self, now: int) -> Iterator[Order]:
+        """The caller reviews each."""
+        self.set_timers()
         while self.wake_at <= now:
-            order = heapq.heappop(self._timers)[2]
-            order.scheduled_at = NEVER
+            order = self._timers[0][2]
+            self._stop_timer(order)
             yield order
+            self.set_timers()
 
-    def _set_timer(self, wake_at: int, order: Order) -> None:
-        order.scheduled_at = wake_at
-        if wake_at == NEVER:
-            return
-        if len(self._timers) > 4 * len(self.open) + 64:
-            live = {t[2].name: t for t in self._timers if t[0] == t[2].scheduled_at}
-            self._timers = sorted(live.values())
-        self._timers_set += 1
-        heapq.heappush(self._timers, (wake_at, self._timers_set, order))
+    def _stop_timer(self, order: Order) -> None:
+        order.scheduled_at, timers = NEVER, self._timers
+        while timers and timers[0][0] != timers[0][2].scheduled_at:
+            heapq.heappop(timers)
+        self.wake_at = timers[0][0] if timers else NEVER
+
+    def _close(self, order: Order) -> None:
+        del self.open[order.name]
+        self.untimed.pop(order, None)
+        if order.scheduled_at < NEVER:
+            self._stop_timer(order)
 
     def _file(self, order: Order) -> None:
         name = order.name
         if self.open.get(name) is order:
-            self.remove(order)
-            outcome = order.outcome
-            if outcome and outcome.state == "failed" and not order.is_requester:
+            self._close(order)
+            if not order.is_requester and (outcome := order.outcome) and outcome.state == "failed":
                 self.failures.add(name, order.peer, order.terms, outcome.reason, outcome.at_ns)
             if order.unrecorded:
                 self.unrecorded[name] = order
@@ -117,6 +124,8 @@ class OrderBook:
                     self._finish(next(iter(self.unrecorded.values())))
             elif order.may_be_admitted:
                 self._finish(order)
+            else:
+                del self.known[name]
         elif not order.unrecorded and self.unrecorded.get(name) is order:
             self._finish(order)
 
@@ -126,4 +135,4 @@ class OrderBook:
         kept = self.voidable if order.may_be_voided else self.finished
         kept[order.name] = order
         if len(kept) > MAX_FINISHED:
-            kept.popitem(last=False)
+            del self.known[kept.popitem(last=False)[0]]

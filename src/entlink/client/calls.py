@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock, StoredPair
+from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import (
     ClientClosed,
@@ -47,6 +48,8 @@ Pairs = StoredPair | Iterable[StoredPair]
 class BaseClient(ABC):
     """The state behind the calls, and those that do not wait."""
 
+    _connection: Connection
+
     def __init__(
         self,
         credential: CredentialSource,
@@ -61,6 +64,8 @@ class BaseClient(ABC):
         self._answers: dict[int, events.Answer | None] = {}
         self._incoming: deque[Order] = deque(maxlen=MAX_UNRECEIVED)
         self._accepting = False
+        self._waiters: dict[object, list[Callable[[], object]]] = {}
+        """By subject, what wakes each call that waits for news of it."""
 
     @property
     def session(self) -> Session:
@@ -84,25 +89,40 @@ class BaseClient(ABC):
     def _act(self, action: Callable[[], object]) -> None:
         """Use the session, then send what that produced."""
 
-    @abstractmethod
     def _wake(self, subject: object) -> None:
-        """Run the calls that wait for this subject; for None, all of them."""
+        for wake in self._waiters.pop(subject, ()):
+            wake()
+
+    def _wake_all(self) -> None:
+        for subject in list(self._waiters):
+            self._wake(subject)
+
+    def _stop_waiting(self, subject: object, wake: Callable[[], object]) -> None:
+        """For a call that went on without having been woken."""
+        if wake in (waiters := self._waiters.get(subject, [])):
+            waiters.remove(wake)
+            if not waiters:
+                del self._waiters[subject]
 
     def _dispatch(self, event: events.Event) -> None:
-        match event:
-            case events.OrderIncoming():
-                self._incoming.append(event.order)
-                self._wake(self)
-            case events.OrderEvent():
-                if isinstance(event, events.PairsReady) and event.order.context:
-                    event.order.context.collect_late()
-                if not isinstance(event, events.PairsReported):
-                    self._wake(event.order)
-            case events.Answered() if event.ref in self._answers:
-                self._answers[event.ref] = event.answer
-                self._wake(event.ref)
-            case events.Rejected():
-                self._wake(None)
+        if type(event) is events.PairsReady:
+            order = event.order
+            if order in self._waiters:
+                self._connection.leave_timer()
+                self._wake(order)
+            if order.is_over and order.context:
+                order.context.collect_late()
+        elif type(event) is events.OrderIncoming:
+            self._incoming.append(event.order)
+            self._wake(self)
+        elif isinstance(event, events.OrderEvent):
+            if type(event) is not events.PairsReported:
+                self._wake(event.order)
+        elif type(event) is events.Answered and event.ref in self._answers:
+            self._answers[event.ref] = event.answer
+            self._wake(event.ref)
+        elif type(event) is events.Rejected:
+            self._wake_all()
         if self._on_event:
             self._on_event(event)
 
@@ -169,20 +189,21 @@ def create(
 
     If an earlier client of this application placed this `id`, the result is that order.
     """
-    order = client.session.place(peer, receiver, terms, now_ns(), id=id, bases=bases)
-    reader: Reader[Block] = Reader(client.session, order, auto_ack=auto_ack)
+    session = client.session
+    order = session.place(peer, receiver, terms, now_ns(), id=id, bases=bases)
+    reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
     try:
         while order.chance is None and not order.is_over:
             yield reader.wait()
     except GeneratorExit:  # the caller gave up, and nobody will read the order
-        client.session.abandon(order, now_ns())
+        session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
         raise Refused(order.name, order.declined)
     if order.declined:
         return (yield from _inherit(client, order, order.declined, auto_ack))
     if order.chance is None and order.outcome:
-        raise client.session.rejection or Unanswered(order.name, order.outcome.reason)
+        raise session.rejection or Unanswered(order.name, order.outcome.reason)
     return reader
 
 

@@ -9,9 +9,7 @@ from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
-
-_WITH_BASES = (wire.Order, wire.Accept)
-_WITH_TERMS = (wire.Order, wire.GetQuote)
+_MAX_LINE_BYTES = wire.MAX_REQUEST_BYTES - 32  # `now` may be longer when it is repeated
 
 
 def _plain_number(value: Any) -> Any:
@@ -32,19 +30,21 @@ def check(request: wire.Request) -> None:
         _decode_request(line)
     except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
         raise InvalidRequest(str(error).replace("$.", "")) from None
-    if len(line) + 32 > wire.MAX_REQUEST_BYTES:  # `now` may be longer when it is repeated
+    if len(line) > _MAX_LINE_BYTES:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
-    if isinstance(request, _WITH_BASES) and not can_be_drawn(request.bases):
-        raise InvalidRequest("each basis needs a positive, finite weight")
-    for sender in request.senders if isinstance(request, wire.Accept) else ():
-        if sender.count("/") > 1 or not ("/" in sender or "*" in sender):
-            raise InvalidRequest(
-                f"{sender!r} can match no sender: write node/application or */name"
-            )
-    if isinstance(request, _WITH_TERMS):
+    if isinstance(request, (wire.Order, wire.GetQuote)):
         terms = request.terms
         if terms.mode == "measure" and (terms.together or terms.hold_ms):
             raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
+    elif isinstance(request, wire.Accept):
+        for sender in request.senders:
+            if sender.count("/") > 1 or not ("/" in sender or "*" in sender):
+                raise InvalidRequest(
+                    f"{sender!r} can match no sender: write node/application or */name"
+                )
+    bases = getattr(request, "bases", wire.DEFAULT_BASES)
+    if bases is not wire.DEFAULT_BASES and not can_be_drawn(bases):
+        raise InvalidRequest("each basis needs a positive, finite weight")
 
 
 class LineReader:
@@ -54,9 +54,10 @@ class LineReader:
         self._partial = bytearray()
 
     def feed(self, data: bytes) -> list[wire.Event]:
-        whole = not self._partial and data[-1:] == b"\n"
         try:
-            return _decode_events(data if whole else self._completed_by(data))
+            if self._partial or not data.endswith(b"\n"):
+                return _decode_events(self._completed_by(data))
+            return _decode_events(data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ProtocolError(f"the node sent a line that is not understood: {error}") from None
 

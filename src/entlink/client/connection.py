@@ -9,6 +9,7 @@ import ssl
 import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
+from typing import cast
 from weakref import WeakValueDictionary
 
 from entlink.client.credential import Credential, CredentialSource
@@ -108,7 +109,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
     @property
     def needs_flush(self) -> bool:
         session = self.session
-        if self._unwritten or self._timer_is_left or session.has_output:
+        if session.events or session.has_data or self._unwritten:
             return True
         return session.wake_at < self._timer.at
 
@@ -118,9 +119,10 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         That thread can wait many milliseconds for the interpreter while the application computes.
         """
         door, transport = self._side_door, self._transport
-        if not (door and transport) or transport.get_write_buffer_size() or transport.is_closing():
+        if not (door and transport and (self.session.has_data or self._unwritten)):
             return
-        if data := self._unwritten + self.session.data_to_send():
+        if not (transport.get_write_buffer_size() or transport.is_closing()):
+            data = self._unwritten + self.session.data_to_send()
             try:
                 self._unwritten = data[door.send(data) :]
             except OSError:  # the transport will wait for room, or report the trouble
@@ -132,42 +134,46 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
             self._flush_due = True
             self._loop.call_soon(self.flush)
 
-    def hurry(self) -> None:
-        """As `flush_soon`, but the first lines of a turn go at once."""
-        if not (self._flush_due or self.session.has_events):
+    def flush_unless_due(self) -> None:
+        """Flush now, unless one is about to follow, or `on_event` would run inside the caller."""
+        if self._flush_due or self.session.events:
+            self.flush_soon()
+        else:
             self.flush()
-        self.flush_soon()
 
     def leave_timer(self) -> None:
-        """From `on_event`: a task that it woke will see to `needs_flush`, so spare it the wait."""
+        """From `on_event`: a call that it woke will see to `needs_flush`, so spare it the wait."""
         self._timer_is_left = True
 
     def flush(self) -> None:
-        session = self.session
+        with self._lock:
+            self._flush()
+
+    def _flush(self) -> None:
+        session, events = self.session, self.session.events
         self._flush_due = True  # this one covers whatever the callback does
         self._timer_is_left = False
-        with self._lock:
-            while event := session.next_event():
-                try:
-                    self._on_event(event)
-                except Exception:
-                    logger.exception("the event callback failed on %s", type(event).__name__)
-            data, self._unwritten = self._unwritten + session.data_to_send(), b""
-            transport = self._transport
-            if data and transport and not transport.is_closing():
-                transport.write(data)
-                if transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-                    transport.abort()
-            if not self._timer_is_left and (wake_at := session.wake_at) != self._timer.at:
-                self._timer.set(wake_at)
+        while events:
+            event = events.popleft()
+            try:
+                self._on_event(event)
+            except Exception:
+                logger.exception("the event callback failed on %s", type(event).__name__)
         self._flush_due = False
+        if (data := session.data_to_send()) or self._unwritten:
+            data, self._unwritten = self._unwritten + data, b""
+            if (transport := self._transport) and not transport.is_closing():
+                transport.write(data)
+        if not self._timer_is_left and (wake_at := session.wake_at) != self._timer.at:
+            self._timer.set(wake_at)
         while self._waiters:
             waiter = self._waiters.pop()
             if not waiter.done():
                 waiter.set_result(None)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = transport  # type: ignore[assignment]  # uvloop's is no subclass
+        self._transport = cast(asyncio.Transport, transport)  # uvloop's is no subclass
+        self._transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
         self._lost.clear()
         with self._lock:
             with suppress(OSError):  # it may be gone already
@@ -176,6 +182,11 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                     self._side_door = sock.dup()
             self.session.connection_made(now_ns())
         self.flush()
+
+    def pause_writing(self) -> None:
+        """The node has stopped reading. A new connection will be told the state."""
+        if self._transport:
+            self._transport.abort()
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return _read_buffer.view
@@ -192,7 +203,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                 logger.warning("%s", error)
                 if self._transport:
                     self._transport.abort()
-            self.flush()
+            self._flush()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._lost.set()
@@ -244,7 +255,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
     def _wake(self) -> None:
         with self._lock:
             self.session.advance(now_ns())
-        self.flush()
+            self._flush()
 
 
 @functools.lru_cache(maxsize=64)

@@ -4,7 +4,10 @@ The holder, which is the client that placed or took over the order, decides the 
 clock and tells the node. Any other client repeats what the node says.
 """
 
+from collections.abc import Callable
 from typing import Any
+
+from msgspec import Struct, field
 
 from entlink.client import events
 from entlink.client.blocks import Block
@@ -14,6 +17,7 @@ from entlink.client.outbox import Outbox
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.client.voids import Voids
 from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.physics import Basis
 from entlink.model.runs import Runs
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
@@ -24,57 +28,52 @@ SHORT_HOLD_NS = 20 * MS
 RELEASE_SLACK_NS = 5 * MS
 
 
-class Order:
+class Order(Struct, eq=False):
     """Applications read its attributes. They act on it through the session."""
 
-    __slots__ = (
-        "_clock", "_complete_through", "_deadline", "_ending", "_fail_at", "_known_deadline",
-        "_out", "_release_by", "_request", "_resumed_at", "_sent", "_unread", "active_at",
-        "cancelling", "chance", "context", "declined", "detached", "holding", "is_requester",
-        "more_may_follow", "name", "outcome", "peer", "resumed", "resuming", "scheduled_at",
-        "stream", "submitted_ns", "unrecorded", "voids",
-    )  # fmt: skip
-
-    def __init__(
-        self, name: str, peer: str, is_requester: bool, out: Outbox, clock: str = ""
-    ) -> None:
-        self.name = name
-        self.peer = peer
-        self.is_requester = is_requester
-        self.submitted_ns: int | None = None
-        self.chance: float | None = None
-        """Set once the order is acknowledged."""
-        self.declined: Quote | wire.Status | None = None
-        """Its refusal, or what the node said of an order that is another client's."""
-        self.outcome: Outcome | None = None
-        self.voids = Voids()
-        self.context: Any = None
-        """The application's own."""
-        self.stream = PairStream(is_requester)
-        self.holding = False
-        """Whether the outcome is this client's to decide."""
-        self.resuming = self.cancelling = self.detached = False
-        self.resumed = False
-        """Whether an earlier client placed it, or this one resumed it."""
-        self.unrecorded = False
-        """Whether the nodes have yet to record this client's verdict."""
-        self.active_at = -NEVER
-        """When it last did something that the nodes may have more to say about."""
-        self.more_may_follow = False
-        """Whether it has failed, but its node still has it open."""
-        self.scheduled_at = NEVER
-        """The time of its timer in the `OrderBook`."""
-        self._out = out
-        self._request: wire.Order | None = None  # until it is answered
-        self._sent = False
-        self._release_by = 0  # when the application should have released what it last took
-        self._unread: list[Block] = []  # reported as lost, and not yet taken
-        self._deadline = self._fail_at = NEVER
-        self._clock = clock
-        self._known_deadline: int | None = None  # also before and after it holds the order
-        self._resumed_at = -NEVER
-        self._complete_through: int | None = None  # as the node's `complete` says
-        self._ending: wire.Status | None = None  # waits for the last pairs
+    name: str
+    peer: str
+    is_requester: bool
+    stream: PairStream
+    _out: Outbox
+    _clock: str = ""
+    submitted_ns: int | None = None
+    chance: float | None = None
+    """Set once the order is acknowledged."""
+    declined: Quote | wire.Status | None = None
+    """Its refusal, or what the node said of an order that is another client's."""
+    outcome: Outcome | None = None
+    is_over: bool = False
+    """Whether it has either of those two."""
+    voids: Voids = field(default_factory=Voids)
+    context: Any = None
+    """The application's own."""
+    holding: bool = False
+    """Whether the outcome is this client's to decide."""
+    resuming: bool = False
+    resumed: bool = False
+    """Whether an earlier client placed it, or this one resumed it."""
+    cancelling: bool = False
+    detached: bool = False
+    unrecorded: bool = False
+    """Whether the nodes have yet to record this client's verdict."""
+    active_at: int = -NEVER
+    """When it last did something that the nodes may have more to say about."""
+    more_may_follow: bool = False
+    """Whether it has failed, but its node still has it open."""
+    fail_at: int = NEVER
+    scheduled_at: int = NEVER
+    """The time of its timer in the `OrderBook`."""
+    _keeps: bool = False  # whether it is known to be for stored pairs
+    _request: wire.Order | None = None  # until it is answered
+    _sent: bool = False
+    _release_by: int = 0  # when the application should have released what it last took
+    _unread: list[Block] = []  # reported as lost, and not yet taken
+    _deadline: int = NEVER
+    _known_deadline: int | None = None  # also before and after it holds the order
+    _resumed_at: int = -NEVER
+    _complete_through: int = NEVER  # as the node's `complete` says
+    _ending: wire.Status | None = None  # waits for the last pairs
 
     def __repr__(self) -> str:
         return f"<Order {self.name}: {self.outcome or 'open'}>"
@@ -98,11 +97,12 @@ class Order:
 
     @property
     def wake_at(self) -> int:
-        return self._fail_at if self._request else min(self._fail_at, self.stream.expires_at)
+        return self.fail_at if self._request else min(self.fail_at, self.stream.expires_at)
 
     @property
-    def is_over(self) -> bool:
-        return self.outcome is not None or self.declined is not None
+    def has_blocks(self) -> bool:
+        """If not, `take` would give nothing."""
+        return bool(self.stream.waiting or self._unread)
 
     @property
     def may_be_admitted(self) -> bool:
@@ -111,25 +111,21 @@ class Order:
     @property
     def may_be_voided(self) -> bool:
         """Whether it has pairs that the other end may yet turn out to have lost."""
-        return self.stream.seen > 0 and not (self.outcome and self.outcome.fulfilled)
-
-    @property
-    def _keeps(self) -> bool:
-        terms = self.stream.terms
-        return terms is not None and terms.mode == "keep"
+        return self.stream.seen > 0 and not (self.outcome and self.outcome.state == "fulfilled")
 
     # The ways to begin
 
-    def place(self, request: wire.Order, now: int) -> None:
-        self._request = request
-        self.submitted_ns = request.submitted
-        self.stream.terms, self.stream.bases = request.terms, request.bases
-        self._hold_until(request.submitted + request.terms.deadline_ns)
-        self.repeat(now)
+    def place(self, request: wire.Order) -> None:
+        terms = request.terms
+        self._request, self.submitted_ns, self._sent = request, request.submitted, self._out.online
+        self._set_terms(terms, request.bases)
+        self._hold_until(request.submitted + terms.deadline_ns, terms.unanswered_margin_ns)
+        self._out.send(request)
 
     def offered(self, incoming: wire.Incoming) -> None:
-        self.stream.terms, self.stream.bases = incoming.terms, incoming.bases
-        self.stream.skip_to(incoming.position, incoming.lost, incoming.settled)
+        self._set_terms(incoming.terms, incoming.bases)
+        if incoming.position:
+            self.stream.skip_to(incoming.position, incoming.lost, incoming.settled)
         self.stream.doubted |= incoming.doubted
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
@@ -151,6 +147,10 @@ class Order:
                 self.outcome = Outcome("failed", status.refusal.reason, now)
             case _:
                 self.outcome = Outcome("unconfirmed", Reason.HISTORY_LOST, now)
+
+    def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
+        self.stream.terms, self.stream.bases = terms, bases
+        self._keeps = terms is not None and terms.mode == "keep"
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""
@@ -189,24 +189,25 @@ class Order:
     # What the application does
 
     def take(self, now: int) -> Block | None:
-        self.expire(now)
+        stream = self.stream
+        if now >= stream.expires_at or now > self._deadline or self.is_over:
+            self.expire(now)
         if self._unread:
             return self._unread.pop(0)
-        stream = self.stream
         if self._request or not stream.waiting:
             return None
         acknowledged = stream.acknowledged
         block = stream.deliver(now)
-        self.voids.block_given(stream.reported)
-        terms = stream.terms
-        if terms and terms.mode == "keep" and 0 < (hold_ns := terms.hold_ns) <= SHORT_HOLD_NS:
+        if not self._keeps:
+            self.voids.block_given(stream.reported)
+        elif 0 < (hold_ns := self.terms.hold_ns) <= SHORT_HOLD_NS:
             self._release_by = now + hold_ns + RELEASE_SLACK_NS
         self._out.events.append(events.PairsReported(now, self, block))
         self._send_ack(acknowledged, now)
         if stream.waiting:
             self._report_losses(now)
-        if self._complete_through is not None:
-            self._fulfil_if_complete(now)
+        if stream.reported >= self._complete_through:
+            self._fulfil(now)
         return block
 
     def acknowledge(self, through: int, now: int) -> None:
@@ -250,47 +251,47 @@ class Order:
             self._report_losses(now)
 
     def advance(self, now: int) -> None:
-        if now >= self._fail_at:
+        if now >= self.fail_at:
             self._time_out(now)
         self._report_losses(now)
 
     # What the node says
 
     def receive(self, message: wire.Event, now: int) -> None:
-        if self.declined is not None and not isinstance(message, wire.Recorded):
-            return
-        self.expire(now)
-        match message:
-            case wire.StoredPairs() | wire.MeasuredPairs() | wire.LostPairs():
-                self._receive_pairs(message, now)
-            case wire.Acknowledged() if self._request and not self.outcome:
-                self._request, self.chance = None, message.chance
-                self._hold_until(self._deadline)
-                self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
+        """Takes any of `NEWS`."""
+        if self.declined is None or type(message) is wire.Recorded:
+            if now > self._deadline or self.stream.waiting:
+                self.expire(now)
+            NEWS[type(message)](self, message, now)
+
+    def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
+        if self._request and not self.outcome:
+            self.fail_at = self._deadline - self._request.terms.verdict_margin_ns
+            self._request, self.chance = None, message.chance
+            self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
+            if self.stream.waiting:
                 self._announce_pairs(now)
-            case wire.Complete() if self.holding:
-                self._complete_through = message.through
-                self._fulfil_if_complete(now)
-            case wire.Recorded():
-                self.unrecorded = False
-                if not self._keeps:  # measured pairs that wait for the device may still follow
-                    self.active_at = now
-            case wire.Ended():
-                self._receive_end(message.state, message.reason, now)
-            case wire.Refused() if self._request and not self.outcome:
-                self._decline(message.quote)
-                if message.quote.reason is Reason.LINK_DOWN:  # the other end may have admitted it
-                    self.unrecorded = True
-                    self.send_verdict(now, hurry=False)
-                self._out.events.append(events.OrderRefused(now, self, message.quote))
-            case wire.Refused():
-                self.end("failed", message.quote.reason, now)
-            case wire.Void():
-                self.stream.settle(message.settled)
-                self._expect_more(message.more, now)
-                self._receive_void(message.lost, now)
-            case wire.Status():
-                self._receive_status(message, now)
+
+    def _receive_refused(self, message: wire.Refused, now: int) -> None:
+        if self.outcome or not self._request:
+            self.end("failed", message.quote.reason, now)
+            return
+        self._decline(message.quote)
+        if message.quote.reason is Reason.LINK_DOWN:  # the other end may have admitted it
+            self.unrecorded = True
+            self.send_verdict(now, hurry=False)
+        self._out.events.append(events.OrderRefused(now, self, message.quote))
+
+    def _receive_complete(self, message: wire.Complete, now: int) -> None:
+        if self.holding:
+            self._complete_through = message.through
+            if self.stream.reported >= message.through:
+                self._fulfil(now)
+
+    def _receive_recorded(self, _: wire.Recorded, now: int) -> None:
+        self.unrecorded = False
+        if not self._keeps:  # measured pairs that wait for the device may still follow
+            self.active_at = now
 
     def _receive_pairs(self, pairs: Pairs, now: int) -> None:
         arrival = self.stream.add(pairs)
@@ -304,7 +305,12 @@ class Order:
         elif now - self._resumed_at > GAP_RETRY_NS:
             self.repeat(now)  # ask for the gap
 
-    def _receive_void(self, runs: Runs, now: int) -> None:
+    def _receive_void(self, message: wire.Void, now: int) -> None:
+        self.stream.settle(message.settled)
+        self._expect_more(message.more, now)
+        self._add_voids(message.lost, now)
+
+    def _add_voids(self, runs: Runs, now: int) -> None:
         if self._keeps and self.outcome and self.outcome.fulfilled:
             return  # the other end had them all; only a client that replaced it can have missed any
         for positions, run in self.voids.add(runs):
@@ -317,7 +323,8 @@ class Order:
             self.active_at = now  # its retention time has only just begun
         self.more_may_follow = more
 
-    def _receive_end(self, state: wire.State, reason: Reason | None, now: int) -> None:
+    def _receive_end(self, news: wire.Ended | wire.Status, now: int) -> None:
+        state, reason = news.state, news.reason
         if state == "failed":
             self.end("failed", reason, now)
         elif not self.holding:
@@ -332,7 +339,7 @@ class Order:
             self.unrecorded &= status.state != "unknown"
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
                 self.send_verdict(now, hurry=False)  # both nodes came back with old disks
-            self._receive_void(status.void, now)
+            self._add_voids(status.void, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)
             self._out.events.append(events.OrderKnown(now, self, status))
@@ -345,7 +352,7 @@ class Order:
     def _carry_on(self, status: wire.Status, now: int) -> None:
         if self.resuming:
             self._adopt(status, now)
-        self._receive_void(status.void, now)
+        self._add_voids(status.void, now)
         if self.holding and not status.holding and not self._keeps and status.state != "failed":
             self.holding = False  # taken over: the verdict is the other client's to give
             self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
@@ -356,13 +363,13 @@ class Order:
     def _adopt(self, status: wire.Status, now: int) -> None:
         self.resuming = False
         self.chance = status.chance
-        self.stream.terms = status.terms
-        self.stream.bases = status.bases or self.stream.bases
+        self._set_terms(status.terms, status.bases or self.stream.bases)
         acknowledged = status.acknowledged[0 if self.is_requester else 1]
         self.stream.skip_to(acknowledged, status.lost, status.settled)
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
-            self._hold_until(self._known_deadline or self._resumed_at + int(remaining_ns))
+            deadline = self._known_deadline or self._resumed_at + int(remaining_ns)
+            self._hold_until(deadline, self.terms.verdict_margin_ns)
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
         for run in self.void:  # from the cursor
             self._out.events.append(
@@ -372,7 +379,8 @@ class Order:
     # Pairs
 
     def _announce_pairs(self, now: int) -> None:
-        self.expire(now)
+        if now >= self.stream.expires_at or self.outcome:
+            self._report_losses(now)
         if self.stream.waiting and not self._request:
             self._out.events.append(events.PairsReady(now, self))
 
@@ -397,9 +405,9 @@ class Order:
         stream = self.stream
         if stream.acknowledged > known_through:
             self.active_at = now
-            lost = stream.saved_lost
+            lost = stream.lost and stream.saved_lost
             ack = wire.Ack(self.name, stream.acknowledged, lost, stream.settled, now=now)
-            if self._out.settles and not self._keeps:
+            if not self._keeps:
                 ack.void_saved = self.voids.saved
             unawaited = self._release_by > now and not lost
             completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
@@ -411,48 +419,61 @@ class Order:
         """The first call wins, which is what makes the outcome single."""
         if self.is_over:
             return
-        self.outcome = Outcome(state, reason, now)
-        self._deadline = self._fail_at = NEVER
+        self.outcome, self.is_over = Outcome(state, reason, now), True
+        self._deadline = self.fail_at = NEVER
         if state != "fulfilled":
             self._out.hurry()
-        if self.may_be_voided:
-            self.active_at = now
-        self._report_losses(now)
+            if self.may_be_voided:
+                self.active_at = now
+        if self.stream.waiting:
+            self._report_losses(now)
         if self.holding and self.may_be_admitted:
             self.unrecorded = True
             self.send_verdict(now, hurry=False)
         self._out.events.append(events.OrderEnded(now, self, self.outcome))
 
-    def _hold_until(self, deadline: int) -> None:
+    def _hold_until(self, deadline: int, margin_ns: int) -> None:
         self.holding = True
         self._deadline = self._known_deadline = deadline
-        terms = self.terms
-        margin_ns = terms.unanswered_margin_ns if self._request else terms.verdict_margin_ns
-        self._fail_at = deadline - margin_ns
+        self.fail_at = deadline - margin_ns
 
     def _time_out(self, now: int) -> None:
         reason = Reason.DEADLINE if self._out.welcomed else Reason.NODE_UNREACHABLE
         self.end("failed", reason, now)
 
-    def _fulfil_if_complete(self, now: int) -> None:
+    def _fulfil(self, now: int) -> None:
         """By now a missed deadline, or a lost or void stored pair, has ended the order."""
-        through = self._complete_through
-        if through is not None and self.stream.reported >= through and self.holding:
+        if self.holding:
             self.end("fulfilled", None, now)
 
     def _end_if_caught_up(self, now: int) -> None:
         """An order that ended while this client was away has its last pairs still to come."""
         status = self._ending
         if status and self.stream.seen >= status.committed:
-            self._receive_end(status.state, status.reason, now)
+            self._receive_end(status, now)
 
     def _decline(self, answer: Quote | wire.Status) -> None:
-        self.declined = answer
+        self.declined, self.is_over = answer, True
         self._let_go()
 
     def _let_go(self) -> None:
         self.holding = self.resuming = False
-        self._deadline = self._fail_at = NEVER
+        self._deadline = self.fail_at = NEVER
+
+
+NEWS: dict[type[wire.Event], Callable[[Order, Any, int], None]] = {
+    wire.Acknowledged: Order._receive_acknowledged,
+    wire.Refused: Order._receive_refused,
+    wire.StoredPairs: Order._receive_pairs,
+    wire.MeasuredPairs: Order._receive_pairs,
+    wire.LostPairs: Order._receive_pairs,
+    wire.Void: Order._receive_void,
+    wire.Complete: Order._receive_complete,
+    wire.Ended: Order._receive_end,
+    wire.Recorded: Order._receive_recorded,
+    wire.Status: Order._receive_status,
+}
+"""What a node can say about an order."""
 
 
 def _is_closed_to_us(status: wire.Status) -> bool:

@@ -15,14 +15,9 @@ class Outbox:
         """Whether there is a connection to write to."""
         self.welcomed = False
         """Whether the node has answered on it."""
-        self.settles = False
-        """Whether the node asked, in its last answer, which voids are saved."""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
         self._lines: list[bytes] = []
-
-    def __bool__(self) -> bool:
-        return bool(self.events) or self.due_at == 0
 
     def send(self, request: wire.Request, by: int = 0) -> None:
         """Dropped while offline: a new connection is told the state, not the backlog.
@@ -31,7 +26,8 @@ class Outbox:
         """
         if self.online:
             self._lines.append(encode(request))
-            self.due_at = min(self.due_at, by)
+            if by < self.due_at:
+                self.due_at = by
 
     def send_first(self, request: wire.Request) -> None:
         """At once, and ahead of any lines that are only waiting for company."""

@@ -41,10 +41,11 @@ class Reader(Generic[B]):
 
     def next_block(self) -> Steps[B | None]:
         self._acknowledge_given()
+        order = self.order
         if self._late:
             return cast(B, self._late.pop(0))
-        while (block := self.session.take(self.order, now_ns())) is None:
-            if self.order.outcome:
+        while not (order.has_blocks and (block := self.session.take(order, now_ns()))):
+            if order.outcome:
                 self._finished = True
                 return None
             yield self.wait()

@@ -23,9 +23,9 @@ from entlink.client.errors import (
     NodeBusy,
     ProtocolError,
 )
-from entlink.client.order import Order
+from entlink.client.order import NEWS, Order
 from entlink.client.outbox import Outbox
-from entlink.client.stream import Cursor, Pairs
+from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
@@ -49,10 +49,7 @@ Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
     | wire.GetLinks | wire.Inspect | wire.Drain
 )  # fmt: skip
-_NEWS_OF_AN_ORDER = {
-    wire.Acknowledged, wire.Refused, wire.StoredPairs, wire.MeasuredPairs, wire.LostPairs,
-    wire.Void, wire.Complete, wire.Ended, wire.Recorded,
-}  # fmt: skip
+_NEWS_OF_AN_ORDER = NEWS.keys() - {wire.Status}  # which may answer a question
 
 
 def error_for(error: wire.Error) -> EntlinkError:
@@ -79,7 +76,10 @@ class Session:
         self.complaint = ""
         """Why the node last hung up."""
         self._clock, self._steady = clock, steady
+        self._own_prefix = order_name(credential.node, credential.app, "")
         self._out = Outbox()
+        self.events = self._out.events
+        """Those that `next_event` has yet to give. A host may pop them itself."""
         self._reader = LineReader()
         self._orders = OrderBook()
         self._offered_again: dict[str, wire.Incoming] = {}
@@ -122,7 +122,7 @@ class Session:
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
             self._disconnected_at = now
-            self._out.events.append(events.Disconnected(now))
+            self.events.append(events.Disconnected(now))
         self._out.disconnect()
         self._offered_again.clear()
 
@@ -130,7 +130,7 @@ class Session:
         """Raises ProtocolError, after which the host drops the connection."""
         for message in self._reader.feed(data):
             if type(message) in _NEWS_OF_AN_ORDER:
-                self._route(message.order, message, now)  # type: ignore[union-attr]
+                self._route(message, now)
             else:
                 self._receive(message, now)
         if self._orders.to_repeat:
@@ -144,22 +144,20 @@ class Session:
 
     @property
     def wake_at(self) -> int:
-        orders_at, lines_at = self._orders.wake_at, self._out.due_at
-        return lines_at if 0 < lines_at < orders_at else orders_at
+        orders, lines_at = self._orders, self._out.due_at
+        if orders.untimed:
+            orders.set_timers()
+        return lines_at if 0 < lines_at < orders.wake_at else orders.wake_at
 
     def data_to_send(self) -> bytes:
         return self._out.drain()
 
     def next_event(self) -> events.Event | None:
-        return self._out.events.popleft() if self._out.events else None
+        return self.events.popleft() if self.events else None
 
     @property
-    def has_events(self) -> bool:
-        return bool(self._out.events)
-
-    @property
-    def has_output(self) -> bool:
-        return bool(self._out)
+    def has_data(self) -> bool:
+        return not self._out.due_at
 
     @property
     def connected(self) -> bool:
@@ -191,11 +189,11 @@ class Session:
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         check(request)
-        name = self.name_of(id)
-        if (earlier := self._orders.find(name)) and earlier.declined is None:
+        name = self._own_prefix + id
+        if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer, is_requester=True)
-        order.place(request, now)
+        order.place(request)
         self._orders.review(order)
         return order
 
@@ -207,7 +205,7 @@ class Session:
         check(wire.Resume(*place, deadline=deadline, last_seen=last_seen, settled=settled, now=now))
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
-        own = cursor.order.startswith(self.name_of(""))
+        own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, is_requester=own)
         order.resume_from(cursor, now)
         return order
@@ -239,8 +237,9 @@ class Session:
         if not self._out.online:
             self._releases.extend(pairs)
             return
-        for start in range(0, len(pairs), RELEASES_PER_LINE):
-            self._out.send_first(wire.Release(pairs[start : start + RELEASES_PER_LINE], now=now))
+        while pairs:
+            self._out.send_first(wire.Release(pairs[:RELEASES_PER_LINE], now=now))
+            del pairs[:RELEASES_PER_LINE]
 
     def cancel(self, order: Order, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
@@ -294,8 +293,7 @@ class Session:
 
     def name_of(self, order: str) -> str:
         """An order's name, given that or this application's own ID for it."""
-        who = self.credential
-        return order if "/" in order else order_name(who.node, who.app, order)
+        return order if "/" in order else self._own_prefix + order
 
     # The node's side
 
@@ -310,25 +308,30 @@ class Session:
             case wire.Error(ref=None):
                 self._receive_error(message, now)
             case wire.Status(ref=None):
-                self._route(message.order, message, now)
+                self._route(message, now)
             case (
                 wire.Ok() | wire.Error() | wire.Quoted() | wire.Status() | wire.Results()
                 | wire.Orders() | wire.Links() | wire.Report()
             ):  # fmt: skip
                 self._receive_answer(message, now)
 
-    def _route(self, name: str, message: wire.Event, now: int) -> None:
-        order = self._orders.find(name)
-        if name in self._offered_again and order and isinstance(message, Pairs) and message.seqs:
-            incoming = self._offered_again.pop(name)
-            if order.stream.starts_over(message):
-                order = self._open_incoming(incoming, now)
-        if order:
+    def _route(self, message: Any, now: int) -> None:
+        if order := self._orders.known.get(message.order):
+            if self._offered_again:
+                order = self._successor(order, message, now) or order
             order.receive(message, now)
             self._orders.review(order)
 
+    def _successor(self, order: Order, message: wire.Event, now: int) -> Order | None:
+        """A new order of a finished one's name, if these are its first pairs."""
+        if order.name in self._offered_again and isinstance(message, Pairs) and message.seqs:
+            incoming = self._offered_again.pop(order.name)
+            if order.stream.starts_over(message):
+                return self._open_incoming(incoming, now)
+        return None
+
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
-        order = self._orders.find(incoming.order)
+        order = self._orders.known.get(incoming.order)
         if order is None:
             self._open_incoming(incoming, now)
         elif order.outcome:
@@ -338,10 +341,10 @@ class Session:
             order.offered(incoming)
 
     def _open_incoming(self, incoming: wire.Incoming, now: int) -> Order:
-        order = Order(incoming.order, incoming.peer, False, self._out)
+        order = Order(incoming.order, incoming.peer, False, PairStream(False), self._out)
         order.offered(incoming)
         self._orders.add(order)
-        self._out.events.append(events.OrderIncoming(now, order, order.stream.reported))
+        self.events.append(events.OrderIncoming(now, order, order.stream.reported))
         return order
 
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
@@ -354,15 +357,15 @@ class Session:
         if question:
             if question is self._accepting and isinstance(answer, wire.Error):
                 self._accepting = None
-            self._out.events.append(events.Answered(now, answer.ref, answer))
+            self.events.append(events.Answered(now, answer.ref, answer))
 
     def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:
         if welcome.node != self.credential.node:
             self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
         else:
-            self._out.welcomed, self._out.settles = True, welcome.settles
+            self._out.welcomed = True
             self._follow_ns = max(MIN_FOLLOW_NS, int(welcome.retention_ms * MS))
-            self._out.events.append(events.Connected(now))
+            self.events.append(events.Connected(now))
 
     def _receive_error(self, error: wire.Error, now: int) -> None:
         if error.code in ("denied", "version"):
@@ -377,7 +380,7 @@ class Session:
     def _open(self, name: str, peer: str, *, is_requester: bool) -> Order:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        order = Order(name, peer, is_requester, self._out, self._clock)
+        order = Order(name, peer, is_requester, PairStream(is_requester), self._out, self._clock)
         self._orders.add(order)
         return order
 
@@ -398,7 +401,7 @@ class Session:
         self.rejection = error
         self.connection_lost(now)
         self._shut(Reason.NODE_UNREACHABLE, now)
-        self._out.events.append(events.Rejected(now, error))
+        self.events.append(events.Rejected(now, error))
 
     def _shut(self, reason: Reason, now: int) -> None:
         self.closed = True

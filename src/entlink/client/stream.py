@@ -4,6 +4,8 @@ Three cursors move along the positions: `acknowledged <= reported <= seen`.
 """
 
 from bisect import bisect_left
+from math import exp
+from operator import attrgetter
 from typing import Literal
 
 from msgspec import Struct
@@ -12,19 +14,20 @@ from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
-from entlink.model.physics import Basis, werner_fidelity
+from entlink.model.physics import Basis
 from entlink.model.runs import Runs, reaching, room_in, union
-from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
 
 Pairs = wire.StoredPairs | wire.MeasuredPairs | wire.LostPairs
 Arrival = Literal["new", "repeated", "early"]
 
-_COLUMNS: dict[type, tuple[str, ...]] = {
-    wire.StoredPairs: ("seqs", "bells", "born"),
-    wire.MeasuredPairs: ("seqs", "bells", "bases", "outcomes"),
-    wire.LostPairs: ("seqs", "bells"),
+_COLUMNS = {
+    wire.StoredPairs: attrgetter("seqs", "bells", "born"),
+    wire.MeasuredPairs: attrgetter("seqs", "bells", "bases", "outcomes"),
+    wire.LostPairs: attrgetter("seqs", "bells"),
 }
+_DECAY_PER_NS = -(1 + MAX_DRIFT) / MS
 
 
 class Cursor(Struct, frozen=True):
@@ -46,29 +49,25 @@ class Cursor(Struct, frozen=True):
     """The voids that the application has not taken. The nodes may forget them once it is saved."""
 
 
-class PairStream:
-    __slots__ = (
-        "_at_requester", "_before_given_up", "_last_pair", "acknowledged", "bases", "doubted",
-        "expires_at", "last_seen", "lost", "reported", "seen", "settled", "terms", "waiting",
-    )  # fmt: skip
-
-    def __init__(self, at_requester: bool) -> None:
-        self.terms: Terms | None = None
-        self.bases: tuple[Basis, ...] = ()
-        self.seen = self.reported = self.acknowledged = 0
-        self.lost: Runs = ()
-        self.settled = 0
-        """`lost` leaves out the runs that end before this position: the nodes count them."""
-        self.waiting: list[Pairs] = []  # bounded by the node's window
-        self.expires_at = NEVER
-        """When the next pairs in line can no longer be handed over."""
-        self.doubted = False
-        """Whether both nodes have restarted, so that its pairs may differ from an older disk's."""
-        self.last_seen: wire.Landmark | None = None
-        self._last_pair = ("", 0)  # as prefix and number, which sort as its ID does
-        self._at_requester = at_requester
-        self._before_given_up: list[Lost] = []
-        """For each block that was given up and is not yet saved, the run that it then joined."""
+class PairStream(Struct, eq=False, gc=False):
+    at_requester: bool
+    terms: Terms | None = None
+    bases: tuple[Basis, ...] = ()
+    seen: int = 0
+    reported: int = 0
+    acknowledged: int = 0
+    lost: Runs = ()
+    settled: int = 0
+    """`lost` leaves out the runs that end before this position: the nodes count them."""
+    waiting: list[Pairs] = []  # bounded by the node's window
+    expires_at: int = NEVER
+    """When the next pairs in line can no longer be handed over."""
+    doubted: bool = False
+    """Whether both nodes have restarted, so that its pairs may differ from an older disk's."""
+    last_seen: wire.Landmark | None = None
+    _last_pair: tuple[str, int] = ("", 0)  # as prefix and number, which sort as its ID does
+    _before_given_up: list[Lost] = []
+    """For each block that was given up and is not yet saved, the run that it then joined."""
 
     @property
     def saved_lost(self) -> Runs:
@@ -99,25 +98,25 @@ class PairStream:
 
     def starts_over(self, pairs: Pairs) -> bool:
         """Whether these are of a later order with the same name: pair IDs only increase."""
-        old_place = pairs.position < max(self.seen, 1)
-        return old_place and (pairs.prefix, pairs.seqs[0]) > self._last_pair
+        is_later = (pairs.prefix, pairs.seqs[0]) > self._last_pair
+        return is_later and pairs.position < max(self.seen, 1)
 
     def add(self, pairs: Pairs) -> Arrival:
         """Queue those of `pairs` that have not been seen."""
-        columns = _COLUMNS[type(pairs)]
-        count = len(pairs.seqs)
-        for column in columns:
-            if len(getattr(pairs, column)) != count:
-                raise ProtocolError(f"the node sent columns of unequal length for {pairs.order}")
+        columns = _COLUMNS[type(pairs)](pairs)
+        try:
+            (count,) = set(map(len, columns))
+        except ValueError:
+            raise ProtocolError(f"the node sent unequal columns for {pairs.order}") from None
         repeated = self.seen - pairs.position
-        if repeated < 0:
-            return "early"
         if repeated >= count:
             return "repeated"
         if repeated:
+            if repeated < 0:
+                return "early"
             pairs.position = self.seen
             for column in columns:
-                del getattr(pairs, column)[:repeated]
+                del column[:repeated]
         self.seen += count - repeated
         self._last_pair = pairs.prefix, pairs.seqs[-1]
         if self.doubted:
@@ -134,18 +133,13 @@ class PairStream:
             return self.lose(now)
         pairs = self.waiting.pop(0)
         head = self._report(pairs, now, lost=False)
-        if isinstance(pairs, wire.MeasuredPairs):
+        if type(pairs) is wire.MeasuredPairs:
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
-        assert isinstance(pairs, wire.StoredPairs) and now < pairs.deliver_by
+        assert type(pairs) is wire.StoredPairs and now < pairs.deliver_by
         self.acknowledged = self.reported
-        # `deliver_by` promises the minimum, and a pair's age may show more.
-        floor = self.terms.min_fidelity if self.terms else 0.0
-        fresh, decay_ms, slow = pairs.fidelity, pairs.decay_ms, 1 + MAX_DRIFT
-        bounds = []
-        for born in pairs.born:
-            bound = werner_fidelity(fresh, decay_ms, (now - born) * slow if now > born else 0)
-            bounds.append(bound if bound > floor else floor)
-        return StoredBlock(*head, bounds)
+        return StoredBlock(
+            *head, _fidelities(pairs, now, self.terms.min_fidelity if self.terms else 0)
+        )
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""
@@ -187,7 +181,14 @@ class PairStream:
         self.reported = pairs.position + len(pairs.seqs)
         self.expires_at = _expiry(self.waiting[0]) if self.waiting else NEVER
         where = pairs.order, pairs.position, pairs.prefix
-        return *where, pairs.seqs, pairs.bells, now, lost, self._at_requester
+        return *where, pairs.seqs, pairs.bells, now, lost, self.at_requester
+
+
+def _fidelities(pairs: wire.StoredPairs, now: int, least: float) -> list[float]:
+    """`deliver_by` promises the least, and a pair's age may show more, as in `werner_fidelity`."""
+    excess, rate, now = pairs.fidelity - 0.25, _DECAY_PER_NS / pairs.decay_ms, max(now, *pairs.born)
+    bounds = [0.25 + excess * exp(rate * (now - born)) for born in pairs.born]
+    return bounds if min(bounds) >= least else [max(bound, least) for bound in bounds]
 
 
 def _expiry(pairs: Pairs) -> int:

@@ -4,19 +4,18 @@ The nodes forget the oldest voids of a long order, once they are saved. So a voi
 order's cursor until the application takes it, and either way is saved with the next block.
 """
 
+from msgspec import Struct
+
 from entlink.model.orders import Lost
 from entlink.model.runs import Runs, reaching, uncovered, union
 
 
-class Voids:
-    __slots__ = ("_unsaved", "known", "saved", "untaken")
-
-    def __init__(self) -> None:
-        self.known: Runs = ()
-        self.untaken: Runs = ()
-        self.saved = 0
-        """The application has saved every void before this position."""
-        self._unsaved: dict[int, int] = {}  # what `saved` becomes, and the block end that does it
+class Voids(Struct, eq=False, gc=False):
+    known: Runs = ()
+    untaken: Runs = ()
+    saved: int = 0
+    """The application has saved every void before this position."""
+    _unsaved: dict[int, int] = {}  # what `saved` becomes, and the block end that does it
 
     def add(self, runs: Runs) -> list[tuple[range, Lost]]:
         """Returns the positions that are news, each with its whole run."""

@@ -50,5 +50,10 @@ def pair_id(prefix: str, seq: int) -> str:
     return f"{prefix}{seq:012x}"
 
 
+def pair_ids(prefix: str, seqs: Iterable[int]) -> list[str]:
+    """As `pair_id` for each, but quicker."""
+    return list(map(f"{prefix}%012x".__mod__, seqs))
+
+
 def link_of(pair: str) -> str:
     return pair.partition("/")[0]

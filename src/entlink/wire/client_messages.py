@@ -101,7 +101,7 @@ class Ack(_Request, omit_defaults=True):
     settled: Count = 0
     """`lost` leaves out the runs that end before this position, as the node has allowed."""
     void_saved: Count | None = None
-    """Every void before this position is saved. Only if `welcome` says `settles`."""
+    """Every void before this position is saved. Without it, the order fails at 128 lost runs."""
 
 
 class Resume(_Request, omit_defaults=True):
@@ -203,9 +203,9 @@ class Welcome(_Event):
     node: str
     version: int
     retention_ms: float = 0
-    """How long a finished order keeps its name. A node of 0.1.0 does not say."""
+    """How long a finished order keeps its name."""
     settles: bool = False
-    """Whether `ack` may have `void_saved`, without which an order fails at 128 lost runs."""
+    """Always true. Clients of earlier releases send `void_saved` only if it is."""
 
 
 class Ping(_Event):
