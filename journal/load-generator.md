@@ -88,3 +88,32 @@ A release was written about 0.1 ms after its hold: half for the timer, and half 
 generator now starts that much sooner, and waits out any remainder before it writes, so it is never early.
 A fixed head start would be spent spinning on a faster or warmer core, so it follows what it has needed.
 Submissions are not prepared ahead: an order's answer time should include the library's work.
+
+## At ten times the metro's load
+
+One process played a tenth of `tidewater --load 10`, 500 orders a second, which is a process's share of the
+whole. It took 0.53 cores. By `perf` and `py-spy`, on a machine with a load average of 15:
+
+| Where | Share |
+|---|---|
+| Socket writes, with the wake-up of the node | 15 to 25% |
+| The event loop, and reading | about 20% |
+| The client library and the player | most of the rest, with no function over 3% |
+| Encoding and writing records | 3 to 4% |
+| Setting the generator's timer, and the alarm that detects freezes | 2% each |
+
+So the generator has little of its own left to save, and its CPU follows the number of lines that an order
+takes. Records in a mapped file would save at most 3%, and were not tried.
+
+The waste was in the order of work. A late generator submitted all of its overdue orders in one go, while
+pairs decayed and holds ran over. It now submits one, and then lets the loop run. Three alternating runs of
+`overload --seconds 8 --scale 0.25 --load 25` from one process, 2,900 orders a second:
+
+| Submissions | Releases late, p99 | Hand-over p99 | Cores |
+|---|---|---|---|
+| All that are due | 3.9, 9.9, 1.1 ms | 18, 19, 16 ms | 0.58, 0.51, 0.58 |
+| **One at a time** | 1.6, 0.9, 1.1 ms | 14, 12, 10 ms | 0.60, 0.59, 0.58 |
+
+The price is a later end to a burst. With 30 orders at once from one process, which is twice what the pool
+gives it, the submissions' p99 went from 2.5 to 5.7 ms to 6.1 to 12 ms, as they now take turns with their
+answers.

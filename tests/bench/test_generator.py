@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from entlink.bench.load import generator
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
+from entlink.scenario import Order
 
 WAKING_UP_NS = 60 * US
 
@@ -36,3 +37,25 @@ def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch
     late = asyncio.run(lateness())
     assert len(late) == 100 and min(late) >= 0
     assert late[0] > WAKING_UP_NS and max(late[50:]) < WAKING_UP_NS // 4
+
+
+def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):
+    orders = [(row, Order(0, "x", "a", "b", "keep", 1, 0.9, 200, False, 5)) for row in range(3)]
+    happened = []
+
+    def submit(row, _):
+        happened.append(row)
+        asyncio.get_running_loop().call_soon(happened.append, "other work")
+
+    async def burst():
+        assignment = generator.Assignment(None, [], orders, tmp_path, "", [])
+        pacer = generator._Generator(assignment, None, SimpleNamespace(expect=lambda *_: None))
+        pacer._applications["a", "x"] = SimpleNamespace(
+            player=SimpleNamespace(submit=submit), connection=SimpleNamespace(flush=lambda: None)
+        )
+        pacer.begin(generator.Begin(now := linux.now_ns(), now))
+        while len(happened) < 6:
+            await asyncio.sleep(0.001)
+
+    asyncio.run(burst())
+    assert happened == [0, "other work", 1, "other work", 2, "other work"]

@@ -217,7 +217,7 @@ class _Generator:
                 self._release(application, max(at, now))
                 self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
-        while due and due[-1][0] <= now:
+        if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
