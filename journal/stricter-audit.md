@@ -55,10 +55,10 @@ The allowance of a fifth comes from `long_booking`. Only ten of its orders fit i
 
 | Case in tests/support/cases.py, or one like it | Owed | Unserved when this was written |
 |---|---|---|
-| `queue_slots` | 66 | 53 |
+| `queue_slots` | 56 | 43 |
 | `long_booking` | 10 | 10 |
 | `first_hoarder` | 55 | 55 |
-| `light_holder` | 133 | 79 |
+| `light_holder` | 126 | 79 |
 | `storm`, 20 s at a quarter of the scale | 1,517 | 0 |
 | `pulse`, as above | 886 | 214 |
 
