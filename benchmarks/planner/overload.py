@@ -2,7 +2,7 @@
 
 python -m benchmarks.planner.overload [--seconds 600] [--plot docs/images/overload.svg]
 
-The plot needs matplotlib.
+The plot needs the `plots` extra.
 """
 
 import argparse

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import shutil
 import socket
 import subprocess
@@ -240,6 +241,34 @@ def test_a_broken_promise_reaches_every_report(virtual_demo, tmp_path):
     page = out.page.read_text()
     assert "wrong_label" in page and "<h1>&lt;b&gt;</h1>" in page
     assert page.count("<svg") == 4 and "http" not in page and "<script" not in page
+
+
+def test_the_reports_counts_agree_and_leave_nothing_out(tmp_path, capsys):
+    faults = [
+        Fault(0.5, "kill", "c", 2),
+        *(Fault(n / 100, "cut", "a:b", 0.001) for n in range(210)),
+    ]
+    measured = Order(0, "short", "d", "c", "measure", 10, 0.9, 9000, False, 0)
+    write_scenario(Scenario(LINKS, [measured, *ORDERS], faults), tmp_path)
+    assert entlink("bench", tmp_path, "--out", tmp_path / "out", "--virtual") == 0
+    lines = {line[:11].strip(): line[11:] for line in capsys.readouterr().out.splitlines()}
+    counts = outputs(tmp_path / "out")[1]["orders"]
+    assert counts["unanswered"] and counts["cancelled"]
+    for label, key in ("Refused", "refused"), ("Failed", "failed"), ("No answer", "unanswered"):
+        assert sum(map(int, re.findall(r"\d+", lines.get(label, "")))) == counts[key]
+    assert re.match("stored p50 .*; measured p50", lines["Wait"])
+    page = (tmp_path / "out" / "report.html").read_text()
+    assert page.count("<td>cut a:b") == 210
+    assert re.search(r"\d+ orders that a fault or stall excuses", page)
+
+
+def test_a_replay_needs_no_extra(tmp_path):
+    write_scenario(Scenario(LINKS, ORDERS), tmp_path)
+    code = "import sys; sys.modules.update(numpy=None, matplotlib=None)"
+    run = "from entlink.cli import main; sys.exit(main())"
+    arguments = "bench", tmp_path, "--out", tmp_path / "out", "--virtual"
+    subprocess.run([sys.executable, "-c", f"{code}; {run}", *arguments], check=True)
+    assert "Plots need matplotlib" in (tmp_path / "out" / "report.html").read_text()
 
 
 def test_a_scenario_without_orders_gives_empty_reports(tmp_path):

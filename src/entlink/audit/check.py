@@ -94,6 +94,8 @@ def audit(
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks
         )
+    for order in orders:
+        order.tested = order.name in findings.tested_orders
     return Report(
         violations=findings.violations(),
         unverified=dict(findings.unverified),

@@ -137,6 +137,7 @@ class Findings:
     """Collects what the checks find, keeping the first violation of each kind for each order."""
 
     def __init__(self) -> None:
+        self.tested_orders: set[str] = set()
         self._violations: dict[tuple[Kind, str | None], Violation] = {}
         self.unverified: Counter[str] = Counter()
         self.late_while_frozen = 0
@@ -180,6 +181,8 @@ class OrderFacts(Struct, gc=False):
     that is later, until both applications had the pair."""
     counter_offers: tuple[Offer, ...]
     last_delivery: int | None
+    tested: bool = False
+    """Whether it counted in the test of stated chances."""
 
 
 class Report(Struct):

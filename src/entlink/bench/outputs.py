@@ -9,7 +9,7 @@ import msgspec
 
 from entlink.audit.check import audit_folder
 from entlink.audit.records import HISTORY, TRUTH
-from entlink.audit.report import RecordError, Report
+from entlink.audit.report import Kind, RecordError, Report
 from entlink.bench.errors import BenchError
 from entlink.bench.report.figures import Figures, compute_figures
 from entlink.bench.report.page import page
@@ -77,5 +77,6 @@ class Outputs:
             gc.enable()
         write_results(results, self.results)
         self.figures.write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
-        self.page.write_text(page(title, figures, results), encoding="utf-8")
+        overstated = {v.link or "" for v in report.violations if v.kind == Kind.CHANCES_OVERSTATED}
+        self.page.write_text(page(title, figures, results, overstated), encoding="utf-8")
         return figures, report

@@ -47,6 +47,7 @@ def check_chances(
             tallies.off_calibration.add(trial.risk, trial.failed)
         elif not disruptions.unnoticed(link.name, hardware=False).touch(start, end):
             tallies.tested.add(trial.risk, trial.failed)
+            findings.tested_orders.add(story.name)
             trials.append(trial)
             if not any(spells.touch(start, end) for spells in disruptions.idleness(story)):
                 unstalled.append(trial)

@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-import numpy as np
 from msgspec import Struct
 
 from entlink.audit.report import Chances, Report
@@ -12,7 +11,7 @@ from entlink.bench.load.generator import LATENESS_STEP_NS
 from entlink.bench.report.recovery import Recovery, recoveries
 from entlink.bench.report.results import Result
 from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares, shares_by
-from entlink.bench.report.spread import Spread, spread, spread_of
+from entlink.bench.report.spread import Spread, spread
 from entlink.bench.report.timeline import Minute, timeline
 from entlink.bench.settings import Settings
 from entlink.bench.usage import SHORTEST_WINDOW_S, Usage
@@ -69,10 +68,12 @@ class Figures(Struct, kw_only=True):
     capacity: Capacity | None
     refusal_reasons: dict[str, int]
     failure_reasons: dict[str, int]
+    unanswered_reasons: dict[str, int]
 
     handover_ms: Spread
     answer_ms: Spread
     wait_ms: Spread
+    measured_wait_ms: Spread
     generator_late_ms: Spread
     release_late_ms: Spread = Spread()
     simulator_late_ms: Spread
@@ -140,11 +141,15 @@ def compute_figures(
         capacity=capacity(scenario, stored),
         refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),
         failure_reasons=_reasons(r for r in results if r.outcome in ("failed", "unanswered")),
+        unanswered_reasons=_reasons(r for r in results if r.outcome == "unanswered"),
         handover_ms=handover,
         answer_ms=answer,
         wait_ms=wait,
+        measured_wait_ms=spread(
+            r.outcome_ms for r in results if r.outcome == "fulfilled" and r.order.mode == "measure"
+        ),
         generator_late_ms=spread(result.submit_ms for result in results),
-        simulator_late_ms=spread_of(np.asarray(report.simulator_late_ns) / MS),
+        simulator_late_ms=spread(ns / MS for ns in report.simulator_late_ns),
         late_while_frozen=report.late_while_frozen,
         clock_error_ms=round(report.clock_error_ns / MS, 3),
         minutes=timeline(results, usages, seconds),
@@ -177,8 +182,7 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
 
     generators = [generator for usage in usages for generator in usage.generators]
     late = sum((Counter(generator.release_late) for generator in generators), Counter[int]())
-    steps = np.repeat(np.array(list(late)), np.array(list(late.values()), int))
-    figures.release_late_ms = spread_of((steps + 1) * LATENESS_STEP_NS / MS)
+    figures.release_late_ms = spread((step + 1) * LATENESS_STEP_NS / MS for step in late.elements())
     figures.generator_stalls = sum(generator.stalls for generator in generators)
     longest_ns = max((generator.longest_stall_ns for generator in generators), default=0)
     figures.longest_generator_stall_ms = round(longest_ns / MS, 1)

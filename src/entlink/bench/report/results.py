@@ -29,6 +29,7 @@ class Result(Struct, gc=False):
     submit_ms: float | None = None
     handover_ms: float | None = None
     has_counter_offer: bool = False
+    tested: bool = False
 
     @property
     def acknowledged(self) -> bool:
@@ -83,4 +84,5 @@ def _result(order: Order, facts: OrderFacts | None, started: int | None) -> Resu
         None if started is None else since_due_ms(facts.submitted),
         None if facts.handover_ns is None else round(facts.handover_ns / MS, 3),
         bool(facts.counter_offers),
+        facts.tested,
     )

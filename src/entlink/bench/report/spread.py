@@ -1,8 +1,8 @@
 """Percentiles of times."""
 
+import statistics
 from collections.abc import Iterable
 
-import numpy as np
 from msgspec import Struct
 
 
@@ -16,10 +16,8 @@ class Spread(Struct, frozen=True):
 
 
 def spread(times_ms: Iterable[float | None]) -> Spread:
-    return spread_of(np.array([time for time in times_ms if time is not None]))
-
-
-def spread_of(times_ms: "np.typing.NDArray[np.float64]") -> Spread:
-    if not len(times_ms):
+    times = [float(time) for time in times_ms if time is not None]
+    if not times:
         return Spread()
-    return Spread(*(round(float(x), 3) for x in np.percentile(times_ms, (50, 90, 99, 100))))
+    cuts = statistics.quantiles(times, n=100, method="inclusive") if times[1:] else times * 99
+    return Spread(*(round(time, 3) for time in (cuts[49], cuts[89], cuts[98], max(times))))

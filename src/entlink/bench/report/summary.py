@@ -1,5 +1,7 @@
 """The figures in words, for the terminal and for the top of the HTML report."""
 
+from collections import Counter
+
 from entlink.audit.summary import calibration_in_words, chances_in_words, fairness_in_words
 from entlink.bench.report.figures import Figures
 from entlink.bench.report.shares import Shares
@@ -7,7 +9,8 @@ from entlink.bench.report.spread import Spread
 
 MAX_LISTED = 10
 KIND_COLUMNS = (
-    "applications", "orders", "fulfilled", "refused", "failed", "no answer", "kept", "on pace",
+    "applications", "orders", "fulfilled", "refused", "failed", "no answer", "cancelled",
+    "kept", "on pace",
 )  # fmt: skip
 
 
@@ -40,6 +43,7 @@ def kind_rows(figures: Figures, limit: int = 2 * MAX_LISTED) -> list[tuple[str, 
             f"{shares.refused:,}",
             f"{shares.failed:,}",
             f"{shares.unanswered:,}",
+            f"{shares.cancelled:,}",
             percent(shares.kept_share),
             percent(shares.on_pace_share) if shares.cancelled else "-",
         )
@@ -51,6 +55,8 @@ def kind_rows(figures: Figures, limit: int = 2 * MAX_LISTED) -> list[tuple[str, 
 def headlines(figures: Figures) -> list[tuple[str, str]]:
     """Labelled lines. Those with nothing to say are left out."""
     possible, left = figures.possible_stored_orders, figures.leftovers
+    apart = Counter(figures.unanswered_reasons) + Counter(cancelled=figures.orders.cancelled)
+    waits = _times(figures.wait_ms, "stored "), _times(figures.measured_wait_ms, "measured ")
     lines = {
         "Stored": possible.orders
         and f"{percent(possible.fulfilled_share)} of possible orders fulfilled, "
@@ -63,10 +69,11 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided, "
         f"{figures.heralds_per_s:,.0f} heralds a second",
         "Refused": _counts(figures.refusal_reasons),
-        "Failed": _counts(figures.failure_reasons),
+        "Failed": _counts(Counter(figures.failure_reasons) - apart),
+        "No answer": _counts(figures.unanswered_reasons),
         "Answer": _times(figures.answer_ms),
         "Hand-over": _times(figures.handover_ms),
-        "Wait": _times(figures.wait_ms),
+        "Wait": "; ".join(filter(None, waits)),
         "Service": _costs(figures),
         "Generator": not figures.virtual and _punctuality(figures),
         "Simulator": not figures.virtual and _times(figures.simulator_late_ms, "late "),
