@@ -4,6 +4,7 @@
 
 `echo`: 16 mostly idle processes each answer 200 datagrams a second and move a timer every time, as
 a node does. `timer`: each sleeps until 500 random instants a second, as a station does.
+It needs `pip install uvloop`.
 """
 
 import argparse

@@ -62,3 +62,10 @@ pinning deserve another look on a quiet machine.
 
 The host has little left to give. What remains is fewer turns an order, which is the protocol's to
 change.
+
+## The load generator
+
+It ran on uvloop, which the service never needed. In six alternating pairs of runs of `tidewater` (scale
+0.25, 12 s, load average 15 to 22) it took 0.35 to 0.42 cores on uvloop and 0.34 to 0.45 on asyncio, and was
+late by a median of 0.08 to 0.12 ms and 0.09 to 0.14 ms. The noise was larger than the difference, so
+the dependency went.

@@ -13,7 +13,6 @@ from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
 from typing import Literal
 
-import uvloop
 from msgspec import Struct
 
 from entlink.audit.records import VERSION, Header
@@ -85,7 +84,7 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
         Recorder(assignment.history, assignment.clock) as recorder,
         FreezeWatch(recorder.write) as freezes,
     ):
-        uvloop.run(_serve(assignment, pipe, recorder, freezes))
+        asyncio.run(_serve(assignment, pipe, recorder, freezes))
 
 
 async def _serve(
