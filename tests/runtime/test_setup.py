@@ -78,6 +78,13 @@ def test_a_power_cut_at_any_point_of_an_edit_leaves_whole_files_that_fit(tmp_pat
     assert not unsynced_folders
 
 
+def test_every_wrong_entry_of_the_network_file_is_named(layout):
+    text = layout.network_file.read_text()
+    layout.network_file.write_text(text.replace("0.98", "1.5").replace("alice", "a lice"))
+    with pytest.raises(NetworkError, match=r"(?s)3 problems:.*'a lice'.*'a:b'.*'b:c'"):
+        load_network(layout)
+
+
 def channels(layout):
     """For each channel, the secrets that its two ends hold."""
     nodes, links = configs(layout)

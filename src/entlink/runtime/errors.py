@@ -1,5 +1,7 @@
 """What can go wrong in setting up and running a network."""
 
+MAX_PROBLEMS_LISTED = 50
+
 
 class NetworkError(Exception):
     """A network cannot be made, read, changed or run. The message tells the operator why."""
@@ -11,3 +13,11 @@ class PartFailed(NetworkError):
 
 class NotReady(NetworkError):
     """Some links did not come into service in time."""
+
+
+def listed(problems: list[str]) -> str:
+    """One message for all that is wrong with a file."""
+    if len(problems) == 1:
+        return problems[0]
+    some = f"; the first {MAX_PROBLEMS_LISTED}" if len(problems) > MAX_PROBLEMS_LISTED else ""
+    return "\n  ".join([f"{len(problems):,} problems{some}:", *problems[:MAX_PROBLEMS_LISTED]])

@@ -8,11 +8,12 @@ from functools import cached_property
 from pathlib import Path
 from typing import TypeVar, cast
 
+from entlink.runtime.errors import listed
+
 Value = TypeVar("Value")
 
 DELIMITERS = ",;\t|"
 MAX_ROWS_ABOVE_HEADER = 50
-MAX_PROBLEMS_LISTED = 50
 
 _SURE_DECIMAL = re.compile(r"[-+]?(?:0?([.,])\d+|\d+([.,])(?:\d{1,2}|\d{4,}))(?:[eE][-+]?\d+)?")
 
@@ -71,11 +72,8 @@ class Table:
             for number, in_row in sorted(self._problems.items())
             for problem in in_row.values()
         ]
-        if len(lines) > 1:
-            some = f"; the first {MAX_PROBLEMS_LISTED}" if len(lines) > MAX_PROBLEMS_LISTED else ""
-            lines = [f"{len(lines):,} problems{some}:", *lines[:MAX_PROBLEMS_LISTED]]
         if lines:
-            raise ScenarioError("\n  ".join(lines))
+            raise ScenarioError(listed(lines))
 
     def row_number(self, index: int) -> int:
         return self._row_numbers[index]

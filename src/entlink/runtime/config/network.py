@@ -1,7 +1,7 @@
 """A network: what runs where. It holds no secrets, and every machine has a copy."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -12,7 +12,7 @@ from entlink.model.physics import Calibration
 from entlink.planner import policies
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint, family_of, is_host, is_loopback
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, listed
 
 OPERATOR = "operator"
 """The application that every node has for its operator."""
@@ -94,27 +94,51 @@ def check_unmistakable(kind: str, name: str, others: Iterable[str]) -> None:
 
 
 def check_network(network: Network) -> None:
-    if network.policy not in policies.NAMES:
-        choices = ", ".join(policies.NAMES)
-        raise NetworkError(f"the policy {network.policy!r} is not one of {choices}")
+    """Raises with the first problem of each entry."""
+    problems: list[str] = []
+
+    def attempt(check: Callable[[Network, str], None], names: Iterable[str]) -> None:
+        for name in names:
+            try:
+                check(network, name)
+            except NetworkError as error:
+                problems.append(str(error))
+
+    attempt(_check_settings, [network.policy])
+    attempt(_check_node, network.nodes)
+    attempt(_check_station, network.stations)
+    attempt(_check_link, network.links)
+    if problems:
+        raise NetworkError(listed(problems))
+
+
+def _check_settings(network: Network, policy: str) -> None:
+    if policy not in policies.NAMES:
+        raise NetworkError(f"the policy {policy!r} is not one of {', '.join(policies.NAMES)}")
     _check_hosts({endpoint.host for endpoint in network.parts.values()})
-    for name, node in network.nodes.items():
-        check_name("node", name)
-        for app in node.applications:
-            check_name("application", app)
-    for name in network.stations:
-        if not is_station(name):
-            raise NetworkError(f"station name {name!r} does not start with {STATION_PREFIX!r}")
-        check_name("station", name.removeprefix(STATION_PREFIX))
-    for name, link in network.links.items():
-        lead, follower = ends_of(name)
-        if lead >= follower:
-            raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
-        if lead not in network.nodes or follower not in network.nodes:
-            raise NetworkError(f"link {name!r} ends at an unknown node")
-        _check_calibration(name, link.calibration)
-        if link.station not in network.stations:
-            raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
+
+
+def _check_node(network: Network, name: str) -> None:
+    check_name("node", name)
+    for app in network.nodes[name].applications:
+        check_name("application", app)
+
+
+def _check_station(_network: Network, name: str) -> None:
+    if not is_station(name):
+        raise NetworkError(f"station name {name!r} does not start with {STATION_PREFIX!r}")
+    check_name("station", name.removeprefix(STATION_PREFIX))
+
+
+def _check_link(network: Network, name: str) -> None:
+    link, (lead, follower) = network.links[name], ends_of(name)
+    if lead >= follower:
+        raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
+    if lead not in network.nodes or follower not in network.nodes:
+        raise NetworkError(f"link {name!r} ends at an unknown node")
+    _check_calibration(name, link.calibration)
+    if link.station not in network.stations:
+        raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
 
 
 def _check_hosts(hosts: set[str]) -> None:
