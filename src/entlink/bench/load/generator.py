@@ -13,7 +13,6 @@ from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
 from typing import Literal
 
-import uvloop
 from msgspec import Struct
 
 from entlink.audit.records import VERSION, Header
@@ -85,7 +84,7 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
         Recorder(assignment.history, assignment.clock) as recorder,
         FreezeWatch(recorder.write) as freezes,
     ):
-        uvloop.run(_serve(assignment, pipe, recorder, freezes))
+        asyncio.run(_serve(assignment, pipe, recorder, freezes))
 
 
 async def _serve(
@@ -217,7 +216,7 @@ class _Generator:
                 self._release(application, max(at, now))
                 self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
-        while due and due[-1][0] <= now:
+        if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
