@@ -5,18 +5,18 @@ silent, and with a defect patched in from here. The product has no switch for an
 """
 
 import pytest
+from entlink.node.lead import epochs, queue
+from entlink.node.lead.attempts import Attempts
 from msgspec import structs
 
 from entlink.audit.report import Kind
 from entlink.client import events
 from entlink.client.session import Session
+from entlink.link.end import End
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
-from entlink.link.end import End
-from entlink.node.lead import epochs, queue
-from entlink.node.lead.attempts import Attempts
-from entlink.node.service import handover
 from entlink.node.connection import Connection
+from entlink.node.service import handover
 from entlink.scenario import Link
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster

@@ -26,7 +26,7 @@ def asked(terms):
     return r.Asked(**structs.asdict(terms))
 
 
-def audited(scenario, serve, reason="overloaded"):
+def audited(scenario, serve, reason="overloaded", cause=None):
     """`serve` says how long an order takes, or None to refuse it."""
     history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND)]
     for row, order in enumerate(scenario.orders):
@@ -36,7 +36,7 @@ def audited(scenario, serve, reason="overloaded"):
         )
         history.append(r.Submitted(t, *who, order.peer, order.app, asked(order.terms)))
         if (takes_s := serve(order)) is None:
-            history.append(r.Refused(t + MS, *who, reason, 0.5))
+            history.append(r.Refused(t + MS, *who, reason, 0.5, cause=cause))
             continue
         done = t + MS + round(takes_s * SECOND)
         history.append(r.Acknowledged(t + MS, *who, 0.99))
@@ -188,7 +188,7 @@ def test_the_links_own_word_excuses_no_refusal(reason, is_found):
 
 
 def test_refusals_for_lack_of_cpu_are_unverified():
-    report = audited(cases.first_hoarder(), admitting(modest=0), "node_busy")
+    report = audited(cases.first_hoarder(), admitting(modest=0), cause="cpu")
     assert (report.owed_orders, report.unverified["owed_orders_refused_for_cpu"]) == (0, 55)
 
 

@@ -1,9 +1,9 @@
 """To its clients, a node with workers is the same as one without."""
 
 import pytest
+from entlink.hub.shares import worker_of
 from msgspec.structs import replace
 
-from entlink.hub.shares import worker_of
 from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.timing import Span, Timing

@@ -5,8 +5,8 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from entlink.model.time import SECOND
 from entlink.link.history.catch_up import CatchUp
+from entlink.model.time import SECOND
 from entlink.storage.memory import MemoryDisk
 from entlink.wire.peer_messages import PeerMessage
 from entlink.wire.records import Entry, Epoch, Marks

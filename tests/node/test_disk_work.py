@@ -1,9 +1,9 @@
 """A node does no more disk work than it must, and none of it in large lumps."""
 
-from entlink.model.time import SECOND
 from entlink.link.history.book import Book
 from entlink.link.history.log import Log
 from entlink.model.limits import LAZY_SYNC_NS
+from entlink.model.time import SECOND
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire

@@ -6,11 +6,11 @@ from fnmatch import fnmatchcase
 from itertools import product
 
 import pytest
+from entlink.node.lead import lead
+from entlink.node.service.incoming import Incoming
 
 from entlink.model.orders import Reason
-from entlink.node.lead import lead
 from entlink.node.connection import Connection
-from entlink.node.service.incoming import Incoming
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Accept
 from tests.support.raw_client import RawClient, terms

@@ -1,8 +1,9 @@
 """How a node times the way to its applications."""
 
+from entlink.node.service.reaches import Reaches
+
 from entlink.model.time import MS, NEVER, SECOND, US, Reach
 from entlink.node.connection import Connection
-from entlink.node.service.reaches import Reaches
 
 
 class Client:

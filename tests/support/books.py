@@ -2,10 +2,10 @@
 
 from msgspec import msgpack
 
-from entlink.model.orders import Lost, Reason, Terms
-from entlink.model.physics import X, Z
 from entlink.link.history import rules
 from entlink.link.history.book import Book
+from entlink.model.orders import Lost, Reason, Terms
+from entlink.model.physics import X, Z
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 from entlink.wire import records as r

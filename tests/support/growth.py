@@ -8,11 +8,12 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 
 from entlink.hub.guests import Guest
 from entlink.hub.worker import Worker
+
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
-from entlink.node.link import Link
 from entlink.model.recent import Recent
+from entlink.model.time import SECOND
 from entlink.node.connection import Connection
+from entlink.node.link import Link
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire

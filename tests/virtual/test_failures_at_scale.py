@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from entlink.audit import records
-from entlink.model.orders import Terms
 from entlink.model.limits import HANDOVER_LIMIT_NS
+from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.process import Step
 from entlink.virtual.timing import Span, Timing

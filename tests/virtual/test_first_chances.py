@@ -47,7 +47,7 @@ def test_one_slow_disk_refuses_tight_orders_until_it_has_recovered(slow_at):
 
 @pytest.mark.parametrize("slow_at", "ab")
 def test_a_link_serves_within_a_second_of_its_disk_recovering(slow_at):
-    cluster = Cluster([FAST], seed=1)
+    cluster = Cluster([FAST])
     cluster.inject("disk_slow", slow_at, for_s=3, value=100)
     cluster.app("a").order("b", Terms("keep", 200, 0.5, 60_000))
     cluster.run(1)

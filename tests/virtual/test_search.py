@@ -3,9 +3,9 @@
 import itertools
 
 import pytest
+from entlink.node.hardware.memory import Memory
 
 from entlink.cli import main
-from entlink.node.hardware.memory import Memory
 from entlink.link.history import rules
 from entlink.node.service.receiving import Receiving
 from entlink.virtual.search import trial

@@ -40,6 +40,7 @@ def order_facts(story: Story, clocks: Clocks) -> OrderFacts:
     )
     if story.refusal:
         facts.outcome, facts.reason = "refused", story.refusal.reason
+        facts.cause = story.refusal.cause
     elif facts.answered is None:
         facts.outcome = "unanswered"
     elif verdict and verdict.state == "failed":

@@ -138,6 +138,7 @@ class Refused(_AboutOrder):
     chance: float
     retry_after_ms: float | None = None
     counter_offers: tuple[Offer, ...] = ()
+    cause: str | None = None
 
 
 class Acknowledged(_AboutOrder):

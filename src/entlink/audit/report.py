@@ -183,6 +183,8 @@ class OrderFacts(Struct, gc=False):
     last_delivery: int | None
     tested: bool = False
     """Whether it counted in the test of stated chances."""
+    cause: str | None = None
+    """Of a refusal."""
 
 
 class Report(Struct):

@@ -142,7 +142,9 @@ class History:
 
     def _refused(self, record: records.Refused) -> None:
         story, _ = self._end(record)
-        story.refusal = Told(self._origin + record.t, "refused", sys.intern(record.reason))
+        story.refusal = Told(
+            self._origin + record.t, "refused", sys.intern(record.reason), record.cause
+        )
         story.chance, story.counter_offers = record.chance, record.counter_offers
 
     def _acknowledged(self, record: records.Acknowledged) -> None:

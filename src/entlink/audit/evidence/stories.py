@@ -15,6 +15,7 @@ class Told(Struct, gc=False):
     at: int
     state: str
     reason: str | None
+    cause: str | None = None
 
 
 class Lookup(Struct, gc=False):

@@ -36,7 +36,7 @@ NOT_ABOUT_SHARING = frozenset(
     {"not_accepting", "over_receiver_limit", "id_in_use", "too_few_qubits"}
 )
 """Refusals by the applications' own doing, or for a limit that holds for everyone."""
-SHORT_OF_CPU = "node_busy"
+SHORT_OF_CPU = "cpu"
 """The records cannot show whether it is true."""
 
 
@@ -83,7 +83,7 @@ def check_fairness(
     for claim in _owed(physics, claims):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
-        if reason == SHORT_OF_CPU:
+        if story.refusal and story.refusal.cause == SHORT_OF_CPU:
             findings.doubt(Doubt.BUSY_NODE)
         elif reason not in NOT_ABOUT_SHARING and disruptions.is_calm(story):
             findings.owed_orders += 1

@@ -187,7 +187,8 @@ class Player:
 
 def _refused(about: tuple[int, str, str, str], quote: Quote) -> records.Refused:
     offers = tuple(records.Offer(_asked(o.terms), o.chance) for o in quote.counter_offers)
-    return records.Refused(*about, quote.reason or "", quote.chance, quote.retry_after_ms, offers)
+    reason, retry_ms = quote.reason or "", quote.retry_after_ms
+    return records.Refused(*about, reason, quote.chance, retry_ms, offers, quote.cause)
 
 
 @lru_cache(maxsize=256)

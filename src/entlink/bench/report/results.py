@@ -13,6 +13,7 @@ from entlink.scenario import Order, Scenario
 
 COLUMNS = (
     "outcome", "reason", "chance", "answer_ms", "outcome_ms", "pairs", "submit_ms", "handover_ms",
+    "cause",
 )  # fmt: skip
 
 
@@ -30,6 +31,7 @@ class Result(Struct, gc=False):
     handover_ms: float | None = None
     has_counter_offer: bool = False
     tested: bool = False
+    cause: str | None = None
 
     @property
     def acknowledged(self) -> bool:
@@ -85,4 +87,5 @@ def _result(order: Order, facts: OrderFacts | None, started: int | None) -> Resu
         None if facts.handover_ns is None else round(facts.handover_ns / MS, 3),
         bool(facts.counter_offers),
         facts.tested,
+        facts.cause,
     )

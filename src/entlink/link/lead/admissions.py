@@ -105,7 +105,9 @@ class Admissions:
                 self.policy.remove(job, link_now)
             elif trouble or job not in self.policy.waiting:
                 self.policy.remove(job, link_now)
-                self._answer(self._waiting.pop(job).ticket, refusal(trouble or Reason.LINK_DOWN), now)
+                self._answer(
+                    self._waiting.pop(job).ticket, refusal(trouble or Reason.LINK_DOWN), now
+                )
             elif has_room or job.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
         self._watch_the_waiting()
