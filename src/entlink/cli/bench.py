@@ -10,6 +10,9 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Annotated
+
+import msgspec
 
 from entlink.bench.ending import DEFAULT_DRAIN_S
 from entlink.bench.errors import BenchError
@@ -26,6 +29,7 @@ from entlink.cli.errors import CommandError
 from entlink.policy.policies import NAMES as POLICIES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
 from entlink.scenario import Scenario, ScenarioError, read_scenario
+from entlink.virtual.timing import Timing, as_measured
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -39,19 +43,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="with --virtual: replay the links in N separate parts (default: by their number)",
     )
+    parser.add_argument(
+        "--delays",
+        type=Path,
+        metavar="DIR",
+        help="with --virtual: take the software's delays from the results of this real run",
+    )
 
 
 def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
     if args.parts not in (None, 1) and not args.virtual:
         raise CommandError("--parts needs --virtual")
+    if args.delays and not args.virtual:
+        raise CommandError("--delays needs --virtual")
     if args.virtual and settings.retention_s != DEFAULT_RETENTION_S:
         raise CommandError("--retention applies only to real processes")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
+        timing = timing_of(Outputs(args.delays)) if args.delays else Timing()
         outputs.begin(scenario, args.folder)
         if args.virtual:
-            usage = _replay_virtually(scenario, outputs, settings, args.parts)
+            usage = _replay_virtually(scenario, outputs, settings, args.parts, timing)
         else:
             usage = replay(scenario, outputs, settings, say)
         say("auditing")
@@ -90,6 +103,20 @@ def settings_of(args: argparse.Namespace) -> Settings:
     return Settings(args.seed, args.drain, args.policy, args.generators, args.retention)
 
 
+class _Delays(msgspec.Struct):
+    handover_p50_ms: Annotated[float, msgspec.Meta(gt=0)]
+    handover_p99_ms: float
+    answer_p50_ms: float
+
+
+def timing_of(run: Outputs) -> Timing:
+    try:
+        delays = msgspec.json.decode(run.figures.read_bytes(), type=_Delays)
+    except (OSError, msgspec.DecodeError) as error:
+        raise CommandError(f"no delays of stored orders in {run.figures}: {error}") from error
+    return as_measured(*msgspec.structs.astuple(delays))
+
+
 @contextmanager
 def expected_failures() -> Iterator[None]:
     """They end in a message, not a traceback. SIGTERM tidies up as Ctrl-C does."""
@@ -113,7 +140,7 @@ def print_summary(figures: Figures, outputs: Outputs) -> int:
 
 
 def _replay_virtually(
-    scenario: Scenario, outputs: Outputs, settings: Settings, parts: int | None
+    scenario: Scenario, outputs: Outputs, settings: Settings, parts: int | None, timing: Timing
 ) -> Usage:
     from entlink.virtual.parts import replay_in_parts
 
@@ -126,5 +153,7 @@ def _replay_virtually(
             say(f"{told_s:5.0f} s of {scenario.last_order_s:.0f}")
 
     seed, drain_s, policy = settings.seed, settings.drain_s, settings.policy
-    reports = replay_in_parts(scenario, outputs.folder, seed, drain_s, policy, progress, parts)
+    reports = replay_in_parts(
+        scenario, outputs.folder, seed, drain_s, policy, progress, parts, timing
+    )
     return Usage(leftovers=count_leftovers(reports, len(scenario.nodes) - len(reports)))

@@ -1,15 +1,21 @@
 """Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
 
 import math
-from collections import deque
 from typing import NamedTuple
 
-from entlink.model.time import SECOND, US
+from entlink.model.time import NEVER, SECOND, US
 
 STEP = 2 ** (1 / 3)
-SAMPLES = 16
 MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
+ONE_WAY = 0.6
+"""Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
+_WEIGHT = 1 / 12
+_WOBBLE = math.log(STEP) * 1.5
+_MOST_SURPRISE = 1.5
+_SLOW_PER_ABOVE = 1.28 * math.sqrt(2 * math.pi)
+"""Of a normal law, the ninth decile over the mean excess."""
+_FIRST_ABOVE = 0.15
 
 
 class Delay(NamedTuple):
@@ -29,31 +35,35 @@ class Lag(NamedTuple):
 
 
 def coarse(ns: float) -> int:
-    """The next step up."""
-    return int(STEP ** math.ceil(math.log(ns, STEP))) if ns > 1 else 0
+    """The nearest step."""
+    return int(STEP ** round(math.log(ns, STEP))) if ns > 1 else 0
 
 
 class Samples:
-    """The last few of some delay. The worst is passed over, so one pause counts for nothing."""
+    """Follows a delay on a log scale, where one pause counts for little: its level, and how far
+    above that it usually goes."""
 
-    __slots__ = ("_recent", "at", "delay")
+    __slots__ = ("_above", "_level", "_told", "at", "delay")
 
     def __init__(self) -> None:
         self.delay = Delay()
-        self.at = -MEMORY_NS
-        self._recent: deque[int] = deque(maxlen=SAMPLES)
-
-    def clear(self) -> None:
-        self._recent.clear()
+        self.at = -NEVER
+        self._level, self._above = 0.0, _FIRST_ABOVE
+        self._told = -math.inf, -math.inf
 
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
+        value = math.log(max(ns, US))
+        if self._level:
+            surprise = min(value - self._level, _MOST_SURPRISE)
+            self._level += surprise * min(max((now - self.at) / MEMORY_NS, _WEIGHT), 0.5)
+            self._above += (max(surprise, 0) - self._above) * _WEIGHT / 2
+        else:
+            self._level = value
         self.at = now
-        self._recent.append(ns)
-        ordered = sorted(self._recent)
-        usual, slow = ordered[(len(ordered) - 1) // 2], ordered[-2 if len(ordered) > 1 else 0]
-        old_usual, old_slow = self.delay
-        if 0.6 * old_usual <= usual <= old_usual and 0.4 * old_slow <= slow <= old_slow:
+        usual, slow = self._level, self._level + _SLOW_PER_ABOVE * self._above
+        if abs(usual - self._told[0]) < _WOBBLE and abs(slow - self._told[1]) < _WOBBLE:
             return False
-        self.delay = Delay(coarse(usual), coarse(slow))
+        self._told = usual, slow
+        self.delay = Delay(coarse(math.exp(usual)), coarse(math.exp(slow)))
         return True

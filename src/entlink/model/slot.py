@@ -21,8 +21,8 @@ class Recipe(Struct, frozen=True, array_like=True):
     """Bind once this many pairs are usable,"""
     patience_ns: int
     """or once one is this old."""
-    youngest: bool
-    """With pairs to spare, take the best, and do not leave them to the next order."""
+    fresh_ns: int
+    """With pairs to spare, those past this age are passed over. Otherwise the oldest go first."""
 
     @property
     def cutoff_ns(self) -> int:

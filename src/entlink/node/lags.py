@@ -5,7 +5,7 @@ Hand-overs show it. Before the first, and when its orders are refused for being 
 
 from dataclasses import dataclass, field
 
-from entlink.model.delays import Delay, Lag, Samples
+from entlink.model.delays import ONE_WAY, Delay, Lag, Samples
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import Connection
 
@@ -103,8 +103,10 @@ class Lags:
     def _believe(self, app: str, round_trip_ns: int, now: int) -> None:
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
-            state.taking, state.overstay = Samples(), Samples()
-            state.taking.add(round_trip_ns, now)
+            taking_ns = int(ONE_WAY * round_trip_ns)
+            if 3 * taking_ns < state.taking.delay.usual_ns:
+                state.taking, state.overstay = Samples(), Samples()
+            state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
             self.has_news |= self.by_app[app] != before

@@ -14,7 +14,7 @@ from entlink.policy import explanations
 from entlink.policy.bookings import pace_of
 from entlink.policy.duration import risk
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import EASY, TIGHT, Plan, plan_for, worth_at
+from entlink.policy.plans import BARE, EASY, TIGHT, Plan, plan_for, worth_at
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
@@ -29,7 +29,7 @@ LEAST_RISK = 0.001
 """Stated of every order. What its forecast does not need of this is its allowance."""
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
-SHORT_QUEUE, OVERLOADED = 3, 1.1
+SHORT_QUEUE = 3
 
 
 class Judgement(NamedTuple):
@@ -110,8 +110,10 @@ class Admission(Schedule):
             return self._judge_booking(job, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
-        if worth != TIGHT and judgement.cause is Cause.QUEUE:
-            return self._judge_queued(job, self.plan(job, TIGHT), flow, now)
+        if judgement.cause is Cause.QUEUE:
+            narrower = TIGHT if self.queue.entries else BARE
+            if narrower < worth:
+                return self._judge_queued(job, self.plan(job, narrower), flow, now)
         return judgement
 
     def _note(self, job: Job, now: int) -> Flow:
@@ -156,7 +158,7 @@ class Admission(Schedule):
         shares, queued = self._shares, len(self.queue.entries)
         job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
         is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < job.judge_at
-        if not (shares.load > OVERLOADED and is_near):
+        if not (worth_at(shares.load) == TIGHT and is_near):
             return False
         if not shares.is_modest(flow):
             rivals = [other for other, whose in self.waiting.items() if not shares.is_modest(whose)]

@@ -11,7 +11,7 @@ from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import quantile, risk
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import TIGHT, Plan, plan_for
+from entlink.policy.plans import BARE, Plan, plan_for
 from entlink.policy.schedule import Schedule
 
 Trial = Callable[[Job], float | None]
@@ -42,7 +42,7 @@ def _objection(link: Calibration, terms: Terms) -> Quote | None:
         return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
     if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
         return Quote(0.0, Reason.TOO_FEW_QUBITS)
-    plan = plan_for(link, 1.0, terms, _NO_DELAYS, TIGHT)
+    plan = plan_for(link, 1.0, terms, _NO_DELAYS, BARE)
     confidence = min(terms.confidence, _MOST_CONFIDENT)
     if alone(plan, terms, is_warm=False) >= confidence:
         return None
@@ -95,14 +95,14 @@ def refusal(
 
 def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Of a chance that is too low."""
-    terms, delays, plan = job.terms, job.delays, schedule.plan(job, TIGHT)
+    terms, delays, plan = job.terms, job.delays, schedule.plan(job, BARE)
     confidence = min(terms.confidence, _MOST_CONFIDENT)
     is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
     if alone(plan, terms, is_warm=True) >= confidence:
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
 
     def would_do(rate: float, delays: Delays) -> bool:
-        plan = plan_for(schedule.link, rate, terms, delays, TIGHT)
+        plan = plan_for(schedule.link, rate, terms, delays, BARE)
         return alone(plan, terms, is_warm=True) >= confidence
 
     if schedule.rate < 1 and would_do(1.0, delays):
@@ -138,7 +138,7 @@ def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: D
     """The chance, if an idle link with an empty memory would admit the terms; otherwise 0."""
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
-    plan = plan_for(link, 1.0, terms, delays, TIGHT)
+    plan = plan_for(link, 1.0, terms, delays, BARE)
     chance = min(alone(plan, terms, is_warm=False), _MOST_CONFIDENT)
     held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
@@ -180,7 +180,7 @@ def _nearby(
     link: Calibration, reserve: float, terms: Terms, delays: Delays
 ) -> Iterator[Iterator[Terms]]:
     """Families of terms, each from the nearest on."""
-    plan, allowed_risk = plan_for(link, 1.0, terms, delays, TIGHT), max(1 - terms.confidence, 0.001)
+    plan, allowed_risk = plan_for(link, 1.0, terms, delays, BARE), max(1 - terms.confidence, 0.001)
     time = plan.alone.time
     needs_ns = max(
         quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)

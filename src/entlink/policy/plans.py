@@ -25,8 +25,9 @@ from entlink.policy.service import (
     set_work,
 )
 
-TIGHT, FAIR, EASY = 8, 100, 2000
-"""How much link time, in orders, a missed hand-over is worth: on a full, busy or calm link."""
+BARE, TIGHT, FAIR, EASY = 4, 30, 200, 2000
+"""How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
+not get in at all, and on a full, busy or calm link."""
 GRANT_PAIRS = 256
 """A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
@@ -34,6 +35,8 @@ BATCH_WAIT_NS = 30 * MS
 LONGEST_LIFE_NS = 60 * SECOND
 FRESH_DECAYS = 1 / 8
 """Pairs are not used past this part of the decay time, unless the order needs them to be."""
+_EITHER = 0.15
+"""How often either end is slow, when each is one time in ten."""
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -84,13 +87,13 @@ class HandOver:
         self.usual_ns = max(herald.usual_ns + taking.usual_ns, 2)
         slow_ns = max(herald.slow_ns + taking.usual_ns, herald.usual_ns + taking.slow_ns)
         self.slow_ns = max(slow_ns, 3 * self.usual_ns // 2)
-        self._power = min(max(math.log(5) / math.log(self.slow_ns / self.usual_ns), 2), 3)
+        self._power = min(max(math.log(5) / math.log(self.slow_ns / self.usual_ns), 2), 4)
 
     def later_than(self, ns: float) -> float:
-        return min(0.1 * math.pow(self.slow_ns / max(ns, 1), self._power), 1.0)
+        return min(_EITHER * math.pow(self.slow_ns / max(ns, 1), self._power), 1.0)
 
     def exceeded_by(self, chance: float) -> float:
-        return self.slow_ns * math.pow(0.1 / chance, 1 / self._power)
+        return self.slow_ns * math.pow(_EITHER / chance, 1 / self._power)
 
     def mean_excess(self, ns: float) -> float:
         return max(self.later_than(ns) * ns / (self._power - 1), self.usual_ns - ns)
@@ -104,9 +107,9 @@ def worth_at(load: float) -> int:
 def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int) -> Plan:
     """The link must be able to make such pairs, and to hold such a set."""
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
-    hand_over, taking_ns = HandOver(delays), delays.taking.slow_ns
-    opening_ns = delays.sync_ns + delays.peer_ns + 2 * delays.herald.usual_ns
-    closing_ns = hand_over.slow_ns + delays.peer_ns + taking_ns + link.herald_delay_ns
+    hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
+    opening_ns = delays.sync_ns + delays.peer_ns // 2 + delays.herald.usual_ns
+    closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
         closing_ns += 4 * delays.sync_ns + 2 * delays.peer_ns
         return Plan(source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns)
@@ -114,15 +117,15 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
     life_ns = _life_to_use(link, source, terms, at_once, hand_over)
-    widest_ns = min(max(life_ns / 4, min(8 * hand_over.slow_ns, 0.9 * life_ns)), HANDOVER_LIMIT_NS)
-    slowing = _slowing(source, at_once, life_ns) * life_ns / at_once
-    margin_ns = coarse(hand_over.exceeded_by(max(slowing / worth, 1e-12)))
-    margin_ns = min(margin_ns, int(widest_ns))
+    slowing, near_end = _cost_of_margin(source, at_once, life_ns)
+    margin_ns = coarse(hand_over.exceeded_by(max(slowing / near_end / worth, 1e-9)))
+    margin_ns = min(margin_ns, life_ns // 2, HANDOVER_LIMIT_NS)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
-    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth != TIGHT)
-    recipe = Recipe(life_ns, margin_ns, delays.grace_ns, terms.pairs, patience_ns, worth == EASY)
-    # The oldest of k pairs is near its end k times as often as one is.
-    miss = hand_over.mean_excess(margin_ns) * at_once / usable_ns
+    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
+    fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
+    grace_ns = max(delays.grace_ns, life_ns // 32)
+    recipe = Recipe(life_ns, margin_ns, grace_ns, terms.pairs, patience_ns, fresh_ns)
+    miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
     return Plan(
@@ -149,10 +152,14 @@ def _life_to_use(
     return max(min(int(link.life_ns(terms.min_fidelity) * (1 - MAX_DRIFT)), enough_ns), 1)
 
 
-def _slowing(source: Emitters, pairs: int, life_ns: int) -> float:
-    """By what part a set's mean time grows, for each nanosecond of margin."""
-    if pairs == 1:
-        return 0.0
+@lru_cache(maxsize=256)
+def _cost_of_margin(source: Emitters, pairs: int, life_ns: int) -> tuple[float, float]:
+    """For each nanosecond: by what part it slows a set, and how many sets' oldest pairs are in it.
+
+    In a set that was hard to gather, the oldest of k is near its end k times as often as one is.
+    """
     step_ns = max(life_ns // 16, 1)
     full, short = (gathering(source, 0, pairs, life_ns - cut, life_ns) for cut in (0, step_ns))
-    return max(math.log(short.left()[0] / full.left()[0]), 0) / step_ns
+    near_end = (pairs - 0.6) * max(short.risk(life_ns - step_ns), 1e-9) / life_ns
+    slowing = math.log(short.left()[0] / full.left()[0]) / step_ns
+    return max(slowing, near_end / pairs), near_end

@@ -1,6 +1,6 @@
 """The station's protocol core: the one place where a success is bound to an order."""
 
-from bisect import insort
+from bisect import bisect, insort
 from collections.abc import Callable
 
 import msgspec
@@ -167,8 +167,9 @@ class Station:
             if len(usable) >= trigger.pairs or (
                 usable and now - usable[0][0] >= recipe.patience_ns
             ):
-                chosen = usable[-wanted:] if recipe.youngest else usable[:wanted]
-                self._bind(arm, done, chosen, len(usable) - len(chosen), now)
+                first = min(bisect(usable, (now - recipe.fresh_ns,)), max(len(usable) - wanted, 0))
+                chosen = usable[first : first + wanted]
+                self._bind(arm, done, chosen, len(usable) - first - len(chosen), now)
                 continue
             if self._is_news:
                 self._is_news = False

@@ -20,6 +20,7 @@ from entlink.runtime import linux
 from entlink.scenario import Scenario
 from entlink.virtual.replay import Progress, replay
 from entlink.virtual.split import split
+from entlink.virtual.timing import Timing
 from entlink.wire.client_messages import Report
 
 Job = Callable[[Progress], list[Report]]
@@ -33,16 +34,17 @@ def replay_in_parts(
     policy: str,
     progress: Progress | None,
     parts: int | None = None,
+    timing: Timing = Timing(),  # noqa: B008 (it is frozen)
 ) -> list[Report]:
     """As `replay`. The same seed and `parts` give the same history, with any number of cores."""
     shares = split(scenario, parts)
     if len(shares) == 1:
-        return replay(scenario, out, seed, drain_s, policy, progress)
+        return replay(scenario, out, seed, drain_s, policy, progress, timing=timing)
     out.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="running-", dir=out) as scratch:
         folders = [Path(scratch, str(part)) for part in range(len(shares))]
         jobs = [
-            partial(replay, scenario, folder, seed, drain_s, policy, only=share)
+            partial(replay, scenario, folder, seed, drain_s, policy, only=share, timing=timing)
             for folder, share in zip(folders, shares, strict=True)
         ]
         reports = _run_all(jobs, progress)

@@ -15,6 +15,7 @@ from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario import Fault, Link, Order, Scenario
 from entlink.virtual.application import ApplicationProcess
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Timing
 from entlink.wire.client_messages import Report
 
 WARM_UP_NS = SECOND
@@ -34,6 +35,7 @@ def replay(
     policy: str = DEFAULT_POLICY,
     progress: Progress | None = None,
     only: Sequence[Link] | None = None,
+    timing: Timing = Timing(),  # noqa: B008 (it is frozen)
 ) -> list[Report]:
     """Write the history and the truth in `out`, and return each node's last report.
 
@@ -45,7 +47,9 @@ def replay(
     applications = Scenario(links, [order for _, order in rows]).applications
     end_s = scenario.last_order_s + drain_s
     with _rare_collections():
-        cluster = Cluster(links, applications, seed=seed, policy=policy, warm_up_ns=WARM_UP_NS)
+        cluster = Cluster(
+            links, applications, seed=seed, timing=timing, policy=policy, warm_up_ns=WARM_UP_NS
+        )
         for fault in scenario.faults:
             if _concerns(fault, cluster):
                 cluster.faults.schedule(fault)

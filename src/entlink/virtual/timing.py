@@ -1,5 +1,6 @@
 """How long things take in a virtual cluster. Computing takes none, unless it is confined."""
 
+import math
 from random import Random
 from typing import NamedTuple
 
@@ -13,13 +14,16 @@ class Span(NamedTuple):
 
     shortest_ns: int
     longest_ns: int
+    tail: float = 0.0
+    """Above 0, it is then stretched by a log-normal factor with this deviation."""
 
     def draw(self, rng: Random) -> int:
-        return self.shortest_ns + int(rng.random() * (self.longest_ns - self.shortest_ns))
+        ns = self.shortest_ns + int(rng.random() * (self.longest_ns - self.shortest_ns))
+        return int(ns * rng.lognormvariate(0, self.tail)) if self.tail else ns
 
 
 class Timing(Struct, frozen=True):
-    """The defaults are those of Python processes on a lightly loaded Linux server."""
+    """The defaults are those of a fast and idle server."""
 
     datagram: Span = Span(100 * US, 200 * US)
     """From one process to the next, besides the fibre."""
@@ -35,3 +39,16 @@ class Timing(Struct, frozen=True):
     """Above 0, each clock gets a drift up to this and an arbitrary origin, anew at each reboot."""
     steady_clients: bool = True
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
+
+
+def as_measured(handover_p50_ms: float, handover_p99_ms: float, answer_p50_ms: float) -> Timing:
+    """The timing with which a virtual run shows about these figures of a real one.
+
+    A hand-over is a datagram and a stream's hop, at the slower of two ends. An answer is four
+    datagrams and streams' hops, and a sync.
+    """
+    tail = math.log(max(handover_p99_ms / handover_p50_ms, 1)) / 1.5
+    hop_ns = handover_p50_ms * MS / 2 / math.exp(tail**2 / 4 + 0.4 * tail)
+    sync_ns = max(answer_p50_ms * MS - 4.5 * hop_ns * math.exp(tail**2 / 2), 200 * US)
+    hop, sync = (Span(int(ns), int(ns), tail) for ns in (hop_ns, sync_ns))
+    return Timing(datagram=hop, stream=hop, sync=sync)

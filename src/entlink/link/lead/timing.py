@@ -1,7 +1,7 @@
 """The delays that the policy is to reckon with, from what both ends have measured."""
 
 from entlink.link.end import End
-from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
+from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.interface import Delays
@@ -11,6 +11,7 @@ from entlink.wire.records import Ticket
 
 _QUICK = Lag()
 _SLOW_ROUND_TRIP_NS = 4 * MS
+_LEAST_GRACE_NS = MS // 2
 _RETIME_EVERY_NS = SECOND // 4
 
 
@@ -41,14 +42,14 @@ class Timings:
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:
-            end.herald_delays.clear()
-            heralds = Delay(coarse(station_ns)), Delay(queueing_ns, 3 * queueing_ns)
+            heralds = Delay(coarse(ONE_WAY * station_ns)), Delay(queueing_ns, 3 * queueing_ns)
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
         # A `Keep` must reach the device in this time. Each change of it costs the warm memory.
-        if not self._grace_ns / 8 < MS + 2 * station_ns <= self._grace_ns:
-            self._grace_ns = 3 * (MS + 2 * station_ns) // 2
+        device_ns = max(end.hardware.device.usual_rtt_ns, _LEAST_GRACE_NS)
+        if not self._grace_ns / 3 < device_ns <= 1.5 * self._grace_ns:
+            self._grace_ns = device_ns
         return Delays(
             herald,
             taking,
