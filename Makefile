@@ -1,24 +1,33 @@
-# Needs only Python 3.11 or newer. Everything else is installed into .venv.
+# Needs Python 3.11 or newer with its headers, and a C compiler. Everything else is installed into .venv.
 
 PYTHON ?= $(shell for p in python3 python3.11 python3.12 python3.13 python3.14; do \
 	$$p -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null && echo $$p && break; done)
 VENV ?= .venv
 BIN := $(VENV)/bin
 JOBS ?= auto
+NATIVE := src/entlink/_native.abi3.so
 
-.PHONY: demo test check format wheel clean
+.PHONY: demo test check sanitize format wheel clean
 
-demo: $(VENV)/.installed
+demo: $(NATIVE) $(VENV)/.installed
 	$(BIN)/entlink demo
 
 test: check
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal
 
-check: $(VENV)/.installed-dev
+check: $(NATIVE) $(VENV)/.installed-dev
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-cache --no-logo
+
+# The native module's tests, on a copy that is built to catch bad memory use and overflows.
+sanitize: $(VENV)/.installed-dev
+	rm -rf build/sanitized && mkdir -p build && cp -r src build/sanitized
+	CFLAGS='-fsanitize=address,undefined -fno-sanitize-recover=all' \
+		$(BIN)/python native/build.py $(NATIVE:src/%=build/sanitized/%)
+	LD_PRELOAD=$$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
+		PYTHONPATH=build/sanitized $(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 tests/wire
 
 format: $(VENV)/.installed-dev
 	$(BIN)/ruff check --fix-only .
@@ -28,11 +37,14 @@ wheel: | $(BIN)/pip
 	$(BIN)/pip wheel --quiet --no-deps --wheel-dir dist .
 
 clean:
-	rm -rf $(VENV) dist .hypothesis .mypy_cache .pytest_cache .ruff_cache
+	rm -rf $(VENV) $(NATIVE) build dist .hypothesis .mypy_cache .pytest_cache .ruff_cache
 
 $(BIN)/pip:
 	$(if $(PYTHON),,$(error entlink needs Python 3.11 or newer: run make PYTHON=/path/to/it))
 	$(PYTHON) -m venv $(VENV)
+
+$(NATIVE): $(wildcard native/*.[ch]) native/build.py | $(BIN)/pip
+	$(BIN)/python native/build.py
 
 $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable .

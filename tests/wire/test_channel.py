@@ -3,10 +3,10 @@
 import msgspec
 import pytest
 
+from entlink._native import WINDOW_DATAGRAMS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire import handshake
 from entlink.wire.channel import MAX_BACKLOG_BYTES, Pace, channel_id
-from entlink.wire.stream import WINDOW_DATAGRAMS
 from tests.support.channels import Network, Note
 
 either_end = pytest.mark.parametrize("role", ["dialer", "listener"])

@@ -1,27 +1,21 @@
 """A reliable, ordered, encrypted stream of messages over datagrams. It does no I/O."""
 
 import logging
-import struct
 from collections.abc import Callable
+from enum import IntEnum
 from typing import Any
 from zlib import crc32
 
 import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
 from entlink.model.time import MS, NEVER
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
-from entlink.wire.handshake import Dialer, Listener
-from entlink.wire.header import (
-    CHANNEL_ID,
-    GREETING_NUMBER,
-    HEADER,
-    Mismatch,
-    Rejected,
-    channel_id,
-    channel_prefix,
-)
-from entlink.wire.session import KEEPALIVE_NS, MIN_RETRY_NS, Pace, Session
+from entlink.wire.handshake import Agreement, Dialer, Listener
+from entlink.wire.header import CHANNEL_ID, Mismatch, channel_id, channel_prefix
 
 __all__ = [
     "CHANNEL_ID",
@@ -35,11 +29,19 @@ __all__ = [
     "station_channel_name",
 ]
 
-MAX_BACKLOG_BYTES = 32 << 20
-SILENCE_NS = 100 * MS
-
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger("entlink.wire")
+
+
+class Pace(IntEnum):
+    """How much a message's latency is worth. native/session.h has the same numbers."""
+
+    LATER = 0
+    """Rides on the next datagram."""
+    TWICE = 1
+    """Sent now, twice, and again in later datagrams until one going back acknowledges it."""
+    URGENT = 2
+    """Sent now, twice. Acknowledged promptly, and retransmitted within milliseconds."""
 
 
 def peer_channel_name(link: str) -> str:
@@ -54,7 +56,7 @@ def device_channel_name(link: str, node: str) -> str:
     return f"device/{link}/{node}"
 
 
-class Channel:
+class Channel(SealedStream):
     """One end of a channel. Exactly one of the two ends `dials`.
 
     Within a session, messages arrive in order and exactly once. A session ends only when an end
@@ -62,6 +64,9 @@ class Channel:
 
     `now` must be read after the input was received, and before the output is sent.
     """
+
+    clock: RemoteClock | None
+    """Bounds on the other end's clock, for a caller that wants them kept."""
 
     def __init__(
         self,
@@ -75,34 +80,20 @@ class Channel:
         clock: RemoteClock | None = None,
         keepalive_ns: int = KEEPALIVE_NS,
     ) -> None:
+        self._prefix = channel_prefix(name)
+        super().__init__(self._prefix, _encode, decoder.decode, clock)
         self.name = name
         self.route = route
-        self.clock = clock
-        """Bounds on the other end's clock, for a caller that wants them kept."""
-        self._prefix = channel_prefix(name)
         self.id = channel_id(self._prefix)
         self._dials = dials
-        self._decode = decoder.decode
         self._keepalive_ns = keepalive_ns
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
-        self._current: Session | None = None
         self._sessions_begun = 0
         self._has_complained = False
-        self._greeting = True  # The handshake may have something to send.
-
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
         self.clock_name = 0
         """What the other end called its clock when the session began."""
-        self.wake_at = 0
-        """When to call `transmit` again, or 0 if something may have changed since the last call."""
-        self.silent_since = NEVER
-        """Since when an answer has been owed, or when one will be."""
-        self.heard_at = 0
-        """When the other end's newest datagram arrived."""
-        self.rtt_ns = 0
-        self.rejected = 0
-        """Datagrams that were garbled, forged or from another session."""
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
@@ -113,134 +104,65 @@ class Channel:
     def secrets(self, secrets: tuple[bytes, ...]) -> None:
         self._handshake.secrets = secrets
 
-    @property
-    def backlog(self) -> int:
-        """Bytes not yet acknowledged."""
-        return len(self._current.outbound.buffer) if self._current else 0
-
-    @property
-    def usual_rtt_ns(self) -> int:
-        """What to plan with, where `rtt_ns` is nearer the quickest."""
-        return self._current.usual_rtt_ns if self._current else 0
-
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name
 
-    @property
-    def patience_ns(self) -> int:
-        """After this, an answer that should have come at once is taken for lost."""
-        return max(MIN_RETRY_NS, 2 * self.rtt_ns)
-
     def waiting_ns(self, now: int) -> int:
         """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
-        return now - self.silent_since if now > self.silent_since else 0
-
-    def is_silent(self, now: int) -> bool:
-        """Whether it has no session, or has owed an answer for too long."""
-        waited_ns = now - self.silent_since
-        return not self.session or (waited_ns > SILENCE_NS and waited_ns > 4 * self.rtt_ns)
-
-    def receive(self, datagram: bytes, now: int) -> list[Any]:
-        """The messages that a datagram completes. It may instead begin a new `session`."""
-        try:
-            prefix, number = HEADER.unpack_from(datagram)
-            if prefix != self._prefix:
-                raise Mismatch(f"a datagram is for another channel, or wire version {prefix[0]}")
-            if number == GREETING_NUMBER:
-                self._greeted(datagram, now)
-                return []
-            if (session := self._current) is None:
-                raise Rejected("there is no session")
-            if (messages := session.receive(number, datagram, now)) is None:
-                return []
-            if self.wake_at != NEVER or session.must_send or session.outbound.lost:
-                self.wake_at = 0
-            self.silent_since = session.silent_since
-            self.heard_at = session.heard_at
-            self.rtt_ns = session.rtt_ns
-            return messages
-        except (Rejected, struct.error) as cause:
-            self.rejected += 1
-            if isinstance(cause, Mismatch) and not (self._current or self._has_complained):
-                self._has_complained = True
-                _log.info("%s: cannot begin a session, as %s", self.name, cause)
-        except msgspec.DecodeError as cause:
-            _log.error("%s: ending the session over an unreadable message: %s", self.name, cause)
-            self.reset()
-        return []
-
-    def send(self, message: msgspec.Struct, pace: Pace = Pace.URGENT) -> None:
-        """Queue a message of any size for `transmit`. Without a session it is dropped."""
-        if (session := self._current) is None:
-            return
-        if len(session.outbound.buffer) > MAX_BACKLOG_BYTES:
-            _log.warning("%s: ending the session, as the other end is too far behind", self.name)
-            self.reset()
-            return
-        session.send(_encode(message), pace)
-        self.wake_at = 0
-
-    def probe(self) -> None:
-        """Ask for a prompt answer, which refreshes the clock bounds and `waiting_ns`."""
-        if self._current:
-            self._current.probe()
-            self.wake_at = 0
-
-    def repeat(self, sent_before: int) -> None:
-        """Send unacknowledged messages once more, unless they last went at or after this time."""
-        if self._current and self._current.repeat(sent_before):
-            self.wake_at = 0
+        return max(now - self.silent_since, 0)
 
     def reset(self) -> None:
         """End the session. A new one follows."""
-        self._enter(None)
+        self._leave()
         self._handshake.reset()
-        self._greeting, self.wake_at = True, 0
+        self._greet_at = self.wake_at = 0
 
-    def transmit(self, now: int, out: list[Datagram]) -> None:
-        """Append the datagrams that are due, and update `wake_at`."""
-        if now < self.wake_at:
-            return
-        if self._greeting:
-            out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
-            self.wake_at = self._handshake.wake_at
-            self._greeting = self.wake_at != NEVER
-        if (session := self._current) is not None:
-            for datagram in session.transmit(now):
-                out.append((self.route, datagram))
-            if not self._greeting or session.wake_at < self.wake_at:
-                self.wake_at = session.wake_at
-            self.silent_since = session.silent_since
+    def _greet(self, now: int, out: list[Datagram]) -> None:
+        out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
+        self._greet_at = self._handshake.wake_at
 
     def _greeted(self, datagram: bytes, now: int) -> None:
+        if not datagram.startswith(self._prefix):
+            raise Mismatch(f"a datagram is for another channel, or wire version {datagram[0]}")
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
-        self._greeting, self.wake_at = True, 0
+        self._greet_at = self.wake_at = 0
         if agreement:
-            self._sessions_begun += 1
-            self.clock_name = agreement.greeting.clock_name
-            self._enter(
-                Session(
-                    self._prefix,
-                    agreement,
-                    self.clock,
-                    self._decode,
-                    now,
-                    dials=self._dials,
-                    keepalive_ns=self._keepalive_ns,
-                    tick_phase_ns=self._tick_phase_ns(),
-                )
-            )
+            self._enter(agreement, now)
         elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
             self.probe()  # What was sent before the listener had the keys is lost.
 
-    def _enter(self, session: Session | None) -> None:
-        self._current, self._has_complained = session, False
-        self.session = self._sessions_begun if session else 0
-        self.silent_since = session.silent_since if session else NEVER
-        self.heard_at = session.heard_at if session else 0
-        self.rtt_ns = session.rtt_ns if session else 0
+    def _failed(self, error: BaseException) -> None:
+        if isinstance(error, msgspec.DecodeError):
+            _log.error("%s: ending the session over an unreadable message: %s", self.name, error)
+            self.reset()
+        elif isinstance(error, InvalidTag | Mismatch):
+            self.rejected += 1
+            if isinstance(error, Mismatch) and not (self.session or self._has_complained):
+                self._has_complained = True
+                _log.info("%s: cannot begin a session, as %s", self.name, error)
+        else:
+            raise error
+
+    def _overflowed(self) -> None:
+        _log.warning("%s: ending the session, as the other end is too far behind", self.name)
+        self.reset()
+
+    def _enter(self, agreement: Agreement, now: int) -> None:
+        self._leave()
+        self.session = self._sessions_begun = self._sessions_begun + 1
+        send_key, receive_key, greeting = agreement
+        self.clock_name = greeting.clock_name
+        if self.clock:
+            self.clock.clear(greeting.clock_name)
+        ciphers = AESGCM(send_key).encrypt, AESGCM(receive_key).decrypt
+        stamps = greeting.stamp, greeting.echo_stamp, greeting.echo_receipt
+        self._begin(*ciphers, stamps, now, self._dials, self._keepalive_ns, self._tick_phase_ns())
+
+    def _leave(self) -> None:
+        self._end()
+        self.session, self._has_complained = 0, False
 
     def _tick_phase_ns(self) -> int:
         """The same for all of a node's channels, but not for all the nodes on a machine."""

@@ -1,6 +1,6 @@
 """What a node knows of a client's clock, and when it must ask for a fresh reading."""
 
-from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
+from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 
 SUSPECT_NS = 5 * MS
@@ -18,6 +18,7 @@ class ClientClock(RemoteClock):
 
     def __init__(self) -> None:
         super().__init__(steady=False)
+        self._doubted_drift = MAX_SLEW
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
         self._check_from = self._latest = -NEVER
 
@@ -55,7 +56,3 @@ class ClientClock(RemoteClock):
         """As `local_after`, if no slew intervenes. It is for deadlines, which may be days away."""
         local = reading - self._floor_ns
         return local + int(abs(local - self._floor_at) * MAX_DRIFT / (1 - MAX_DRIFT)) + 1
-
-    def _reconcile(self) -> None:
-        self.trust(steady=False)
-        super()._reconcile()

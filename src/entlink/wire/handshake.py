@@ -22,12 +22,11 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
+from entlink._native import MAX_RETRY_NS
 from entlink.model.time import MS, NEVER
 from entlink.wire.header import GREETING_NUMBER, HEADER, Mismatch, channel_prefix
 
 FIRST_RETRY_NS = 20 * MS
-MAX_RETRY_NS = 250 * MS
-"""Keeps the recovery from a cut well under a second."""
 
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 8

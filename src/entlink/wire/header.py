@@ -19,12 +19,8 @@ MAX_DATAGRAM_BYTES = 1400
 """Fits a 1,500-byte MTU under IPv6 and UDP, with room for a tunnel."""
 
 
-class Rejected(Exception):
-    """A datagram is not authentic, or not for the current session."""
-
-
-class Mismatch(Rejected):
-    """If it is not a forgery, the two ends are set up differently, and the operator should know."""
+class Mismatch(Exception):
+    """A datagram is forged, or the two ends are set up differently and the operator should know."""
 
 
 def channel_prefix(name: str) -> bytes:

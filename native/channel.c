@@ -1,0 +1,334 @@
+/* A channel's path for sealed datagrams. Its Python subclass has the handshake and the errors.
+ *
+ * Any call into Python may come back here, or let another thread run. So no pointer into the
+ * session's buffers is kept across one.
+ */
+
+#include "module.h"
+#include "session.h"
+
+/* The header, as in entlink/wire/header.py. Its last bytes are the nonce. */
+#define PREFIX_BYTES 9
+#define HEADER_BYTES 17
+#define NONCE_BYTES 12
+#define GREETING_NUMBER 0
+#define SILENCE_NS (100 * MS)
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *number; /* of the session, as Python reads it */
+    PyObject *route, *encode, *decode, *clock;
+    PyObject *seal, *open; /* NULL without a session */
+    Ns wake_at, greet_at;
+    long long rejected;
+    uint8_t prefix[PREFIX_BYTES];
+    Session session;
+} Channel;
+
+static PyObject *bytes(const void *from, size_t size) {
+    return PyBytes_FromStringAndSize(from, (Py_ssize_t)size);
+}
+
+/* Calls `seal` or `open` on `text`, which it takes over. */
+static PyObject *apply_cipher(PyObject *cipher, const uint8_t *header, PyObject *text) {
+    PyObject *nonce = text ? bytes(header + HEADER_BYTES - NONCE_BYTES, NONCE_BYTES) : NULL;
+    PyObject *clear = nonce ? bytes(header, HEADER_BYTES) : NULL;
+    Py_INCREF(cipher);
+    PyObject *done = clear ? PyObject_CallFunctionObjArgs(cipher, nonce, text, clear, NULL) : NULL;
+    Py_DECREF(cipher);
+    Py_XDECREF(clear);
+    Py_XDECREF(nonce);
+    Py_XDECREF(text);
+    return done;
+}
+
+/* Takes over the result of a call, and says whether there was one. */
+static bool succeeded(PyObject *result) {
+    Py_XDECREF(result);
+    return result != NULL;
+}
+
+/* The subclass says what the exception means, or raises it again. */
+static PyObject *fail_to_receive(Channel *self) {
+    PyObject *type, *error, *traceback;
+    PyErr_Fetch(&type, &error, &traceback);
+    PyErr_NormalizeException(&type, &error, &traceback);
+    if (traceback) PyException_SetTraceback(error, traceback);
+    bool is_handled = succeeded(PyObject_CallMethod((PyObject *)self, "_failed", "(O)", error));
+    Py_XDECREF(type);
+    Py_XDECREF(error);
+    Py_XDECREF(traceback);
+    return is_handled ? PyList_New(0) : NULL;
+}
+
+static PyObject *reject(Channel *self) {
+    self->rejected++;
+    return PyList_New(0);
+}
+
+static PyObject *take_messages(Channel *self) {
+    PyObject *messages = PyList_New(0);
+    const uint8_t *found;
+    size_t size;
+    while (messages && (found = inbound_peek(&self->session.inbound, &size))) {
+        PyObject *encoded = bytes(found, size);
+        inbound_consume(&self->session.inbound, size);
+        PyObject *message =
+            encoded ? PyObject_CallFunctionObjArgs(self->decode, encoded, NULL) : NULL;
+        Py_XDECREF(encoded);
+        if (!message || PyList_Append(messages, message) < 0) Py_CLEAR(messages);
+        Py_XDECREF(message);
+    }
+    return messages ? messages : fail_to_receive(self);
+}
+
+static PyObject *receive(Channel *self, PyObject *const *args, Py_ssize_t count) {
+    char *data;
+    Py_ssize_t size;
+    Ns now;
+    if (!expect(count, 2) || PyBytes_AsStringAndSize(args[0], &data, &size) < 0 ||
+        !read_time(args[1], &now))
+        return NULL;
+    if (size < HEADER_BYTES) return reject(self);
+    const uint8_t *header = (const uint8_t *)data;
+    uint64_t number = read_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES);
+    if (number == GREETING_NUMBER || memcmp(header, self->prefix, PREFIX_BYTES)) {
+        PyObject *done = PyObject_CallMethod((PyObject *)self, "_greeted", "OO", args[0], args[1]);
+        return succeeded(done) ? PyList_New(0) : fail_to_receive(self);
+    }
+    Session *session = &self->session;
+    if (!self->open) return reject(self);
+    if (session_has_seen(session, number)) return PyList_New(0);
+
+    PyObject *sealed = bytes(header + HEADER_BYTES, (size_t)size - HEADER_BYTES);
+    PyObject *frame = apply_cipher(self->open, header, sealed);
+    if (!frame || PyBytes_AsStringAndSize(frame, &data, &size) < 0) {
+        Py_XDECREF(frame);
+        return fail_to_receive(self);
+    }
+    Receipt receipt = session_receive(session, number, (const uint8_t *)data, (size_t)size, now);
+    Py_DECREF(frame);
+    if (receipt != TAKEN) return receipt == IMPOSSIBLE ? reject(self) : PyErr_NoMemory();
+    if (self->wake_at != NEVER || session->must_send || session->outbound.lost.count)
+        self->wake_at = 0;
+    return take_messages(self);
+}
+
+static PyObject *send_message(Channel *self, PyObject *const *args, Py_ssize_t count,
+                              PyObject *keywords) {
+    if (keywords && PyTuple_Size(keywords) > 0) {
+        if (count != 1 || PyTuple_Size(keywords) != 1 ||
+            PyUnicode_CompareWithASCIIString(PyTuple_GetItem(keywords, 0), "pace"))
+            return PyErr_Format(PyExc_TypeError, "only `pace` may be named");
+        count++;
+    }
+    long pace = count == 2 ? PyLong_AsLong(args[1]) : URGENT;
+    if ((pace == -1 && PyErr_Occurred()) || (count != 2 && !expect(count, 1))) return NULL;
+    if (!self->seal) return none();
+    if (self->session.outbound.buffer.size > MAX_BACKLOG_BYTES)
+        return PyObject_CallMethod((PyObject *)self, "_overflowed", NULL);
+
+    PyObject *encoded = PyObject_CallFunctionObjArgs(self->encode, args[0], NULL), *result = NULL;
+    char *data;
+    Py_ssize_t size;
+    if (encoded && PyBytes_AsStringAndSize(encoded, &data, &size) == 0) {
+        bool fits = size <= INT32_MAX;
+        bool is_queued = fits && session_send(&self->session, data, (uint32_t)size, (Pace)pace);
+        result = is_queued ? none() : PyErr_NoMemory();
+        self->wake_at = 0;
+    }
+    Py_XDECREF(encoded);
+    return result;
+}
+
+static PyObject *make_frame(const Session *session, Piece piece, bool prompt) {
+    PyObject *frame = bytes(NULL, FRAME_BYTES + (piece.end - piece.start));
+    if (frame) session_write_frame(session, piece, prompt, (uint8_t *)PyBytes_AsString(frame));
+    return frame;
+}
+
+/* The route and the sealed datagram, for a frame that it takes over. */
+static PyObject *seal_frame(Channel *self, PyObject *seal, uint64_t number, PyObject *frame) {
+    uint8_t header[HEADER_BYTES];
+    memcpy(header, self->prefix, PREFIX_BYTES);
+    write_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES, number);
+    PyObject *sealed = apply_cipher(seal, header, frame), *datagram = NULL, *pair = NULL;
+    char *data;
+    Py_ssize_t size;
+    if (sealed && PyBytes_AsStringAndSize(sealed, &data, &size) == 0 &&
+        (datagram = bytes(NULL, HEADER_BYTES + (size_t)size))) {
+        char *to = PyBytes_AsString(datagram);
+        memcpy(to, header, HEADER_BYTES);
+        memcpy(to + HEADER_BYTES, data, (size_t)size);
+        pair = PyTuple_Pack(2, self->route ? self->route : Py_None, datagram);
+    }
+    Py_XDECREF(datagram);
+    Py_XDECREF(sealed);
+    return pair;
+}
+
+static bool send_burst(Channel *self, const Burst *burst, PyObject *out) {
+    PyObject *items[WINDOW_DATAGRAMS], *seal = Py_NewRef(self->seal);
+    int count = 0, sealed = 0;
+    for (; count < burst->count; count++) {
+        items[count] = make_frame(&self->session, burst->at[count].piece, burst->at[count].prompt);
+        if (!items[count]) break;
+    }
+    bool ok = count == burst->count;
+    for (; ok && sealed < count; sealed++) {
+        items[sealed] = seal_frame(self, seal, burst->at[sealed].piece.number, items[sealed]);
+        ok = items[sealed] != NULL;
+    }
+    for (int i = 0; ok && i < (burst->doubled ? 2 * count : count); i++)
+        ok = PyList_Append(out, items[i % count]) == 0;
+    for (int i = 0; i < count; i++) Py_XDECREF(items[i]);
+    Py_DECREF(seal);
+    return ok;
+}
+
+static PyObject *transmit(Channel *self, PyObject *const *args, Py_ssize_t count) {
+    Ns now;
+    if (!expect(count, 2) || !read_time(args[0], &now)) return NULL;
+    if (now < self->wake_at) return none();
+    if (now >= self->greet_at &&
+        !succeeded(PyObject_CallMethod((PyObject *)self, "_greet", "OO", args[0], args[1])))
+        return NULL;
+    if (self->seal) {
+        Burst burst;
+        session_transmit(&self->session, now, &burst);
+        if (!send_burst(self, &burst, args[1])) return NULL;
+    }
+    self->wake_at = least(self->greet_at, self->session.wake_at);
+    return none();
+}
+
+static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
+    if (self->seal) {
+        self->session.must_ask = true;
+        self->wake_at = 0;
+    }
+    return none();
+}
+
+static PyObject *repeat(Channel *self, PyObject *argument) {
+    Ns sent_before;
+    if (!read_time(argument, &sent_before)) return NULL;
+    if (self->session.last_unacknowledged_at < least(sent_before, NEVER)) {
+        self->session.must_send = true;
+        self->wake_at = 0;
+    }
+    return none();
+}
+
+static PyObject *is_silent(Channel *self, PyObject *argument) {
+    Ns now;
+    if (!read_time(argument, &now)) return NULL;
+    Ns waited_ns = minus(now, self->session.silent_since);
+    return PyBool_FromLong(!self->seal || waited_ns > most(SILENCE_NS, 4 * self->session.rtt_ns));
+}
+
+static PyObject *patience_ns(Channel *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromLongLong(most(MIN_RETRY_NS, 2 * self->session.rtt_ns));
+}
+
+static PyObject *usual_rtt_ns(Channel *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromLongLong(session_usual_rtt_ns(&self->session));
+}
+
+static PyObject *backlog(Channel *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromSize_t(self->session.outbound.buffer.size);
+}
+
+static PyObject *end(Channel *self, PyObject *Py_UNUSED(nothing)) {
+    PyObject *seal = self->seal, *open = self->open;
+    self->seal = self->open = NULL;
+    session_end(&self->session);
+    Py_XDECREF(seal);
+    Py_XDECREF(open);
+    return none();
+}
+
+static PyObject *begin(Channel *self, PyObject *args) {
+    PyObject *seal, *open;
+    int dials;
+    long long stamp, echo_stamp, echo_receipt, now, keepalive_ns, tick_phase_ns;
+    if (!PyArg_ParseTuple(args, "OO(LLL)LpLL", &seal, &open, &stamp, &echo_stamp, &echo_receipt,
+                          &now, &dials, &keepalive_ns, &tick_phase_ns))
+        return NULL;
+    if (!self->decode || self->seal || keepalive_ns < MS || keepalive_ns > NEVER)
+        return PyErr_Format(PyExc_ValueError, "this session cannot begin");
+    Bounds *clock = self->clock == Py_None ? NULL : &((BoundsObject *)self->clock)->bounds;
+    Settings settings = {dials, keepalive_ns, tick_phase_ns, clock};
+    session_begin(&self->session, settings, (Stamps){stamp, echo_stamp, echo_receipt}, now);
+    self->seal = Py_NewRef(seal);
+    self->open = Py_NewRef(open);
+    return none();
+}
+
+static int init(Channel *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
+    PyObject *encode, *decode, *clock;
+    const char *prefix;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "y#OOO", &prefix, &size, &encode, &decode, &clock)) return -1;
+    if (self->decode || size != PREFIX_BYTES ||
+        !(clock == Py_None || PyObject_TypeCheck(clock, bounds_type))) {
+        PyErr_SetString(PyExc_ValueError, "a channel is made once, with a prefix and any bounds");
+        return -1;
+    }
+    memcpy(self->prefix, prefix, PREFIX_BYTES);
+    self->encode = Py_NewRef(encode);
+    self->decode = Py_NewRef(decode);
+    self->clock = Py_NewRef(clock);
+    session_end(&self->session);
+    return 0;
+}
+
+/* Nothing that it refers to refers back to it, so the collector need not know of them. */
+static void dealloc(Channel *self) {
+    session_end(&self->session);
+    PyObject *owned[] = {self->number, self->route, self->encode, self->decode,
+                         self->clock,  self->seal,  self->open};
+    for (size_t i = 0; i < sizeof owned / sizeof *owned; i++) Py_XDECREF(owned[i]);
+    free_object(self);
+}
+
+static PyMethodDef methods[] = {
+    METHOD("receive", receive, METH_FASTCALL),
+    METHOD("send", send_message, METH_FASTCALL | METH_KEYWORDS),
+    METHOD("transmit", transmit, METH_FASTCALL),
+    METHOD("probe", probe, METH_NOARGS),
+    METHOD("repeat", repeat, METH_O),
+    METHOD("is_silent", is_silent, METH_O),
+    METHOD("_begin", begin, METH_VARARGS),
+    METHOD("_end", end, METH_NOARGS),
+    {0},
+};
+
+static PyMemberDef members[] = {
+    {"session", T_OBJECT_EX, offsetof(Channel, number), 0, NULL},
+    {"route", T_OBJECT_EX, offsetof(Channel, route), 0, NULL},
+    {"clock", T_OBJECT_EX, offsetof(Channel, clock), READONLY, NULL},
+    {"wake_at", T_LONGLONG, offsetof(Channel, wake_at), 0, NULL},
+    {"_greet_at", T_LONGLONG, offsetof(Channel, greet_at), 0, NULL},
+    {"rejected", T_LONGLONG, offsetof(Channel, rejected), 0, NULL},
+    {"silent_since", T_LONGLONG, offsetof(Channel, session.silent_since), READONLY, NULL},
+    {"heard_at", T_LONGLONG, offsetof(Channel, session.heard_at), READONLY, NULL},
+    {"rtt_ns", T_LONGLONG, offsetof(Channel, session.rtt_ns), READONLY, NULL},
+    {0},
+};
+
+static PyGetSetDef properties[] = {
+    PROPERTY("patience_ns", patience_ns),
+    PROPERTY("usual_rtt_ns", usual_rtt_ns),
+    PROPERTY("backlog", backlog),
+    {0},
+};
+
+static PyType_Slot slots[] = {
+    {Py_tp_init, init},       {Py_tp_dealloc, dealloc},   {Py_tp_methods, methods},
+    {Py_tp_members, members}, {Py_tp_getset, properties}, {0},
+};
+
+PyType_Spec channel_spec = {
+    "entlink._native.SealedStream", sizeof(Channel), 0, Py_TPFLAGS_BASETYPE, slots,
+};

@@ -1,0 +1,53 @@
+/* entlink._native: the code that runs for every datagram. entlink/_native.pyi is its interface. */
+
+#include "module.h"
+
+#include "session.h"
+
+PyTypeObject *bounds_type;
+
+bool expect(Py_ssize_t count, Py_ssize_t wanted) {
+    if (count != wanted) PyErr_Format(PyExc_TypeError, "expected %zd arguments", wanted);
+    return count == wanted;
+}
+
+/* One that is too far off for 64 bits saturates. */
+bool read_time(PyObject *number, Ns *time) {
+    int overflow;
+    *time = PyLong_AsLongLongAndOverflow(number, &overflow);
+    if (overflow) *time = overflow > 0 ? INT64_MAX : INT64_MIN;
+    return *time != -1 || !PyErr_Occurred();
+}
+
+void free_object(void *object) {
+    PyTypeObject *type = Py_TYPE((PyObject *)object);
+    ((freefunc)PyType_GetSlot(type, Py_tp_free))(object);
+    Py_DECREF((PyObject *)type);
+}
+
+/* The type is never freed. */
+static PyTypeObject *add_type(PyObject *module, PyType_Spec *spec) {
+    PyTypeObject *type = (PyTypeObject *)PyType_FromSpec(spec);
+    return type && PyModule_AddType(module, type) == 0 ? type : NULL;
+}
+
+static bool add_number(PyObject *module, const char *name, int64_t value) {
+    PyObject *number = PyLong_FromLongLong(value);
+    bool added = PyModule_AddObjectRef(module, name, number) == 0;
+    Py_XDECREF(number);
+    return added;
+}
+
+#define ADD_NUMBER(name) add_number(module, #name, name)
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "entlink._native", .m_size = -1};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && (bounds_type = add_type(module, &bounds_spec)) &&
+        add_type(module, &channel_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
+        ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(WINDOW_DATAGRAMS))
+        return module;
+    Py_XDECREF(module);
+    return NULL;
+}

@@ -1,0 +1,34 @@
+/* What the module's Python types share. It keeps to the stable ABI, so one build serves every
+ * CPython from 3.11 on. */
+
+#pragma once
+
+#define PY_SSIZE_T_CLEAN
+#define Py_LIMITED_API 0x030B0000
+#include <Python.h>
+#include <stddef.h>
+#include <string.h>
+#include <structmember.h>
+
+#include "bounds.h"
+
+typedef struct {
+    PyObject_HEAD
+    Bounds bounds;
+} BoundsObject;
+
+extern PyType_Spec bounds_spec, channel_spec;
+extern PyTypeObject *bounds_type;
+
+#define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
+#define PROPERTY(name, function) {name, (getter)function, NULL, NULL, NULL}
+
+/* Not Py_RETURN_NONE: with some later headers, that would not count the reference for 3.11. */
+static inline PyObject *none(void) { return Py_NewRef(Py_None); }
+
+/* These return false with an exception set. */
+bool expect(Py_ssize_t count, Py_ssize_t wanted);
+bool read_time(PyObject *number, Ns *time);
+
+/* The last step of a type's `tp_dealloc`. */
+void free_object(void *object);

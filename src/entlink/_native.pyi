@@ -1,0 +1,130 @@
+"""The code that runs for every datagram. Its C source is in native/."""
+
+from collections.abc import Callable
+from typing import Any, Final
+
+import msgspec
+
+KEEPALIVE_NS: Final[int]
+MAX_BACKLOG_BYTES: Final[int]
+MAX_RETRY_NS: Final[int]
+WINDOW_DATAGRAMS: Final[int]
+
+_Cipher = Callable[[bytes, bytes, bytes], bytes]
+
+class ClockBounds:
+    """Bounds that rest on causality alone: a datagram arrives after it was sent.
+
+    Each bound is anchored at its tightest sample and widens with drift on both sides of it. Without
+    a sample, a method gives the answer that promises nothing (`NEVER` or `-NEVER`). Bounds that
+    contradict each other show that a clock broke its limit, and give way to the latest samples.
+    """
+
+    drift: float
+    _doubted_drift: float
+    """The least that `drift` is, once the bounds have contradicted each other."""
+    _floor_at: Final[int]
+    _floor_ns: Final[int]
+    """At local time `_floor_at`, the remote clock was at least this far ahead."""
+
+    @property
+    def known(self) -> bool:
+        """Whether there are samples of both kinds."""
+
+    def sent_at(self, remote: int, local_receipt: int, /) -> None:
+        """A datagram stamped `remote` had arrived here by `local_receipt`."""
+
+    def received_at(self, local_stamp: int, remote_receipt: int, /) -> None:
+        """A datagram that we stamped `local_stamp` had arrived there by `remote_receipt`."""
+
+    def at_least(self, local: int, /) -> int:
+        """The remote clock surely reads at least this when ours reads `local`."""
+
+    def at_most(self, local: int, /) -> int:
+        """The remote clock surely reads at most this when ours reads `local`."""
+
+    def local_before(self, remote: int, /) -> int:
+        """While our clock is below this, the remote one is surely below `remote`."""
+
+    def local_after(self, remote: int, /) -> int:
+        """Once our clock reaches this, the remote one has surely reached `remote`."""
+
+    def carried_over(self, local: int, /) -> int:
+        """The reading for a time that `local_before` took from an earlier clock. It is no bound.
+
+        It gives back that allowance for drift, which would otherwise add up with each new clock.
+        """
+
+    def _forget(self) -> None: ...
+
+class SealedStream:
+    """All that a channel does within a session. Its subclass has the methods that it calls:
+
+    - `_greeted(datagram, now)` with a greeting, or a datagram that has another prefix;
+    - `_greet(now, out)` from `transmit`, once `_greet_at` has come;
+    - `_failed(error)` with whatever `_greeted`, the cipher or the decoder raises;
+    - `_overflowed()` in place of a `send` that finds over `MAX_BACKLOG_BYTES` waiting.
+    """
+
+    wake_at: int
+    """When to call `transmit` again, or 0 if something may have changed since the last call."""
+    rejected: int
+    """Datagrams that were garbled, forged or from another session."""
+    silent_since: Final[int]
+    """Since when an answer has been owed, or when one will be."""
+    heard_at: Final[int]
+    """When the other end's newest datagram arrived."""
+    rtt_ns: Final[int]
+    """Near the quickest of the recent round trips."""
+    _greet_at: int
+
+    def __init__(
+        self,
+        prefix: bytes,
+        encode: Callable[[Any], bytes],
+        decode: Callable[[bytes], Any],
+        clock: ClockBounds | None,
+        /,
+    ) -> None: ...
+    @property
+    def backlog(self) -> int:
+        """Bytes not yet acknowledged."""
+
+    @property
+    def usual_rtt_ns(self) -> int:
+        """What to plan with, where `rtt_ns` is nearer the quickest."""
+
+    @property
+    def patience_ns(self) -> int:
+        """After this, an answer that should have come at once is taken for lost."""
+
+    def is_silent(self, now: int, /) -> bool:
+        """Whether it has no session, or has owed an answer for too long."""
+
+    def receive(self, datagram: bytes, now: int, /) -> list[Any]:
+        """The messages that a datagram completes. It may instead begin a new session."""
+
+    def send(self, message: msgspec.Struct, /, pace: int = ...) -> None:
+        """Queue a message of any size, by default as urgent. Without a session it is dropped."""
+
+    def probe(self) -> None:
+        """Ask for a prompt answer, which refreshes the clock bounds and `silent_since`."""
+
+    def repeat(self, sent_before: int, /) -> None:
+        """Send unacknowledged messages once more, unless they last went at or after this time."""
+
+    def transmit(self, now: int, out: list[Any], /) -> None:
+        """Append the datagrams that are due, each with its `route`, and update `wake_at`."""
+
+    def _begin(
+        self,
+        seal: _Cipher,
+        open: _Cipher,
+        stamps: tuple[int, int, int],
+        now: int,
+        dials: bool,
+        keepalive_ns: int,
+        tick_phase_ns: int,
+        /,
+    ) -> None: ...
+    def _end(self) -> None: ...
