@@ -247,15 +247,21 @@ class Admission(Schedule):
         An idle link takes a short order whatever it leaves.
         """
         queue = self.queue
+        if entry.toll:  # A gap serves the bookings as well, and keeps nobody waiting.
+            return False
         if not queue.entries and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
             return all(self._fits(flow, room.part, now) for flow in room.examples)
 
     def _fits(self, flow: Flow, part: float, now: int) -> bool:
-        """Modest orders come in bunches, the larger the more of the link they ask for."""
+        """Modest orders come in bunches, the larger the more of the link they ask for.
+
+        Room for them costs the less, the sooner another order would come to fill it.
+        """
         last, plan = flow.job, self.plan(flow.job, TIGHT)
         bunch_ns = plan.alone.time[0] * part / (1 - min(part, 0.9))
+        bunch_ns *= max(self._shares.load - 1, 0)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
         if self._is_booking(example, now):

@@ -120,7 +120,7 @@ class Shares:
     def room(self, flow: Flow) -> Room | None:
         """A flow over its share leaves room for those that have had less. So does a hoarder."""
         hoards = flow.holding > _HOARDING
-        if not (hoards or (flow.asked > self.level and flow.had > 0.75 * self.level)):
+        if not (hoards or flow.asked > self.level):
             return None
         had = flow.had + flow.grain
         if not hoards and not any(_has_less(other, flow) for other in self._least):
@@ -138,6 +138,7 @@ class Shares:
             flow.fade(now)
             asked += flow.asked * flow.job.weight
         self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
+        capacity = min(capacity, asked / self.load) if self.load > 1 else capacity
         if asked > capacity:
             weight = sum([flow.job.weight for flow in flows])
             for flow in sorted(flows, key=lambda flow: flow.asked):
@@ -145,12 +146,12 @@ class Shares:
                     self.level = capacity / weight
                     break
                 capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
-        under = [flow for flow in flows if flow.had < self.level]
+        under = sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)
         self._owed, self._least, self._examples = 0.0, [], []
         if len(flows) > 1 and under:
             if self.level < math.inf:
                 self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])
-                self._least = [min(under, key=lambda f: f.asked), min(under, key=lambda f: f.had)]
+                self._least = [min(under, key=lambda f: f.asked), under[0]]
             tightest = sorted(
                 under, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0]
             )
