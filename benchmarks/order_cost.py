@@ -1,0 +1,56 @@
+"""Bytecodes, wake-ups and syncs for each kind of order, on one link of the virtual cluster.
+
+python benchmarks/order_cost.py [KIND]
+
+With KIND, it also lists the functions that run the most bytecodes. Orders come from each end in
+turn, two seconds apart as on a link of the metro. What an idle link costs is taken off.
+"""
+
+import sys
+from pathlib import Path
+
+from entlink.model.orders import Terms
+from entlink.scenario import Link
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.cost import cost_of
+
+LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 689.2)
+KINDS = {
+    "set": Terms("keep", 8, 0.9, 200, together=True, hold_ms=5),
+    "one by one": Terms("keep", 8, 0.9, 200, hold_ms=5),
+    "single": Terms("keep", 1, 0.9, 1000, hold_ms=5),
+    "measured": Terms("measure", 100, 0.9, 10_000),
+    "refused": Terms("keep", 20, 0.9, 200, together=True, hold_ms=5),
+}
+ORDERS, GAP_S = 40, 2.0
+
+
+def measure(terms):
+    cluster = Cluster([LINK])
+
+    def place(orders):
+        for number in range(orders):
+            node, peer = "ab" if number % 2 else "ba"
+            if terms:
+                cluster.app(node).order(peer, terms)
+            cluster.run(GAP_S)
+
+    place(10)
+    return cost_of(cluster, lambda: place(ORDERS))
+
+
+def main():
+    idle = measure(None)
+    counts = "bytecodes", "node_turns", "station_turns", "syncs", "datagrams"
+    print(f"{'':12}", *(f"{name:>14}" for name in counts))
+    print(f"{'idle second':12}", *(f"{getattr(idle, n) / ORDERS / GAP_S:14.1f}" for n in counts))
+    for kind in sys.argv[1:] or KINDS:
+        cost = measure(KINDS[kind])
+        each = [(getattr(cost, name) - getattr(idle, name)) / ORDERS for name in counts]
+        print(f"{kind:12}", *(f"{count:14.1f}" for count in each))
+        for code, count in (cost.by_function - idle.by_function).most_common(120 * len(sys.argv[1:])):
+            print(f"{count / ORDERS:8.0f} {Path(code.co_filename).stem}: {code.co_qualname}")
+
+
+if __name__ == "__main__":
+    main()
