@@ -1,6 +1,6 @@
 """Hours of virtual time on a small, troubled network: does anything that a process keeps grow?
 
-python -m benchmarks.growth [HOURS [SEED [WORKERS]]]
+python -m benchmarks.growth [HOURS [SEED]]
 """
 
 import logging
@@ -13,9 +13,9 @@ SLACK = 40
 """Objects. Counters and recent samples come and go by about that many."""
 
 
-def main(hours: float = 3, seed: int = 1, workers: int = 1) -> bool:
+def main(hours: float = 3, seed: int = 1) -> bool:
     logging.disable()
-    churn, censuses = Churn(seed, workers), []
+    churn, censuses = Churn(seed), []
     print("objects / kB after a rest, without the capped tables + kB in those")
     print(f"{'hours':>5} {'orders':>7}", *(f"{name:>20}" for name in SURVIVORS))
     for _ in range(ROUNDS):

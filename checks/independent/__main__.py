@@ -16,7 +16,7 @@ def parser() -> argparse.ArgumentParser:
     whole = commands.add_parser("run", help="start a network, load and upset it, and check it")
     whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
-    whole.add_argument("--hub", action="store_true", help="give one node 26 links, and workers")
+    whole.add_argument("--hub", action="store_true", help="give one node 26 links")
     whole.add_argument("--disk-faults", action="store_true", help="also fill and corrupt disks")
 
     scripted = commands.add_parser("drills", help="stage what a random run cannot show")

@@ -1,4 +1,4 @@
-"""A node with workers, on real processes: it lives, pauses, dies and changes as one."""
+"""A node with several links, on real processes: it lives, pauses, dies and changes as one."""
 
 import os
 import signal
@@ -6,7 +6,6 @@ import signal
 import pytest
 
 from entlink import Client, Refused
-from entlink.cli import main
 from entlink.runtime import linux
 from entlink.runtime.config import changes
 from entlink.runtime.config.network_file import save_network
@@ -18,24 +17,11 @@ HUB = "a"
 
 @pytest.fixture
 def cluster(make_cluster):
-    cluster = make_cluster({**KEY_CHAIN, ("a", "c"): FAST}, tls=True)
-    set_workers(cluster, 2)
-    assert main(["restart", HUB, "--dir", str(cluster.layout.directory)]) == 0
-    return cluster
+    return make_cluster({**KEY_CHAIN, ("a", "c"): FAST}, tls=True)
 
 
-def set_workers(cluster, workers):
-    with changes.editing(cluster.layout) as network:
-        network.nodes[HUB].workers = workers
-        save_network(cluster.layout, network)
-
-
-def processes(cluster):
-    return cluster.supervisor.processes().get(HUB, [])
-
-
-def are_gone(pids):
-    return not any(os.path.exists(f"/proc/{pid}") for pid in pids)
+def is_gone(pid):
+    return not os.path.exists(f"/proc/{pid}")
 
 
 def assert_serves_all_links(cluster):
@@ -48,15 +34,14 @@ def test_a_key_order_outlives_kills_pauses_and_lost_disks(cluster):
     supervisor = cluster.supervisor
     with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
         key.await_progress()
-        pids, cpu_s = processes(cluster), supervisor.cpu_by_part()[HUB]
-        assert len(pids) == 3
+        pid, cpu_s = supervisor.pids()[HUB], supervisor.cpu_by_part()[HUB]
         supervisor.pause(HUB)
-        assert all(map(linux.stands_still, pids))
+        assert linux.stands_still(pid)
         supervisor.resume(HUB)
         key.await_progress()
         old_disk = supervisor.snapshot(HUB)
         supervisor.kill(HUB)
-        assert are_gone(pids) and supervisor.cpu_by_part()[HUB] > cpu_s
+        assert is_gone(pid) and supervisor.cpu_by_part()[HUB] > cpu_s
         for disk in (old_disk, {}):
             supervisor.rollback(HUB, disk)
             supervisor.start(HUB)
@@ -66,17 +51,15 @@ def test_a_key_order_outlives_kills_pauses_and_lost_disks(cluster):
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
-@pytest.mark.parametrize("victim", [0, 2], ids=["front", "worker"])
-def test_the_end_of_any_process_restarts_them_all(cluster, victim, how):
+def test_it_is_restarted_however_it_ends(cluster, how):
     with key_order(cluster.layout, KEY_PAIRS // 4, restarts=True) as key:
         key.await_progress()
-        pids = processes(cluster)
-        os.kill(pids[victim], how)
-        eventually(lambda: are_gone(pids))
+        os.kill(pid := cluster.supervisor.pids()[HUB], how)
+        eventually(lambda: is_gone(pid))
     assert_serves_all_links(cluster)
 
 
-def test_orders_and_their_ids_survive_changes_in_the_number_of_workers(cluster):
+def test_orders_and_their_ids_survive_restarts_and_a_setting_that_is_gone(cluster):
     terms = {"pairs": 5, "min_fidelity": 0.9, "deadline_ms": 20e3, "id": "once"}
     with (
         Client(cluster.credential("a", "bob")) as requester,
@@ -88,18 +71,19 @@ def test_orders_and_their_ids_survive_changes_in_the_number_of_workers(cluster):
         order.outcome()
     cluster.supervisor.kill("c")  # so that it cannot make up for a loss
     with key_order(cluster.layout, KEY_PAIRS, restarts=True) as key:
-        for workers, count in ((4, 5), (1, 1), (2, 3)):
+        for workers in (4, 1, 2):
             key.await_progress()
-            set_workers(cluster, workers)
+            with changes.editing(cluster.layout) as network:
+                network.nodes[HUB].workers = workers
+                save_network(cluster.layout, network)
             cluster.supervisor.restart(HUB)
             with Client(cluster.credential("a", "bob")) as later, pytest.raises(Refused) as refused:
                 later.create_measure("b", "bob", **terms)
             assert refused.value.reason == "id_in_use"
-            assert len(processes(cluster)) == count
 
 
 def test_a_reload_adds_and_removes_links(cluster):
-    layout, pids = cluster.layout, processes(cluster)
+    layout, pid = cluster.layout, cluster.supervisor.pids()[HUB]
     changes.remove_link(layout, "a:c")
     changes.add_links(layout, {("a", "d"): FAST})
     for app in ("alice", "bob"):
@@ -108,4 +92,4 @@ def test_a_reload_adds_and_removes_links(cluster):
     cluster.supervisor.wait_ready()
     assert link_state(layout, "a", "c") is None
     assert_serves(layout, "a", "d")
-    assert processes(cluster) == pids
+    assert cluster.supervisor.pids()[HUB] == pid

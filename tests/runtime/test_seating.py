@@ -1,4 +1,5 @@
 import math
+import os
 from collections import Counter
 from contextlib import closing
 
@@ -21,8 +22,9 @@ class Machine:
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
         self.seating = Seating(CPUS, self.idle_ns.copy, self.waits, self.confined.__setitem__)
-        self.seating.seat("a", [10])
-        self.seating.seat("hub", [20, 21])
+        self.seating.seat("a", 10)
+        self.seating.seat("b", 20)
+        self.seating.seat("c", 21)
         self.run(2)
 
     def waits(self, _pid):
@@ -83,7 +85,7 @@ def test_a_restarted_part_gets_its_seat_back_and_its_old_id_is_left_alone(machin
     del machine.confined[10]
     machine.run(0.25, busy=[1] * 4)
     machine.run(0.25)
-    machine.seating.seat("a", [11])
+    machine.seating.seat("a", 11)
     assert (10 in machine.confined, machine.confined[11]) == (False, [2])
 
 
@@ -119,4 +121,4 @@ def test_seats_are_not_given_if_unwanted_or_under_a_quota(
 
 
 def test_the_kernel_counts_idle_time_for_every_cpu():
-    assert linux.idle_ns_by_cpu().keys() >= linux.allowed_cpus()
+    assert linux.idle_ns_by_cpu().keys() >= os.sched_getaffinity(0)

@@ -209,12 +209,6 @@ def test_beyond_loopback_there_is_always_tls_and_ports_are_low(tmp_path):
     assert "BEGIN CERTIFICATE" in Credential.load(layout.credential("b", "bob")).ca
 
 
-def test_a_part_knows_how_many_nodes_share_its_machine(tmp_path):
-    layout = create_network(tmp_path / "net", CHAIN, APPS, hosts=HOSTS)
-    parts = "a", "b", "c", "station.1"
-    assert [load_neighbourhood(layout, part).nodes_on_host for part in parts] == [2, 1, 2, 1]
-
-
 def test_a_host_gets_its_own_secrets_and_no_others(tmp_path):
     layout = create_network(tmp_path / "net", CHAIN, APPS, hosts=HOSTS)
     exported = export_host(layout, HOSTS[1], tmp_path / "out").directory

@@ -3,13 +3,9 @@
 import time
 from contextlib import closing
 
-import pytest
-
 from entlink import Client
 from entlink.cli import main
 from entlink.model.orders import Terms
-from entlink.runtime.config import changes
-from entlink.runtime.config.network_file import save_network
 from entlink.runtime.faults import Fault, Timeline
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.slow_disk import SlowDisk
@@ -30,11 +26,7 @@ def test_every_sync_of_a_checkpoint_waits_for_the_nodes_own_faults(tmp_path, mon
     assert waits == [0.007] * 3
 
 
-@pytest.mark.parametrize("workers", [1, 2])
-def test_an_acknowledgement_waits_for_the_slow_disk(cluster, workers):
-    with changes.editing(cluster.layout) as network:
-        network.nodes["b"].workers = workers
-        save_network(cluster.layout, network)
+def test_an_acknowledgement_waits_for_the_slow_disk(cluster):
     cluster.supervisor.set_faults([Fault(0, "disk_slow", "b", 600, 150)], now_ns())
     assert main(["restart", "b", "--dir", str(cluster.layout.directory)]) == 0
     cluster.supervisor.wait_ready()

@@ -7,8 +7,8 @@ from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
-HARMLESS = ("pause", "pause_worker", "fill", "cut", "lose", "jumble")  # no process ends
-STANDS_STILL = 600 * MS  # a paused hub's workers do within 0.5 s
+HARMLESS = ("pause", "fill", "cut", "lose", "jumble")  # no process ends
+STANDS_STILL = 600 * MS  # by when a node that is being paused surely does
 
 REASONS = {
     *("fidelity_unreachable", "too_few_qubits", "hopeless", "overloaded", "over_share"),

@@ -1,7 +1,6 @@
 """Copies, damages and fills a node's disk, knowing only the file names of docs/storage.md."""
 
 import shutil
-import signal
 from pathlib import Path
 from random import Random
 
@@ -10,13 +9,8 @@ from .processes import Process
 
 def copy(process: Process, disk: Path, target: Path) -> None:
     process.pause()
-    with process.workers() as workers:
-        for worker in workers:
-            worker.pause()
-        if disk.exists():
-            shutil.copytree(disk, target)
-        for worker in workers:
-            worker.signal(signal.SIGCONT)
+    if disk.exists():
+        shutil.copytree(disk, target)
     process.resume()
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import shutil
-import signal
 from pathlib import Path
 from random import Random
 
@@ -11,7 +10,7 @@ from . import disks
 from .echo import echo
 from .firewall import Firewall
 from .network import HUB, Layout
-from .processes import Process, Worker
+from .processes import Process
 from .record import Record, now
 
 DURATIONS_S = [0.01, 0.05, 0.3, 0.3, 1, 2, 4]
@@ -20,13 +19,7 @@ PROCESS_FAULTS = [
     *["kill node", "pause node", "kill station", "kill app"] * 2,
     *["wipe node", "rollback node", "pause station", "pause app"],
 ]
-# `behead` kills the front while a worker is paused; `reshare` restarts with other workers.
-HUB_FAULTS = [
-    *["kill_worker hub", "pause_worker hub"] * 2,
-    *["kill hub", "pause hub", "wipe hub", "rollback hub", "behead hub", "reshare hub"],
-]
-WORKER_COUNTS = [1, 2, 3, 4, 8]
-END_TOGETHER_S = 2
+HUB_FAULTS = ["kill hub", "pause hub", "wipe hub", "rollback hub"]
 DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams", "jumble datagrams"]
 DROPPED = {"cut": 1, "lose": 0.3, "jumble": 0.3}
 DISK_FAULTS = ["corrupt node", "fill node"]
@@ -134,13 +127,6 @@ class Faults:
             await asyncio.sleep(for_s)
             process.resume()
             return
-        if action == "pause_worker":
-            with process.workers() as workers:
-                paused = self._one_of(workers, signal.SIGSTOP)
-                await asyncio.sleep(for_s)
-                for worker in paused:
-                    worker.signal(signal.SIGCONT)
-            return
         if action == "fill":
             with process.disk_full():
                 await asyncio.sleep(for_s)
@@ -150,9 +136,7 @@ class Faults:
             for_s /= 2
             await asyncio.sleep(for_s)
         self._record.observe("0.2 nothing crashes", process.exit_code() is None, target)
-        await self._kill(action, process)
-        if action == "reshare":
-            self._layout.set_workers(target, self._rng.choice(WORKER_COUNTS))
+        process.kill()
         if action in ("wipe", "rollback"):
             shutil.rmtree(disk, ignore_errors=True)
         if action == "corrupt":
@@ -161,31 +145,3 @@ class Faults:
             shutil.move(old_disk, disk)
         await asyncio.sleep(for_s)
         process.start()
-
-    async def _kill(self, action: str, process: Process) -> None:
-        """Whichever of a hub's processes is killed, they must all end."""
-        with process.workers() as workers:
-            if action == "behead":
-                self._one_of(workers, signal.SIGSTOP)
-            if not (action == "kill_worker" and self._one_of(workers, signal.SIGKILL)):
-                process.kill()
-            if workers:
-                give_up = now() + END_TOGETHER_S * 1e9
-                while not (ended := _all_ended(process, workers)) and now() < give_up:
-                    await asyncio.sleep(0.002)
-                self._record.observe("7.1 a hub ends as one", ended, action)
-            for worker in workers:
-                worker.signal(signal.SIGKILL)
-        process.kill()
-
-    def _one_of(self, workers: list[Worker], number: int) -> list[Worker]:
-        """Signals one, if there are any."""
-        draw = self._rng.random()
-        chosen = workers[int(draw * len(workers)) :][:1]
-        for worker in chosen:
-            worker.signal(number)
-        return chosen
-
-
-def _all_ended(front: Process, workers: list[Worker]) -> bool:
-    return not front.is_running() and all(worker.has_ended() for worker in workers)

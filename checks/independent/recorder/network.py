@@ -13,7 +13,7 @@ from .processes import Process
 
 ENTLINK = str(Path(sys.executable).with_name("entlink"))
 START_TIMEOUT_S = 60
-HUB, SPOKE, SPOKES = "b", "_spoke", 23  # with its other three links, past the 24 of one process
+HUB, SPOKE, SPOKES = "b", "_spoke", 23
 
 # Both readings of the attempt rate, a small memory, a poor memory and a fast link.
 LINKS_CSV = """\
@@ -68,11 +68,6 @@ class Layout:
 
     def port(self, part: str) -> int:
         return (self.nodes | self.stations)[part]["port"]
-
-    def set_workers(self, node: str, count: int) -> None:
-        """For its next start."""
-        with self.editing() as described:
-            described["nodes"][node]["workers"] = count
 
     @contextlib.contextmanager
     def editing(self) -> Iterator[dict]:

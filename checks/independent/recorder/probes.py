@@ -13,7 +13,7 @@ TIMEOUT_S = 20
 RETRIES_S = 10
 ONE_PAIR = {"mode": "keep", "pairs": 1, "min_fidelity": 0.5, "deadline_ms": 10_000}
 STREAM = {"mode": "measure", "pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 600_000}
-RATION_PER_S, RATION_AT_ONCE = 100, 32  # quotes, refusals and failures of one application
+
 CLOSED = {"type": "closed"}
 
 
@@ -169,24 +169,18 @@ class Probes:
             # Too many pairs, so that a match shows without an order being admitted.
             reason = "over_receiver_limit" if pattern in matching else "not_accepting"
             self.expect(check, pattern, alice.order(b, ONE_PAIR | {"pairs": 2}), reason)
-            time.sleep(1 / RATION_PER_S)
         for pattern in ("*/prob?", "*/prob[e]", "*/prob."):
             answer = self.connect(b).ask("accept", senders=[pattern])
             self.expect(check, pattern, answer, "malformed")
         bob.ask("accept", senders=[])
 
-    def rations(self) -> None:
-        check, a, b = "6.6 rations", self.a, self.b
-        greedy, refs, started = self.connect(a, "stranger"), range(500), time.monotonic()
+    def floods(self) -> None:
+        check, a, b = "6.6 floods", self.a, self.b
+        greedy, refs = self.connect(a, "stranger"), range(500)
         for ref in refs:
             greedy.send("get_quote", ref=ref, peer=b, terms=ONE_PAIR)
-        quotes = [greedy.wait("quoted").get("quote", {}) for _ in refs]
-        allowed = RATION_AT_ONCE + RATION_PER_S * (time.monotonic() - started) + 1
-        rationed = [quote for quote in quotes if quote.get("reason") == "over_share"]
-        served = len(quotes) - len(rationed)
-        self._record.observe(check, RATION_AT_ONCE <= served <= allowed, f"{served} quotes served")
-        offered = any(quote.get("counter_offers") for quote in rationed)
-        self._record.observe(check, not offered, "a counter-offer past the ration")
+        answered = sum(greedy.wait("quoted")["type"] == "quoted" for _ in refs)
+        self._record.observe(check, answered == len(refs), f"{answered} quotes answered")
         answer = self.connect(a, "operator").ask("get_quote", peer=b, terms=ONE_PAIR)
         spared = answer["type"] == "quoted" and answer["quote"].get("reason") != "over_share"
         self._record.observe(check, spared, f"another application: {answer}")
@@ -346,7 +340,7 @@ def run(layout: Layout, record: Record, slow: bool) -> None:
         probes.cancels()
         probes.privacy()
         probes.limits()
-        probes.rations()
+        probes.floods()
         if slow:
             probes.silence()
     finally:

@@ -1,4 +1,4 @@
-"""Tries what spans a node's links, which a hub must keep whole across its workers."""
+"""Tries what spans a node's links."""
 
 import time
 

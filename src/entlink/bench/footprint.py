@@ -29,9 +29,7 @@ class Footprint(Struct, frozen=True):
 
 def measure_footprint(supervisor: Supervisor, nodes: Iterable[str]) -> Footprint:
     layout = supervisor.layout
-    memory = {
-        part: sum(map(linux.pss_bytes, pids)) / MB for part, pids in supervisor.processes().items()
-    }
+    memory = {part: linux.pss_bytes(pid) / MB for part, pid in supervisor.pids().items()}
     nodes_mb = [mb for part, mb in memory.items() if not is_station(part)]
     disks_mb = [_folder_mb(layout.node_disk(node)) for node in nodes]
     return Footprint(

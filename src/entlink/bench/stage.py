@@ -146,7 +146,7 @@ class Stage:
         span_s, *cpu_s = (end - start for start, end in zip(before, read(), strict=True))
         usage.node_cores, usage.station_cores, usage.generator_cores = (s / span_s for s in cpu_s)
         usage.memory_mb = self.supervisor.memory_mb()
-        usage.processes = sum(map(len, self.supervisor.processes().values()))
+        usage.processes = len(self.supervisor.pids())
 
     @contextmanager
     def _sampling(self, usage: Usage, minute: int) -> Iterator[None]:

@@ -1,6 +1,5 @@
 """The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
-import functools
 import math
 import os
 import resource
@@ -15,7 +14,6 @@ from entlink.model.time import SECOND
 
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
-PR_SET_CHILD_SUBREAPER = 36
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
 MFD_CLOEXEC = 1
@@ -36,17 +34,6 @@ def die_with_parent(parent: int) -> None:
     checked(libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
     if os.getppid() != parent:
         signal.raise_signal(signal.SIGKILL)
-
-
-def adopt_orphans() -> None:
-    """Become the parent of any descendant whose own parent ends, and so be able to wait for it."""
-    checked(libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
-
-
-@functools.cache
-def allowed_cpus() -> frozenset[int]:
-    """As at the first call, which a forked process inherits, whatever it is confined to later."""
-    return frozenset(os.sched_getaffinity(0))
 
 
 def cpu_quota(root: Path = Path("/")) -> float:
@@ -78,19 +65,10 @@ def idle_ns_by_cpu() -> dict[int, int]:
     }
 
 
-def parse_schedstat(text: bytes) -> tuple[int, int, int]:
-    """How long a process has run, how long it has waited for a CPU, and how often it has run."""
-    ran_ns, waited_ns, runs, *_ = text.split() or (0, 0, 0)
-    return int(ran_ns), int(waited_ns), int(runs)
-
-
 def cpu_waits(pid: int) -> tuple[int, int]:
-    """The last two of those. Zeros if the process is gone."""
-    return parse_schedstat(_read_proc(pid, "schedstat"))[1:]
-
-
-def children(pid: int) -> list[int]:
-    return [int(child) for child in _read_proc(pid, f"task/{pid}/children").split()]
+    """How long a process has waited for a CPU, and how often it has run. Zeros if it is gone."""
+    _, waited_ns, runs, *_ = _read_proc(pid, "schedstat").split() or (0, 0, 0)
+    return int(waited_ns), int(runs)
 
 
 def stands_still(pid: int) -> bool:

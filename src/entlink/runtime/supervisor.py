@@ -180,9 +180,6 @@ class Supervisor:
     def pids(self) -> dict[str, int]:
         return self._call(Fleet.pids)
 
-    def processes(self) -> dict[str, list[int]]:
-        return self._call(Fleet.processes)
-
     def cpu_s(self) -> float:
         """CPU time so far of all parts, living and dead, and of their launcher."""
         return sum(self.cpu_by_part().values())
@@ -192,7 +189,7 @@ class Supervisor:
 
     def memory_mb(self) -> float:
         """The proportional set size of all parts and their launcher."""
-        pids = [pid for pids in self.processes().values() for pid in pids]
+        pids = self.pids().values()
         return sum(map(linux.pss_bytes, [self._launcher.pid, *pids])) / 1e6
 
     def deaths(self) -> list[Death]:

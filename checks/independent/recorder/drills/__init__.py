@@ -14,34 +14,29 @@ from . import attrition, bad_disks, changes, client_rules, rollbacks, sharing, w
 from .stage import Stage
 
 TIMEOUT_S = 900
-Job = tuple[str, int, Callable[[Stage], None]]  # with the number of workers at the node b
+Job = tuple[str, Callable[[Stage], None]]
 
 
 def run(out: Path, prefixes: list[str], seed: int) -> None:
-    """Most drills run with b as one process, and again as a front and two workers.
+    """The rollbacks restart nodes all the time, so they have a round of their own.
 
-    The rollbacks restart nodes all the time, so they have a round of their own. Those that put a
-    link under load come last, and get two CPUs each.
+    Those that put a link under load come last, and get two CPUs each.
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS
-    rounds = [_both_ways(drills) for drills in (light, rollbacks.DRILLS)]
-    loaded_jobs = [(name, 1, drill) for name, drill in (attrition.DRILLS | sharing.DRILLS).items()]
+    rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS)]
+    loaded_jobs = list((attrition.DRILLS | sharing.DRILLS).items())
     cpus = len(os.sched_getaffinity(0))
     for jobs, at_once in *((jobs, len(jobs)) for jobs in rounds), (loaded_jobs, max(1, cpus // 2)):
         chosen = [job for job in jobs if job[0].startswith(tuple(prefixes) or "")]
         _side_by_side(out.resolve(), seed, chosen, at_once)
 
 
-def _both_ways(drills: dict[str, Callable[[Stage], None]]) -> list[Job]:
-    return [(f"{name}.{n}", n, drill) for name, drill in drills.items() for n in (1, 2)]
-
-
 def _side_by_side(out: Path, seed: int, jobs: list[Job], at_once: int) -> None:
     free, results = Semaphore(at_once), []
     with ProcessPoolExecutor(at_once) as pool:
-        for name, workers, drill in jobs:
+        for name, drill in jobs:
             free.acquire()
-            Stage.create(out / name, workers)
+            Stage.create(out / name)
             results.append(pool.submit(_perform, out, seed, name, drill))
             results[-1].add_done_callback(lambda _: free.release())
             time.sleep(0.5)  # until it has taken its ports

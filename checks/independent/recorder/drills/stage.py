@@ -33,10 +33,9 @@ class Stage(Probes):
         self.parts = network.service_processes(layout, seed, self.logs)
 
     @staticmethod
-    def create(folder: Path, workers: int) -> None:
+    def create(folder: Path) -> None:
         """The links a:b and b:c."""
         network.create(folder / "network", APPS, link_count=2)
-        Layout(folder / "network").set_workers("b", workers)
 
     def start(self, *names: str) -> None:
         for name in names:

@@ -31,7 +31,6 @@ class NodeEntry(Endpoint, omit_defaults=True):
     applications: dict[str, ApplicationEntry]
     workers: int | None = None
     """Ignored. A stored file may have it."""
-    """Processes to share its links out to. By default, as its links and its machine call for."""
 
 
 class LinkEntry(Struct, forbid_unknown_fields=True):

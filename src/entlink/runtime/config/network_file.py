@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw
 
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
@@ -20,14 +20,6 @@ from entlink.runtime.config.network import (
 from entlink.runtime.errors import NetworkError
 
 T = TypeVar("T")
-N = TypeVar("N", bound=Network)
-
-
-class Neighbourhood(Network, kw_only=True):
-    """Only one part's links and their ends."""
-
-    nodes_on_host: int
-    """All those that share the part's machine, whether neighbours or not."""
 
 
 class _Unparsed(NetworkSettings, kw_only=True):
@@ -35,16 +27,12 @@ class _Unparsed(NetworkSettings, kw_only=True):
     links: dict[str, Raw]
 
 
-class _Located(Struct):
-    host: str
-
-
 def load_network(layout: Layout) -> Network:
     return _checked(layout, files.read(layout.network_file, Network))
 
 
-def load_neighbourhood(layout: Layout, part: str) -> Neighbourhood:
-    """The other links are skipped, not parsed, and so is all but the host of the other nodes."""
+def load_neighbourhood(layout: Layout, part: str) -> Network:
+    """Only one part's links and their ends. The other entries are skipped, not parsed."""
     whole = files.read(layout.network_file, _Unparsed)
     if part not in whole.nodes and part not in whole.stations:
         raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
@@ -54,17 +42,12 @@ def load_neighbourhood(layout: Layout, part: str) -> Neighbourhood:
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]
-    hosts = {
-        name: at.host for name, at in _parse(layout, whole.nodes, whole.nodes, _Located).items()
-    }
-    own_host = hosts.get(part) or whole.stations[part].host
-    network = Neighbourhood(
+    network = Network(
         policy=whole.policy,
         retention_s=whole.retention_s,
         stations=whole.stations,
         nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
         links=links,
-        nodes_on_host=sum(host == own_host for host in hosts.values()),
     )
     return _checked(layout, network)
 
@@ -81,7 +64,7 @@ def _parse(
     return parsed
 
 
-def _checked(layout: Layout, network: N) -> N:
+def _checked(layout: Layout, network: Network) -> Network:
     try:
         check_network(network)
     except NetworkError as error:

@@ -10,7 +10,6 @@ import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -32,12 +31,9 @@ from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
-STOP_POLL_S = 0.0002
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
-FORKS_WORKERS_WITHIN_NS = 400 * MS
-"""A hub's workers that come later than this get no seats, and run wherever the kernel likes."""
 HOLD_POLL_NS = 100 * MS
 MAX_DEATHS = 1000
 LAUNCHER = ".launcher"
@@ -68,14 +64,10 @@ class _Child:
     paused: bool = False
     status: Status | None = None
     asked: bool = False
-    seated: bool = False
 
 
 class Fleet:
-    """A `target` is a node, a station, or a link, which stands for its station.
-
-    Each part leads a process group, which holds its workers if it has any.
-    """
+    """A `target` is a node, a station, or a link, which stands for its station."""
 
     def __init__(
         self, loop: Loop, layout: Layout, host: str | None, options: PartOptions, *, pin: bool
@@ -94,7 +86,7 @@ class Fleet:
         self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
         self._failing: dict[str, Death] = {}
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
-        cpus = list(linux.allowed_cpus())
+        cpus = list(os.sched_getaffinity(0))
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
@@ -118,9 +110,9 @@ class Fleet:
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with theirs:
             pid = fork(part, partial(self._become, part, theirs))
-        os.setpgid(pid, pid)  # So does the child, as either may run first.
         ours.setblocking(False)
         self._children[part] = _Child(pid, ours, linux.now_ns())
+        self._seating.seat(part, pid)
         self._loop.watch(ours.fileno(), partial(self._hear, part))
 
     def kill(self, target: str) -> None:
@@ -137,16 +129,14 @@ class Fleet:
         child = self._children.get(self.part_for(target))
         if child is None or child.paused:
             return False
-        os.killpg(child.pid, signal.SIGSTOP)
+        os.kill(child.pid, signal.SIGSTOP)
         os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        while not all(map(linux.stands_still, linux.children(child.pid))):
-            time.sleep(STOP_POLL_S)
         child.paused = True
         return True
 
     def resume(self, target: str) -> None:
         if child := self._children.get(self.part_for(target)):
-            os.killpg(child.pid, signal.SIGCONT)
+            os.kill(child.pid, signal.SIGCONT)
             child.paused = False
 
     def reload(self) -> None:
@@ -197,16 +187,10 @@ class Fleet:
     def pids(self) -> dict[str, int]:
         return {part: child.pid for part, child in self._children.items()}
 
-    def processes(self) -> dict[str, list[int]]:
-        """Each part's own process ID, and those of its workers."""
-        return {part: [pid, *linux.children(pid)] for part, pid in self.pids().items()}
-
     def cpu_by_part(self) -> dict[str, float]:
         cpu_s = {LAUNCHER: time.process_time(), **self._reaped_cpu_s}
-        for part, pids in self.processes().items():
-            for pid in pids:
-                with suppress(OSError):  # a worker that its front has just reaped
-                    cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(pid)
+        for part, child in self._children.items():
+            cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(child.pid)
         return cpu_s
 
     def deaths(self) -> list[Death]:
@@ -218,10 +202,6 @@ class Fleet:
         for part in [part for part, at in self._restart_at.items() if at <= now]:
             self.start(part)
         if now >= self._seating.review_at:
-            for part, child in self._children.items():
-                if not child.seated and now - child.started > FORKS_WORKERS_WITHIN_NS:
-                    child.seated = True
-                    self._seating.seat(part, [child.pid, *linux.children(child.pid)])
             self._seating.review(now)
         return min([self._seating.review_at, *self._restart_at.values()])
 
@@ -231,7 +211,6 @@ class Fleet:
         return Status(links, status.error)
 
     def _become(self, part: str, reports: socket.socket) -> None:
-        os.setpgid(0, 0)
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
         run_part(self._layout, part, self._options, reports)
@@ -268,12 +247,12 @@ class Fleet:
         if grace_s:
             for child in children.values():
                 os.kill(child.pid, signal.SIGTERM)
-                os.killpg(child.pid, signal.SIGCONT)
+                os.kill(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
                 _await_hang_up(child.reports, deadline_s)
         for child in children.values():
-            os.killpg(child.pid, signal.SIGKILL)
+            os.kill(child.pid, signal.SIGKILL)
         for part in children:
             self._reap(part)
 
@@ -282,13 +261,9 @@ class Fleet:
         self._seating.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
-        statuses = {}
-        with suppress(ChildProcessError):  # once the whole group is gone
-            while True:
-                pid, status, usage = os.wait4(-child.pid, 0)
-                statuses[pid] = status
-                self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
-        return os.waitstatus_to_exitcode(statuses[child.pid])
+        _, status, usage = os.wait4(child.pid, 0)
+        self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
+        return os.waitstatus_to_exitcode(status)
 
 
 def _await_hang_up(reports: socket.socket, deadline_s: float) -> None:

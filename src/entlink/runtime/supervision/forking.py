@@ -4,7 +4,6 @@ import os
 import signal
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
 from typing import NoReturn
 
 from entlink.runtime import linux
@@ -27,8 +26,6 @@ def _become(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
     try:
         linux.die_with_parent(parent)
         linux.set_process_name(name)
-        with suppress(OSError):
-            os.sched_setaffinity(0, linux.allowed_cpus())  # not just its parent's seat
         signal.set_wakeup_fd(-1)
         main()
         code = 0

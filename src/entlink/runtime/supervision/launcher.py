@@ -74,7 +74,6 @@ class Launcher:
 def main(fd: int, owner_pid: int) -> None:
     owner = Connection(fd)
     linux.raise_open_file_limit()
-    linux.adopt_orphans()
     start_logging("supervisor", None)
     for module in PRELOADED:
         importlib.import_module(module)

@@ -27,9 +27,6 @@ _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 
-Seat = tuple[str, int]
-"""A part, and which of its processes."""
-
 
 class Crowding:
     """Finds out whether processes wait for a CPU even while the machine is calm."""
@@ -74,22 +71,21 @@ class Seating:
         self._crowding = Crowding(waits)
         self._confine = confine
         self._next_cpu = cycle(cpus)
-        self._seats: dict[Seat, int] = {}
-        self._pids: dict[str, list[int]] = {}
+        self._seats: dict[str, int] = {}
+        self._pids: dict[str, int] = {}
         self._taken: set[int] = set()
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
 
-    def seat(self, part: str, pids: list[int]) -> None:
-        """These are the part's processes now. It has the same seats after a restart."""
-        self._pids[part] = pids
-        for index in range(len(pids)):
-            if (part, index) not in self._seats:
-                self._seats[part, index] = next(self._next_cpu)
+    def seat(self, part: str, pid: int) -> None:
+        """A part has the same seat after a restart."""
+        self._pids[part] = pid
+        if part not in self._seats:
+            self._seats[part] = next(self._next_cpu)
         self._apply([part], self._taken)
 
     def forget(self, part: str) -> None:
-        """Its processes are gone, and their IDs may pass to strangers."""
+        """Its process is gone, and its ID may pass to a stranger."""
         self._pids.pop(part, None)
 
     def review(self, now: int) -> None:
@@ -105,7 +101,7 @@ class Seating:
         if not self._crowding.found:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_station, reverse=True)[:_WATCHED]
-            self._crowding.watch([self._pids[part][0] for part in parts], calm=machine < _CALM)
+            self._crowding.watch([self._pids[part] for part in parts], calm=machine < _CALM)
             return
         for cpu, share in busy.items():
             if machine > _FULL_MACHINE:
@@ -120,7 +116,6 @@ class Seating:
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
-            for index, pid in enumerate(self._pids[part]):
-                if (cpu := self._seats[part, index]) in cpus:
-                    with suppress(OSError):  # it has just ended, or the CPU has been taken away
-                        self._confine(pid, [cpu] if cpu in self._taken else self._cpus)
+            if (cpu := self._seats[part]) in cpus:
+                with suppress(OSError):  # it has just ended, or the CPU has been taken away
+                    self._confine(self._pids[part], [cpu] if cpu in self._taken else self._cpus)

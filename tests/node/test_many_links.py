@@ -1,7 +1,6 @@
-"""To its clients, a node with workers is the same as one without."""
+"""What spans the links of one node."""
 
 import pytest
-from entlink.hub.shares import worker_of
 from msgspec.structs import replace
 
 from entlink.model.time import MS
@@ -15,12 +14,11 @@ PEERS = "abcxyz"
 HUB = "m"
 """It leads half of its links, and follows on the others."""
 LINKS = [link(*sorted((HUB, peer))) for peer in PEERS]
-WORKERS = 4
 
 
-@pytest.fixture(params=[1, WORKERS])
-def cluster(request):
-    cluster = Cluster(LINKS, ("app", "raw"), workers=request.param)
+@pytest.fixture
+def cluster():
+    cluster = Cluster(LINKS, ("app", "raw"))
     cluster.app(HUB, "raw").kill()
     return cluster
 
@@ -37,10 +35,6 @@ def order_line(client, order_id, peer, pairs=10):
 
 def refusals(client):
     return [refused["quote"]["reason"] for refused in client.of_type("refused")]
-
-
-def test_these_links_are_spread_over_the_workers():
-    assert len({worker_of(each.name, WORKERS) for each in LINKS}) >= 3
 
 
 def test_orders_are_served_on_every_link_both_ways(cluster):
@@ -67,16 +61,13 @@ def test_an_id_is_used_on_one_link_only(cluster, state):
     assert refusals(other) == ["id_in_use"] * 5
 
 
-def test_an_id_sent_to_several_workers_at_once_is_admitted_once():
-    cluster = Cluster(LINKS, ("raw",), workers=WORKERS)
+def test_an_id_sent_to_several_links_at_once_is_admitted_once():
+    cluster = Cluster(LINKS, ("raw",))
     client = RawClient(cluster, HUB, "raw")
-    one_each = {
-        worker_of(each.name, WORKERS): peer for each, peer in zip(LINKS, PEERS, strict=True)
-    }
-    client.write(b"".join(order_line(client, "once", peer) for peer in one_each.values()))
+    client.write(b"".join(order_line(client, "once", peer) for peer in PEERS))
     cluster.run(1)
     assert len(client.of_type("acknowledged")) == 1
-    assert refusals(client) == ["id_in_use"] * (len(one_each) - 1)
+    assert refusals(client) == ["id_in_use"] * (len(PEERS) - 1)
 
 
 @pytest.mark.parametrize("peer", PEERS)
@@ -128,7 +119,7 @@ def test_another_applications_look_ups_do_not_hold_an_order_up(cluster, client):
 
 @pytest.mark.parametrize("requester", [HUB, "a"])
 def test_naming_anothers_order_on_a_dead_link_does_it_no_harm(cluster, requester):
-    dead = next(p for p in "xyz" if worker_of(f"m:{p}", WORKERS) != worker_of("a:m", WORKERS))
+    dead = "x"
     cluster.inject("pause", dead, for_s=30)
     cluster.inject("kill", HUB, for_s=0.1)
     cluster.run(1)
@@ -213,9 +204,8 @@ def test_a_link_goes_and_comes_back(cluster, client):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_drain_reaches_a_worker_that_has_just_hung_up_on_the_operator(seed):
-    """Seed 19353853: another worker's `ok` had told the client not to repeat it."""
-    cluster = Cluster(LINKS, workers=WORKERS, seed=seed, timing=Timing(stream=Span(0, 2 * MS)))
+def test_a_drain_reaches_a_node_that_has_just_hung_up_on_the_operator(seed):
+    cluster = Cluster(LINKS, seed=seed, timing=Timing(stream=Span(0, 2 * MS)))
     cluster.operator("a")
     cluster.run(0.1)
     cluster.operator(HUB).order("a", key(10_000))
