@@ -5,7 +5,7 @@ import pytest
 
 from entlink._native import WINDOW_DATAGRAMS
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.wire import handshake
+from entlink.wire import header
 from entlink.wire.channel import MAX_BACKLOG_BYTES, Pace, channel_id
 from tests.support.channels import Network, Note
 
@@ -43,19 +43,21 @@ def test_a_listener_names_its_clock():
     assert network.connect().dialer.channel.clock.name == 7
 
 
-def test_a_dialer_of_the_first_release_gets_an_offer_of_the_length_that_it_knows():
-    def longest_greeting(name, knock_answers):
-        network = Network()
-        network.listener.channel.name_own_clock(name)
-        dialer = network.dialer.channel._handshake
-        greeting = dialer._greeting
-        dialer._greeting = lambda secret, _, *rest: greeting(secret, knock_answers, *rest)
-        network.run(SECOND, until=lambda: network.dialer.channel.session)
-        return max(map(len, network.listener.sent))
-
-    unnamed = longest_greeting(0, bytes(16))
-    assert longest_greeting(7, bytes(16)) == unnamed
-    assert longest_greeting(7, handshake._ASKS_CLOCK_NAME) > unnamed
+@either_end
+@pytest.mark.parametrize("had_session", [False, True])
+def test_ends_of_two_wire_versions_refuse_each_other_and_say_why_once(
+    role, had_session, monkeypatch, caplog
+):
+    network = Network().connect() if had_session else Network()
+    with monkeypatch.context() as patch:
+        patch.setattr(header, "VERSION", header.VERSION + 1)
+        (upgraded := getattr(network, role)).restart()
+    network.run(5 * SECOND)
+    assert upgraded.channel.session == 0
+    assert network.other(upgraded).channel.session == had_session
+    (logged,) = caplog.records
+    versions = f"wire version {header.VERSION + 1} and this one {header.VERSION}"
+    assert logged.levelname == "ERROR" and versions in logged.getMessage()
 
 
 def test_urgent_messages_share_a_doubled_datagram_and_get_one_acknowledgement(network):

@@ -15,7 +15,7 @@ from entlink.model.time import MS, NEVER
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Agreement, Dialer, Listener
-from entlink.wire.header import CHANNEL_ID, Mismatch, channel_id, channel_prefix
+from entlink.wire.header import CHANNEL_ID, Mismatch, OtherVersion, channel_id, channel_prefix
 
 __all__ = [
     "CHANNEL_ID",
@@ -89,7 +89,7 @@ class Channel(SealedStream):
         self._keepalive_ns = keepalive_ns
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
         self._sessions_begun = 0
-        self._has_complained = False
+        self._complaints: set[type] = set()
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
         self.clock_name = 0
@@ -123,8 +123,6 @@ class Channel(SealedStream):
         self._greet_at = self._handshake.wake_at
 
     def _greeted(self, datagram: bytes, now: int) -> None:
-        if not datagram.startswith(self._prefix):
-            raise Mismatch(f"a datagram is for another channel, or wire version {datagram[0]}")
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
         self._greet_at = self.wake_at = 0
@@ -139,9 +137,13 @@ class Channel(SealedStream):
             self.reset()
         elif isinstance(error, InvalidTag | Mismatch):
             self.rejected += 1
-            if isinstance(error, Mismatch) and not (self.session or self._has_complained):
-                self._has_complained = True
-                _log.info("%s: cannot begin a session, as %s", self.name, error)
+            # A session outlives its other end, so another version is news even in one.
+            is_sure = isinstance(error, OtherVersion)
+            is_news = is_sure or (isinstance(error, Mismatch) and not self.session)
+            if is_news and type(error) not in self._complaints:
+                self._complaints.add(type(error))
+                level = logging.ERROR if is_sure else logging.INFO
+                _log.log(level, "%s: cannot begin a session, as %s", self.name, error)
         else:
             raise error
 
@@ -162,7 +164,8 @@ class Channel(SealedStream):
 
     def _leave(self) -> None:
         self._end()
-        self.session, self._has_complained = 0, False
+        self.session = 0
+        self._complaints.clear()
 
     def _tick_phase_ns(self) -> int:
         """The same for all of a node's channels, but not for all the nodes on a machine."""

@@ -9,7 +9,7 @@ class RemoteClock(ClockBounds):
 
     def __init__(self, *, steady: bool = True) -> None:
         self.name = 0
-        """Readings compare only while this stays the same. 0 if the clock has not been named."""
+        """Readings compare only while this stays the same."""
         self.trust(steady=steady)
 
     def trust(self, *, steady: bool) -> None:
@@ -20,7 +20,3 @@ class RemoteClock(ClockBounds):
         """Forget all samples: the remote machine may have rebooted."""
         self._forget()
         self.name = name
-
-    def is_named(self, name: int) -> bool:
-        """Whether a reading of the clock of that name is one of this. Release 0.1 names none."""
-        return name == self.name or not name or not self.name

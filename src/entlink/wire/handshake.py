@@ -13,7 +13,7 @@ An end adopts only a session built on its current challenge, and draws a new cha
 does. So a replayed greeting can provoke an answer, but can change nothing. A listener without a
 session sends offers that answer nothing, which make the dialer knock.
 
-A listener whose clock has a name appends it to its offers, if the knock says that it may.
+Every wire version signs its greetings alike, so that one can tell another from a forgery.
 """
 
 import hmac
@@ -24,7 +24,14 @@ from typing import NamedTuple
 
 from entlink._native import MAX_RETRY_NS
 from entlink.model.time import MS, NEVER
-from entlink.wire.header import GREETING_NUMBER, HEADER, Mismatch, channel_prefix
+from entlink.wire.header import (
+    GREETING_NUMBER,
+    HEADER,
+    VERSION,
+    Mismatch,
+    OtherVersion,
+    channel_prefix,
+)
 
 FIRST_RETRY_NS = 20 * MS
 
@@ -34,11 +41,8 @@ _MAC_BYTES = 16
 _SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
 _NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
 _NO_SESSION = bytes(_SESSION_ID_BYTES)
-_ASKS_CLOCK_NAME = b"name your clock".ljust(_CHALLENGE_BYTES)
-"""What a knock answers. Those of release 0.1 answer nothing, and allow no longer offer."""
-_CLOCK_NAME_BYTES = 8
 _MAX_UNANSWERED_KNOCKS = 8
-_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqq")
+_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQ")
 
 _FROM_DIALER = b"dialer"
 _FROM_LISTENER = b"listener"
@@ -51,7 +55,7 @@ class Greeting(NamedTuple):
     stamp: int
     echo_stamp: int
     echo_receipt: int
-    clock_name: int = 0
+    clock_name: int
 
 
 class Agreement(NamedTuple):
@@ -85,13 +89,12 @@ class Handshake:
 
     def receive(self, datagram: bytes, now: int) -> Agreement | None:
         signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
-        end = HEADER.size + _GREETING.size
-        if len(signed) in (end, end + _CLOCK_NAME_BYTES):
-            for secret in self.secrets:
-                if hmac.compare_digest(mac, self._mac(secret, self._peer_role, signed)):
-                    greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
-                    greeting = greeting._replace(clock_name=int.from_bytes(signed[end:]))
-                    return self._greeted(greeting, secret, now)
+        for secret in self.secrets:
+            if hmac.compare_digest(mac, self._mac(secret, self._peer_role, signed)):
+                if signed[0] != VERSION:
+                    raise OtherVersion(signed[0])
+                greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
+                return self._greeted(greeting, secret, now)
         raise Mismatch("a greeting matches none of the secrets")
 
     def transmit(self, now: int) -> list[bytes]:
@@ -112,11 +115,11 @@ class Handshake:
         self.wake_at = now + self._retry_ns
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
-    def _greeting(
-        self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int], tail: bytes = b""
-    ) -> bytes:
-        body = _GREETING.pack(self._challenge, answers, self._session_id, now, *echo)
-        signed = self._header + body + tail
+    def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
+        body = _GREETING.pack(
+            self._challenge, answers, self._session_id, now, *echo, self.clock_name
+        )
+        signed = self._header + body
         return signed + self._mac(secret, self._own_role, signed)
 
     def _session_id_for(self, secret: bytes, challenges: bytes) -> bytes:
@@ -148,7 +151,7 @@ class Dialer(Handshake):
         if now < self.wake_at:
             return []
         self._back_off(now)
-        return [self._greeting(self.secrets[0], _ASKS_CLOCK_NAME, now, self._echo)]
+        return [self._greeting(self.secrets[0], _NO_CHALLENGE, now, self._echo)]
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
         if greeting.answers == _NO_CHALLENGE:
@@ -177,7 +180,7 @@ class Listener(Handshake):
 
     def transmit(self, now: int) -> list[bytes]:
         offers = [
-            self._greeting(secret, knock.challenge, now, (knock.stamp, receipt), self._tail(knock))
+            self._greeting(secret, knock.challenge, now, (knock.stamp, receipt))
             for knock, secret, receipt in self._knocks
         ]
         self._knocks.clear()
@@ -185,10 +188,6 @@ class Listener(Handshake):
             self._back_off(now)
             return offers or [self._greeting(self.secrets[0], _NO_CHALLENGE, now, (0, 0))]
         return offers
-
-    def _tail(self, knock: Greeting) -> bytes:
-        named = self.clock_name and knock.answers == _ASKS_CLOCK_NAME
-        return self.clock_name.to_bytes(_CLOCK_NAME_BYTES) if named else b""
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
         self._knocks.append((greeting, secret, now))

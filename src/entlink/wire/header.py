@@ -23,6 +23,16 @@ class Mismatch(Exception):
     """A datagram is forged, or the two ends are set up differently and the operator should know."""
 
 
+class OtherVersion(Mismatch):
+    """An authentic greeting is of another wire version."""
+
+    def __init__(self, version: int) -> None:
+        super().__init__(
+            f"the other end speaks wire version {version} and this one {VERSION}: "
+            "a link's two nodes and its station must all run the same release"
+        )
+
+
 def channel_prefix(name: str) -> bytes:
     return bytes([VERSION]) + sha256(name.encode()).digest()[:ID_BYTES]
 

@@ -20,7 +20,7 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     record = order.record
     if not clock.known:
         return
-    if clock.is_named(record.clock):
+    if record.clock in (clock.name, 0):  # An old record names none.
         order.timed_for = order.due = record.deadline
         order.expires, order.uncertainty_ns = clock.local_before(record.deadline), 0
         return
