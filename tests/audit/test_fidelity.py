@@ -38,7 +38,8 @@ def test_a_claimed_bound_above_the_truth(run):
     ("t", "by_application", "found"),
     [
         (DELIVERED - 1, False, {"below_minimum", "below_claimed_bound"}),
-        (DELIVERED + 1, False, set()),
+        (DELIVERED + 1, False, {"reset_within_hold"}),
+        (DELIVERED + 5 * MS, False, set()),
         (DELIVERED - 1, True, set()),
     ],
 )
@@ -46,6 +47,23 @@ def test_only_the_service_s_discard_spoils_a_pair(run, t, by_application, found)
     run.sensing_order()
     run.change(r.HalvesEnded, "a", t=t, by_application=by_application)
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "excused"),
+    [
+        ("kill", "a", True),
+        ("kill_station", "a:b", True),
+        ("kill", "b", False),
+        ("cut", "a:b", False),
+        ("dark", "a:b", False),
+    ],
+)
+def test_only_a_fault_at_its_own_memory_cuts_a_hold_short(run, action, target, excused):
+    run.sensing_order()
+    run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
+    run.fault(action, target, DELIVERED / SECOND, 2)
+    assert run.found() == (set() if excused else {"reset_within_hold"})
 
 
 def test_a_missing_end_of_a_half_is_trusted_only_if_the_truth_is_whole(run):

@@ -219,3 +219,25 @@ def test_a_batch_comes_again_only_to_a_client_that_resumed_before_it(run, cursor
     resumed = [] if cursor is None else [r.Resumed(batch.t, "b", "x", name, cursor)]
     run.swap(batch, batch, r.Killed(batch.t, "b", "x"), *resumed, batch)
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("faults", "excused"),
+    [
+        ([], False),
+        ([("kill", "a", 1.1, 1.15)], False),
+        ([("kill_station", "a:b", 1.1, 1.15)], False),
+        ([("kill", "a", 1.1, 1.15), ("cut", "a:b", 1.1, 1.15)], False),
+        ([("kill", "a", 1.1, 1.15), ("kill", "b", 9, 10)], False),
+        ([("kill", "a", 1.1, 1.15), ("kill", "b", 1.1, 1.15)], True),
+        ([("kill", "a", 1.1, 1.15), ("kill_station", "a:b", 1.1, 1.15)], True),
+        ([("wipe", "b", 1.1, 1.15), ("pause_station", "a:b", 1.1, 3)], True),
+    ],
+)
+def test_a_pair_that_was_never_made_is_in_doubt_only_if_nobody_could_know(run, faults, excused):
+    name = run.failed_order(reason="handover_missed")
+    for node in "ab":
+        run.history.append(r.Lost(3 * SECOND, node, "x", name, PREFIX, [1], b"\0", in_doubt=True))
+    for fault in faults:
+        run.fault(*fault)
+    assert run.found() == (set() if excused else {"pair_never_made"})

@@ -22,7 +22,12 @@ from entlink.audit.promises.chances import check_chances
 from entlink.audit.promises.fairness import check_fairness
 from entlink.audit.promises.noise import check_noise
 from entlink.audit.promises.outcomes import check_outcome, check_unsubmitted
-from entlink.audit.promises.pairs import PairChecker, check_minimum_fidelity
+from entlink.audit.promises.pairs import (
+    PairChecker,
+    check_doubts,
+    check_holds,
+    check_minimum_fidelity,
+)
 from entlink.audit.promises.progress import ProgressChecker
 from entlink.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
@@ -75,7 +80,9 @@ def audit(
             check_unsubmitted(story, disruptions, findings)
             continue
         check_agreement(story, disruptions, findings)
+        check_doubts(story, disruptions, findings)
         check_minimum_fidelity(story, findings)
+        check_holds(story, disruptions, findings)
         check_outcome(story, disruptions, findings)
         orders.append(order_facts(story, clocks))
         placed[story.link].append(story)

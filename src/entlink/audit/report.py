@@ -32,6 +32,7 @@ class Kind(StrEnum):
 
     BELOW_MINIMUM = "below_minimum"
     BELOW_CLAIMED_BOUND = "below_claimed_bound"
+    RESET_WITHIN_HOLD = "reset_within_hold"
 
     NO_OUTCOME = "no_outcome"
     LATE_OUTCOME = "late_outcome"

@@ -7,7 +7,7 @@ from itertools import product
 
 from entlink.audit.evidence import faults
 from entlink.audit.evidence.clocks import FOREVER, Clocks
-from entlink.audit.evidence.faults import LOSES_DISK, STOPS_NODE
+from entlink.audit.evidence.faults import LOSES_DISK, RESTARTS_END, STOPS_NODE
 from entlink.audit.evidence.history import Application, History
 from entlink.audit.evidence.links import SECOND, link_between
 from entlink.audit.evidence.spells import Interval, Spells
@@ -192,6 +192,25 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
 
+    def count_lost(self, story: Story, until: int) -> bool:
+        """Whether, by that stamp, faults may have hidden how many stored pairs the order got.
+
+        Each end knows what it handed over, unless it restarts. The station knows too.
+        """
+        start, end = self.clocks.earliest(story.submitted), self.clocks.latest(until)
+        restarts = sum(
+            self._struck((node, "*"), RESTARTS_END, start, end) for node in story.link.split(":")
+        )
+        return restarts + self._on_link(story.link, faults.hides_count).touch(start, end) >= 2
+
+    def memory_upset(self, link: str, node: str, since: int, until: int) -> bool:
+        """Whether, between two stamps, a fault may have cost this end the halves that it held."""
+        start, end = self.clocks.earliest(since), self.clocks.latest(until)
+        devices = self._on_link(link, faults.upsets_devices)
+        return devices.touch(start - RECOVERY_NS, end) or self._struck(
+            (node, "*"), RESTARTS_END | {"rekey"}, start, end
+        )
+
     def requester_cut_off(self, story: Story) -> bool:
         """Whether, since the order, its node may have seen the requester's connection break."""
         node, app = applications(story)[0]
@@ -203,11 +222,13 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         return self._struck((story.requester.node, "*"), STOPS_NODE, since)
 
-    def _struck(self, scopes: Iterable[str], actions: Collection[str], since: int) -> bool:
+    def _struck(
+        self, scopes: Iterable[str], actions: Collection[str], since: int, by: int = FOREVER
+    ) -> bool:
         return any(
-            fault.action in actions and until + RECOVERY_NS >= since
+            fault.action in actions and until + RECOVERY_NS >= since and start <= by
             for scope in scopes
-            for fault, (_, until) in self._faults.get(scope, ())
+            for fault, (start, until) in self._faults.get(scope, ())
         )
 
     def _disk_losses(self, node: str) -> list[Interval]:

@@ -6,11 +6,14 @@ from entlink.audit.records import Fault
 TOLERATED_LOSS = 0.01
 LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
-_STOPS_A_PART = STOPS_NODE | {
-    "pause", "snapshot", "recalibrate", "disk_full", "disk_error",
-    "kill_station", "pause_station", "wipe_station", "power_cut_station",
-    "kill_app", "pause_app", "disconnect", "hoard",
+RESTARTS_END = STOPS_NODE | {"recalibrate"}
+_STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+_STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect", "hoard"})
+_STOPS_A_PART = RESTARTS_END | _STOPS_STATION | _STOPS_AN_APPLICATION | {
+    "pause", "snapshot", "disk_full", "disk_error", "pause_station",
 }  # fmt: skip
+_COUNT_PATIENCE_NS = SECOND // 2
+"""A restarted end waits a second for its station. A handshake can take the other half."""
 _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
 OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
@@ -35,6 +38,19 @@ def holds_up_news(fault: Fault) -> bool:
     if fault.action in _SLOWS:
         return fault.value >= _LONG_DELAY_MS
     return is_outage(fault) and fault.action != "hoard"
+
+
+def hides_count(fault: Fault) -> bool:
+    """Whether the station forgets how many pairs it has bound, or cannot say for long."""
+    if fault.action in _STOPS_STATION:
+        return True
+    silences = fault.action in ("pause", "pause_station", "cut", "loss", "delay", "reorder")
+    return silences and holds_up_news(fault) and fault.until - fault.t >= _COUNT_PATIENCE_NS
+
+
+def upsets_devices(fault: Fault) -> bool:
+    """Whether a node's command to keep a half may be lost or late."""
+    return fault.action in _STOPS_STATION or fault.action in ("pause_station", "device_loss")
 
 
 def hinders_orders(fault: Fault) -> bool:

@@ -45,6 +45,8 @@ class End(Struct, gc=False):
     """From the birth of the first lost batch's youngest pair, until that report."""
     voids: tuple[tuple[str, str], ...] = ()
     labels_without_truth: dict[int, int] | None = None
+    first_never_made: tuple[int, int] | None = None
+    """The key of a pair that was reported in doubt and did not exist, and when."""
 
     resumed_at: int | None = None
     unsaved: set[int] | None = None
@@ -63,6 +65,8 @@ class End(Struct, gc=False):
     worst_pair: int = 0
     fidelity_at_least: float = 1.0
     """The same on the harshest."""
+    resets: list[tuple[int, int, int]] | None = None
+    """For each delivered half that the service ended: its key, its delivery and that end."""
 
     def kept(self) -> set[int]:
         """The pairs that the application has."""

@@ -83,6 +83,8 @@ class LinkTruth:
         self.batches: list[tuple[int, int, int]] = []
         """The first stamp, last stamp and size of each measured batch."""
         self.in_memory: dict[int, tuple[Epoch, int]] = {}
+        self.resets: dict[tuple[int, str], int] = {}
+        """By pair's key and node, the stamp at which the service ended that half."""
         self.luck = Luck()
 
     def pair_id(self, key: int) -> str:
@@ -177,8 +179,9 @@ class Truth:
                 continue
             epoch, seq = pair
             ended = epoch.halves_ended[seq]
-            if not (record.by_application or ended & half) and record.t < epoch.discarded[seq]:
-                epoch.discarded[seq] = record.t
+            if not (record.by_application or ended & half):
+                epoch.discarded[seq] = min(epoch.discarded[seq], record.t)
+                link.resets[epoch.key_base + seq, record.node] = self._origin + record.t
             epoch.halves_ended[seq] = ended | half
             if ended | half == BOTH_HALVES:
                 del link.in_memory[self._origin + born]

@@ -3,7 +3,8 @@
 from operator import itemgetter, lt
 
 from entlink.audit.evidence.clocks import Clocks
-from entlink.audit.evidence.links import MIXED
+from entlink.audit.evidence.disruptions import Disruptions
+from entlink.audit.evidence.links import MIXED, MS
 from entlink.audit.evidence.stories import End, Story
 from entlink.audit.evidence.truth import BOTH_HALVES, MEASURED, SEQ_BITS, STORED, Epoch, Truth
 from entlink.audit.records import Batch, Lost, Measured, Stored
@@ -87,6 +88,9 @@ class PairChecker:
         youngest, oldest = self._clocks.elapsed(end.last_born, at)
         if oldest < 0:
             self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was delivered before its birth")
+        if (reset_at := epoch.link.resets.get((epoch.key_base + seq, end.node))) is not None:
+            end.resets = end.resets or []
+            end.resets.append((epoch.key_base + seq, at, reset_at))
         intact_for = epoch.discarded[seq] - born
         at_least = at_most = physics.fidelity_at(youngest) if youngest < intact_for else MIXED
         if oldest != youngest:
@@ -110,11 +114,14 @@ class PairChecker:
     def _without_truth(
         self, story: Story, end: End, epoch: Epoch, seq: int, bell: int, at: int, in_doubt: bool
     ) -> None:
-        if not in_doubt and epoch.link.complete_until(at, self._clocks):
+        is_never_made = epoch.link.complete_until(at, self._clocks)
+        if is_never_made and not in_doubt:
             self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was never heralded")
             return
         pair = epoch.pair_id(seq)
-        if pair not in self._owners_without_truth:
+        if is_never_made:
+            end.first_never_made = end.first_never_made or (epoch.key_base + seq, at)
+        elif pair not in self._owners_without_truth:
             self._findings.doubt(Doubt.PAIR_TRUTH)
         if self._owners_without_truth.setdefault(pair, story.number) != story.number:
             self._report(Kind.PAIR_IN_TWO_ORDERS, story, epoch, seq, "is in another order too")
@@ -144,6 +151,30 @@ def check_minimum_fidelity(story: Story, findings: Findings) -> None:
             findings.violation(Kind.BELOW_MINIMUM, detail, story.name)
         elif end.fidelity_at_least < minimum:
             findings.doubt(Doubt.FIDELITY)
+
+
+def check_doubts(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """Promise 1. A pair that was never made may be reported only if nobody could know that."""
+    for end in story.ends:
+        if end.link and end.first_never_made:
+            key, at = end.first_never_made
+            if not disruptions.count_lost(story, at):
+                detail = f"{end.link.pair_id(key)} was never heralded, and no fault put it in doubt"
+                findings.violation(Kind.PAIR_NEVER_MADE, detail, story.name)
+
+
+def check_holds(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """Promise 2. The service leaves a delivered half alone for the order's `hold_ms`."""
+    assert story.terms is not None
+    for end in story.ends:
+        for key, at, reset_at in end.resets or ():
+            least_ns, most_ns = disruptions.clocks.elapsed(at, reset_at)
+            is_early = least_ns >= 0 and most_ns < story.terms.hold_ms * MS
+            if is_early and not disruptions.memory_upset(story.link, end.node, at, reset_at):
+                assert end.link is not None
+                detail = f"{end.link.pair_id(key)} was reset at {end.node} after {most_ns / MS} ms"
+                findings.violation(Kind.RESET_WITHIN_HOLD, detail, story.name)
+                break
 
 
 def _validate(batch: Batch) -> None:
