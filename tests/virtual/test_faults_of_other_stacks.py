@@ -11,7 +11,7 @@ from entlink.model.physics import X, Z
 from entlink.model.time import SECOND
 from entlink.scenario import Fault
 from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
+from entlink.virtual.player import Habits, parity_of
 from entlink.wire import client_messages as wire
 from tests.support.virtual import (
     ONE_PAIR,
@@ -113,7 +113,10 @@ def test_stored_pairs_decay():
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
     here, there = (cluster.app(node).notebook.flipped_bits for node in "ab")
-    errors = [here[pair] ^ there[pair] != bell >> 1 for pair, _, bell in delivered(cluster, "a")]
+    errors = [
+        here[pair] ^ there[pair] != parity_of(pair, bell)
+        for pair, _, bell in delivered(cluster, "a")
+    ]
     assert sum(errors) / 600 == pytest.approx((1 - math.exp(-1)) / 2, abs=0.07)
 
 

@@ -20,12 +20,23 @@ from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
 from entlink.model.names import link_name
 from entlink.model.orders import Terms
-from entlink.model.physics import Basis, Z
+from entlink.model.physics import Basis, X, Z
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import NEVER, US
 from entlink.wire import client_messages as wire
 
 BRINK_NS = 5 * US
+ACTIONS_A_REQUEST = 256
+
+
+def basis_for(pair: str) -> Basis:
+    """The same at both ends. Each shows one bit of the pair's label."""
+    return X if int(pair[-1], 16) % 2 else Z
+
+
+def parity_of(pair: str, bell: int) -> int:
+    """Whether a perfect pair's two outcomes in that basis differ."""
+    return bell >> 1 if basis_for(pair) == Z else bell & 1
 
 
 class Habits(Struct, frozen=True):
@@ -40,7 +51,7 @@ class Habits(Struct, frozen=True):
     hoard: float = 0
     """The chance that it never releases its qubits."""
     measure: float = 0
-    """The chance that it flips its qubits and measures them along Z, and does not release them."""
+    """The chance that it flips its qubits and measures them, and does not release them."""
     resumes: bool = True
     """Whether, after a kill, it takes its measured orders over and asks about its other ones."""
     saves_outcomes: bool = True
@@ -67,7 +78,7 @@ class Notebook:
         self.open: dict[str, Placed] = {}
         self.cursors: dict[str, Cursor] = {}
         self.flipped_bits: dict[str, int] = {}
-        """By pair: what its half measured along Z, after one flip."""
+        """By pair: what its half measured in `basis_for` it, after one flip."""
 
 
 class QuirkyPlayer(Player):
@@ -224,15 +235,17 @@ class QuirkyPlayer(Player):
         if not self._does(self.habits.measure):
             super()._release(name, pair_ids, now)
             return
-        flips = [wire.Rotation(pair, "x", math.pi) for pair in pair_ids]
-        self.ask(wire.Operate, partial(self._measure_flipped, name, pair_ids), actions=flips)
+        for start in range(0, len(pair_ids), ACTIONS_A_REQUEST):
+            some = pair_ids[start : start + ACTIONS_A_REQUEST]
+            flips = [wire.Rotation(pair, "y", math.pi) for pair in some]
+            self.ask(wire.Operate, partial(self._measure_flipped, name, some), actions=flips)
 
     def _measure_flipped(self, name: str, pair_ids: list[str], flipped: events.Answer) -> None:
         """A request of its own, so that a flip that is done twice shows."""
         if not isinstance(flipped, wire.Results):
             super()._release(name, pair_ids, self._clock())
             return
-        readings = [wire.Measurement(pair, Z) for pair in pair_ids]
+        readings = [wire.Measurement(pair, basis_for(pair)) for pair in pair_ids]
         self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=readings)
         self._record(records.Released(*self._about(name, self._clock()), len(pair_ids)))
 

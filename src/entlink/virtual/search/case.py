@@ -54,7 +54,6 @@ class Case(Struct, frozen=True):
     checkpoint_bytes: int
     drains_first: bool
     """Look for leaks before placing fresh orders, which could hide them."""
-    """Of each node."""
     listed_runs: tuple[int, int] | None = None
     """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
 

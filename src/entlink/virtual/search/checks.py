@@ -14,6 +14,7 @@ from entlink.model.time import MS, SECOND
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.injector import NODE_KILLS
+from entlink.virtual.player import parity_of
 from entlink.virtual.search.case import Case
 from entlink.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
 from entlink.virtual.search.strikes import both_disks_lost
@@ -125,7 +126,7 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
             pair = pair_id(born.prefix, born.seq)
             link, seen = cluster.links[link_of(pair)], bits.get(pair, ())
             perfect = link.decay_ms == PERFECT_DECAY_MS
-            if perfect and len(seen) == 2 and seen[0] ^ seen[1] != born.bell >> 1:
+            if perfect and len(seen) == 2 and seen[0] ^ seen[1] != parity_of(pair, born.bell):
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
 
 

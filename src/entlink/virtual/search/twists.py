@@ -1,11 +1,14 @@
 """Additions to a case that drawing one fault, or one ordinary order, at a time would not make."""
 
+import math
 from collections.abc import Callable
 from random import Random
 
 from msgspec.structs import replace
 
 from entlink.model.orders import Terms
+from entlink.model.physics import werner_fidelity
+from entlink.model.time import MS
 from entlink.runtime.faults import Fault
 from entlink.scenario import Link
 from entlink.virtual.injector import ON_TIME
@@ -96,6 +99,53 @@ def _odd_orders(rng: Random, case: Case) -> Case:
     return replace(case, requests=(*case.requests, *requests))
 
 
+def _long_grants(rng: Random, case: Case) -> Case:
+    """Stored orders that need several grants, or one very large one, and blows as they go."""
+    link, near = _pick(rng, case)
+    pair_ms, at_s = 1000 / (link.emitters * link.calibration.emitter_rate), _soon_after(rng, near)
+    if rng.random() < 0.3:  # a set that no one datagram can herald
+        pairs, rate = rng.randint(257, 300), 1000 / link.calibration.attempt_hz / 400
+        large = replace(link, qubits=400, emitters=400, success_prob=rate, decay_ms=2e4)
+        case = replace(case, links=tuple(large if each is link else each for each in case.links))
+        terms, takes_s = Terms("keep", pairs, 0.8, 5000, True, rng.choice((0, 5)), 0.5), 0.5
+    else:
+        takes_s = rng.uniform(0.6, 5)
+        pairs = min(round(takes_s * 1000 / pair_ms), 700)
+        deadline_ms, takes_s = round(4 * pairs * pair_ms + 5000), pairs * pair_ms / 1000
+        terms = Terms("keep", pairs, 0.6, deadline_ms, False, rng.choice((0, 1, 30)), 0.5)
+    app = f"{rng.choice((link.a, link.b))}/{near.app}"
+    targets = {"kill": link.a, "power_cut": link.b, "rekey": app[0], "kill_station": link.name}
+    targets |= {"disconnect": app, "cut": f"*>{app[0]}", "pause": app[0]}
+    strikes = []
+    for action in rng.choices(list(targets), k=rng.randint(0, 2)):
+        for_s, when_s = round(log_uniform(rng, 0.001, 0.3), 4), at_s + rng.uniform(0, takes_s)
+        fault = Fault(round(when_s, 5), action, targets[action], for_s)
+        strikes.append(Strike(fault, draw_moment(rng, action)))
+    request = Request(at_s, "long", near.app, near.node, near.peer, terms)
+    return replace(case, requests=(*case.requests, request), strikes=(*case.strikes, *strikes))
+
+
+def _crowded_queue(rng: Random, case: Case) -> Case:
+    """Stored orders whose pairs have very different lives, and which may pay a key order tolls."""
+    link, near = _pick(rng, case)
+    pair_ms, requests = 1000 / (link.emitters * link.calibration.emitter_rate), []
+    if rng.random() < 0.6:
+        terms = Terms(
+            "measure", round(rng.uniform(2000, 4000) / pair_ms), 0.9, 6000, confidence=0.5
+        )
+        requests.append(Request(near.at_s, "booking", near.app, near.node, near.peer, terms))
+    at_s = near.at_s + rng.choice((0, 1.5))
+    for number in range(rng.randint(4, 24)):
+        life_ms, pairs = log_uniform(rng, 3, 3000), rng.randint(1, min(link.qubits, 4))
+        fidelity = math.floor(werner_fidelity(link.fidelity, link.decay_ms, life_ms * MS) * 1e4)
+        deadline_ms = round(pairs * pair_ms * log_uniform(rng, 3, 40) + 20)
+        terms = Terms("keep", pairs, fidelity / 1e4, deadline_ms, rng.random() < 0.5, 1, 0.5)
+        at_s = round(at_s + rng.expovariate(1000 / pair_ms / pairs), 5)
+        node, peer = rng.sample((link.a, link.b), 2)
+        requests.append(Request(at_s, f"mixed{number}", near.app, node, peer, terms))
+    return replace(case, requests=(*case.requests, *requests))
+
+
 def _meddling_operators(rng: Random, case: Case) -> Case:
     def meddled(request: Request) -> Request:
         after_s, by = round(log_uniform(rng, 0.0001, 1), 5), rng.choice(_OPERATORS)
@@ -117,4 +167,5 @@ def _soon_after(rng: Random, request: Request) -> float:
 
 TWISTS: tuple[Callable[[Random, Case], Case], ...] = (
     _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes, _slews,
+    _long_grants, _crowded_queue,
 )  # fmt: skip
