@@ -16,6 +16,7 @@ from entlink.client.events import Outcome, OutcomeState
 from entlink.client.outbox import Outbox
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.client.voids import Voids
+from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
@@ -23,8 +24,6 @@ from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as wire
 
 GAP_RETRY_NS = 100 * MS
-SHORT_HOLD_NS = 20 * MS
-"""Reports that nobody is waiting for go with the release of qubits that are held no longer."""
 RELEASE_SLACK_NS = 5 * MS
 
 
@@ -202,6 +201,8 @@ class Order(Struct, eq=False):
             self.voids.block_given(stream.reported)
         elif 0 < (hold_ns := self.terms.hold_ns) <= SHORT_HOLD_NS:
             self._release_by = now + hold_ns + RELEASE_SLACK_NS
+        elif hold_ns:
+            self._out.hold(block, now + hold_ns)
         self._out.events.append(events.PairsReported(now, self, block))
         self._send_ack(acknowledged, now)
         if stream.waiting:

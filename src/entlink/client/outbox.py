@@ -2,10 +2,13 @@
 
 from collections import deque
 
+from entlink.client.blocks import Block
 from entlink.client.codec import encode
 from entlink.client.events import Event
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
+
+MAX_LONG_HOLDS = 4_096
 
 
 class Outbox:
@@ -17,7 +20,19 @@ class Outbox:
         """Whether the node has answered on it."""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
+        self._long_holds: deque[tuple[int, Block]] = deque(maxlen=MAX_LONG_HOLDS)
         self._lines: list[bytes] = []
+
+    def hold(self, block: Block, until: int) -> None:
+        """These qubits are to be released if the client closes before then."""
+        holds = self._long_holds
+        while holds and holds[0][0] < block.at_ns:
+            holds.popleft()
+        holds.append((until, block))
+
+    def still_held(self, now: int) -> list[str]:
+        """With any that have been released or measured, which the node passes over."""
+        return [pair for until, block in self._long_holds if until > now for pair in block.ids]
 
     def send(self, request: wire.Request, by: int = 0) -> None:
         """Dropped while offline: a new connection is told the state, not the backlog.

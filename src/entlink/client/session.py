@@ -276,7 +276,7 @@ class Session:
         self._questions.pop(ref, None)
 
     def close(self, now: int, *, detach: bool = False) -> None:
-        """Cancel the orders that this client holds. The host then lingers until `settled`.
+        """Cancel this client's orders and free its qubits. The host then lingers until `settled`.
 
         With `detach`, the measured ones are left running.
         """
@@ -284,6 +284,7 @@ class Session:
             if order.holding and order.terms.mode == "measure" and not order.cancelling:
                 self.detach(order, now)
         self._shut(Reason.CANCELLED, now)
+        self.release(self._out.still_held(now), now)
         self._orders.restart_verdicts()
         self._repeat_verdicts(now)
 

@@ -117,9 +117,11 @@ class PairStream(Struct, eq=False, gc=False):
             pairs.position = self.seen
             for column in columns:
                 del column[:repeated]
+        if (pairs.prefix, pairs.seqs[0]) <= self._last_pair:
+            return "repeated"  # Two old disks have given the order another past.
         self.seen += count - repeated
         self._last_pair = pairs.prefix, pairs.seqs[-1]
-        if self.doubted:
+        if self.doubted or type(pairs) is wire.StoredPairs:  # A grant can be closed anew.
             self.last_seen = self.seen - 1, pair_id(*self._last_pair)
         if not self.waiting:
             self.expires_at = _expiry(pairs)

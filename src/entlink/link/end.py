@@ -8,6 +8,7 @@ from msgspec import msgpack
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.fences import Fences
 from entlink.link.hardware.grants import Grants
 from entlink.link.hardware.qubits import Hold, Qubits
 from entlink.link.hardware.readout import Readout
@@ -88,6 +89,12 @@ class End:
         self.replica = Replica(self.book, self.peer, host.log)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware)
+        self.fences = Fences(
+            self.grants,
+            self.hardware.station,
+            self.alarms,
+            lambda fenced, now: self.role.tell(fenced, now),
+        )
         self.readout = Readout(self.replica)
         self.qubits = Qubits(
             self.link,
@@ -112,7 +119,7 @@ class End:
         self._handlers: dict[type, Handler] = {
             station.Herald: self._on_herald,
             station.Dropped: lambda dropped, _: self.grants.dropped(dropped.before),
-            station.Counted: self._on_counted,
+            station.Counted: self.fences.counted,
             device.Done: self.qubits.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
@@ -175,7 +182,7 @@ class End:
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""
-        old_peer, _, old_device = self._sessions
+        old_peer, old_station, old_device = self._sessions
         self.hardware.update_generation()
         to_peer, to_station, to_device = self.channels
         self._sessions = to_peer.session, to_station.session, to_device.session
@@ -184,6 +191,8 @@ class End:
             self.replica.restart(now)
             self.watch.forget_sync()
             self.role.new_session()
+        if old_station != to_station.session:
+            self.fences.ask_station()
         if old_device != to_device.session:
             self.qubits.repeat_commands()
             for order in self.readout.begin(None):
@@ -224,18 +233,8 @@ class End:
             self.changed(order, now)
 
     def fence(self, order: Order, now: int) -> None:
-        if fenced := self.stop_serving(order):
+        if fenced := self.fences.fence(order):
             self.role.tell(fenced, now)
-
-    def stop_serving(self, order: Order) -> peer.Fenced | None:
-        """How far this end got with the open grant. If it cannot know, it asks the station."""
-        self.grants.fence(order)
-        if (grant := order.record.grant) is None:
-            return None
-        if order.fenced and order.fenced.stamp == grant.stamp:
-            return order.fenced
-        self.hardware.station.send(station.Withdraw(grant.stamp, asks_count=True))
-        return None
 
     def measure(self, table: peer.Table) -> None:
         orders = map(self.book.open.get, table.names)
@@ -254,19 +253,13 @@ class End:
             order, grant = bound
             hold = self.qubits.hold(order, grant, herald, now)
             self.applications.heralded(order, hold, now)
+            if not hold.sent_to:
+                self.qubits.reclaim(hold, now)
             self.watch.heralded(order, now)
             self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
             delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
             self.herald_delays.add(delay_ns, now)
             self.role.heralded(order, hold, now)
-
-    def _on_counted(self, counted: station.Counted, now: int) -> None:
-        for order in list(self.book.open.values()):
-            if (grant := order.record.grant) and grant.stamp == counted.stamp:
-                known = counted.count is not None
-                position = grant.end if counted.count is None else grant.position + counted.count
-                order.fenced = peer.Fenced(order.name, grant.stamp, position, known, not known)
-                self.role.tell(order.fenced, now)
 
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):
@@ -291,6 +284,8 @@ class End:
                 if order.heralded < record.committed:  # The herald that the peer has is late here.
                     self.hardware.station.probe()
                     self.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
+            if order.has_missed_pairs:
+                self.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
             self.changed(order, now)
 
     def _give_up_on_herald(self, order: Order, now: int) -> None:
@@ -340,6 +335,8 @@ class End:
         """The one place where every open order is gone through."""
         replica, orders = self.replica, list(self.book.open.values())
         is_new_session = replica.state is not SERVING
+        if not replica.caught_up:
+            self.fences.inherit(orders, now)
         replica.state, replica.caught_up = SERVING, True
         for order in orders:
             deadlines.note(order, self.clock, now)

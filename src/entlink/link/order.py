@@ -72,6 +72,8 @@ class Order:
 
     # At the lead
     attended_there: bool = True
+    asked_to_fence: int = 0
+    """The stamp of the last grant that the follower was asked to fence."""
     fenced_there: Fenced | None = None
     failing: Reason | None = None
     """Why it is to fail, once its grant is closed."""

@@ -7,14 +7,13 @@ copies are lost, whatever should have followed is late, and a probe repairs the 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
 from entlink.link.order import Order
+from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER
 
 _LONGEST_WAIT_NS = SECOND
-_VERDICT_RIDES_NS = 25 * MS
-"""A client may keep its verdict for this long, to send it with its release."""
 _SYNC = None
 
 
@@ -47,8 +46,8 @@ class Watch:
         """After a grant's last herald comes the other application's acknowledgement, or verdict."""
         if order.fenced and order.fenced.position == order.heralded:
             if order.side != REQUESTER:
-                hold_ns = min(order.record.ticket.terms.hold_ns, _VERDICT_RIDES_NS)
-                self._expect(order, hold_ns + 5 * MS, now)
+                hold_ns = order.record.ticket.terms.hold_ns  # A verdict may wait for a release.
+                self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 5 * MS, now)
             elif order.far_cursor.through < order.heralded:
                 self._expect(order, MS, now)
 

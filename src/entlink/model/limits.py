@@ -5,6 +5,12 @@ from entlink.model.time import MS, SECOND
 ANSWER_PATIENCE_NS = SECOND
 """An order that the other end has not stored by then, or by 3/4 of its time, is refused."""
 
+SHORT_HOLD_NS = 20 * MS
+"""A client's reports that nobody is waiting for go with the release of qubits held no longer."""
+
+COUNT_PATIENCE_NS = SECOND
+"""How long a restarted end waits for the station to say how far its grants got."""
+
 VERDICT_GRACE_NS = 3 * SECOND
 """Past its deadline, an order whose holder hung up this long ago is `unconfirmed`."""
 

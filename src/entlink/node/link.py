@@ -47,9 +47,10 @@ class Link:
         end.join(self.lead or Follower(end), self)
 
     def must_wait(self, name: str) -> bool:
-        """Whether it cannot yet answer for an order of this name."""
-        unanswered = name in self.placing.asked and name not in self.end.book.open
-        return unanswered or not self.end.replica.caught_up
+        """Whether it cannot yet answer for an order of this name, or check what is said of it."""
+        end = self.end
+        unanswered = name in self.placing.asked and name not in end.book.open
+        return unanswered or name in end.fences.inherited or not end.replica.caught_up
 
     # What its end tells it
 
@@ -65,10 +66,15 @@ class Link:
 
     def freed(self, hold: Hold, now: int) -> None:
         order = hold.order
-        if hold.is_sent and not order.cursor.lost:
+        if hold.sent_to and not order.cursor.lost:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
 
     def report(self, order: Order, now: int) -> None:
+        fences = self.end.fences
+        if fences.inherited and fences.has_just_closed(
+            order, is_open=order.name in self.end.book.open
+        ):
+            self.end.alarms[self._find_readers, None] = now
         if self.placing.asked:
             self.placing.acknowledged(order)
         if self.progress.claims:
@@ -82,12 +88,15 @@ class Link:
         self.verdicts.publish_again()
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = now
-            # Clients that are resuming their orders come before those that would adopt them.
-            self._parking.resume(self, now)
-        self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
+        self._find_readers(None, now)
 
     def ask_again(self, now: int) -> None:
         self.progress.ask_again(now)
+
+    def _find_readers(self, _: None, now: int) -> None:
+        """Clients that are resuming their orders come before those that would adopt them."""
+        self._parking.resume(self, now)
+        self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
 
     # What its node asks
 

@@ -214,5 +214,5 @@ def _floor(fidelity: float) -> float:
 
 def _rounded(ms: float) -> float:
     """Up, to two figures."""
-    unit = math.pow(10, math.floor(math.log10(ms)) - 1)
+    unit = math.pow(10, math.floor(math.log10(max(ms, 0.001))) - 1)
     return round(math.ceil(ms / unit) * unit, 3)

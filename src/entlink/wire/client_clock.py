@@ -14,13 +14,13 @@ class ClientClock(RemoteClock):
     Each request bounds it from below, and each `pong` from above.
     """
 
-    __slots__ = ("_check_from", "_latest", "_oldest_ping_at", "_pings")
+    __slots__ = ("_check_from", "_latest", "_latest_at", "_oldest_ping_at", "_pings")
 
     def __init__(self) -> None:
         super().__init__(steady=False)
         self._doubted_drift = MAX_SLEW
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
-        self._check_from = self._latest = -NEVER
+        self._check_from = self._latest = self._latest_at = -NEVER
 
     def pinged(self, now: int) -> None:
         if not self._pings:
@@ -35,9 +35,9 @@ class ClientClock(RemoteClock):
 
     def heard(self, reading: int, now: int) -> bool:
         """A request has this reading. Returns whether a ping should put the bounds to the test."""
-        if reading < self._latest:  # The line has waited for a later one's company.
-            return False
-        self._latest = reading
+        if reading < self._latest and now == self._latest_at:
+            return False  # The line has waited for a later one's company.
+        self._latest, self._latest_at = reading, now
         self.sent_at(reading, now)
         if self._floor_ns - (reading - now) < SUSPECT_NS or now < self._check_from:
             return False

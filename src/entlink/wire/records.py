@@ -197,7 +197,8 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
     name: str
     side: int
     cursor: Cursor
-    _unused: bool = False
+    for_good: bool = False
+    """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
     settled: Settled | None = None
 
 

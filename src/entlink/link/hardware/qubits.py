@@ -17,7 +17,7 @@ from entlink.link.order import Order
 from entlink.model.names import pair_prefix
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.recent import Recent
-from entlink.model.runs import covers
+from entlink.model.runs import Runs, covers
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MAX_DRIFT, MS, NEVER
 from entlink.wire import client_messages as client
@@ -57,10 +57,13 @@ class Hold:
     """They may be handed over before this time on this node's clock."""
     hold_ns: int
     """The order's, with room for drift and for a last request."""
-    is_sent: bool = False
-    """An application can act on its qubits only once they have been sent to it."""
+    sent_to: str = ""
+    """The one client that may hand them over. Until there is one, nobody can act on them."""
     taken_at: int = NEVER
     """When the application said that it has them."""
+    waived_here: bool = False
+    """The application has lost them, and none of its clients can yet hand them over."""
+    waived_there: bool = False
     corrected: frozenset[int] = frozenset()
 
 
@@ -116,7 +119,7 @@ class Qubits:
         limit = self._clock.local_before(herald.limit)
         hold = Hold(order, grant, herald, position, end, prefix, halves, now, limit, hold_ns)
         self.by_pair |= dict.fromkeys(halves, hold)
-        self._alarms[self._reclaim, hold] = now + hold_ns + _OVERDUE_NS
+        self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
         return hold
 
     def repeat_commands(self) -> None:
@@ -129,6 +132,39 @@ class Qubits:
     def release(self, app: str, pairs: Iterable[str], now: int) -> None:
         if halves := self._forget(pairs, app, now):
             self._device.send(Release(halves, True), _TWICE)
+
+    def waive(self, order: Order, lost: Runs, client: str, now: int) -> bool:
+        """A client has lost these pairs. Returns whether no other client can have any of them."""
+        is_sure = lost[0].position >= order.witnessed_from
+        for hold in self._review(order, now):
+            if _is_within(hold, lost):
+                hold.waived_here |= hold.sent_to in ("", client)
+                is_sure &= hold.waived_here
+        return is_sure
+
+    def heard_there(self, order: Order, waived: Runs, now: int) -> None:
+        """The other application has reported on an order that has lost pairs."""
+        for hold in self._review(order, now):
+            hold.waived_there |= _is_within(hold, waived)
+
+    def reclaim(self, hold: Hold, now: int) -> None:
+        """Free the qubits once neither application can use them, or else look again later."""
+        limit = self._clock.local_after(hold.herald.limit)
+        limit = min(limit, hold.since + int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT)))
+        if hold.waived_here:
+            used_until = 0
+        else:
+            used_until = min(hold.taken_at, limit) + hold.hold_ns if hold.sent_to else limit
+        far = hold.order.far_cursor
+        is_there = far.through >= hold.end and not covers(far.lost, hold.position)
+        reclaim_at = max(used_until, 0 if is_there or hold.waived_there else limit)
+        if now >= reclaim_at:
+            self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
+            return
+        if now >= used_until:
+            self._overdue()
+        again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
+        self._alarms[self.reclaim, hold] = min(reclaim_at, max(again_at, hold.since + hold.hold_ns))
 
     def operate(
         self,
@@ -171,11 +207,17 @@ class Qubits:
     def forget_operations(self, retention_ns: int, now: int) -> None:
         self._recent.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
 
+    def _review(self, order: Order, now: int) -> list[Hold]:
+        """The order's holds, each of which is looked at again before the node next sleeps."""
+        holds = [hold for hold in dict.fromkeys(self.by_pair.values()) if hold.order is order]
+        self._alarms |= {(self.reclaim, hold): now for hold in holds}
+        return holds
+
     def _translate(
         self, app: str, action: client.Rotation | client.Measurement, operation: _Operation
     ) -> None:
         command, half = operation.command, _NO_HALF
-        if (hold := self.by_pair.get(action.pair)) and hold.is_sent and hold.order.app == app:
+        if (hold := self.by_pair.get(action.pair)) and hold.sent_to and hold.order.app == app:
             half = hold.halves[action.pair]
             if self._corrects and half not in hold.corrected:  # to the label that was granted
                 index, grant = hold.herald.halves.index(half), hold.grant
@@ -189,34 +231,19 @@ class Qubits:
             if half != _NO_HALF:
                 operation.measured.append(action.pair)
 
-    def _reclaim(self, hold: Hold, now: int) -> None:
-        """The other end may hand over until T, unless its application has the pairs already."""
-        here, there = hold.order.cursor, hold.order.far_cursor
-        limit = self._clock.local_after(hold.herald.limit)
-        limit = min(limit, hold.since + int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT)))
-        is_there = there.through >= hold.end and not covers(there.lost, hold.position)
-        is_lost = here.through >= hold.end and covers(here.lost, hold.position)
-        used_until = (
-            0 if is_lost and hold.taken_at == NEVER else min(hold.taken_at, limit) + hold.hold_ns
-        )
-        reclaim_at = max(used_until, 0 if is_there and not is_lost else limit)
-        if now >= reclaim_at:
-            self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
-            return
-        if now >= used_until:
-            self._overdue()
-        again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
-        self._alarms[self._reclaim, hold] = min(reclaim_at, again_at)
-
     def _forget(self, pairs: Iterable[str], app: str | None, now: int) -> list[int]:
         """Stop holding these pairs, or with `app`, those of them that are that application's."""
         by_pair, halves = self.by_pair, []
         for pair in pairs:
             hold = by_pair.get(pair)
-            if hold and (app is None or (hold.is_sent and app == hold.order.app)):
+            if hold and (app is None or (hold.sent_to and app == hold.order.app)):
                 del by_pair[pair]
                 halves.append(hold.halves.pop(pair))
                 if not hold.halves:
-                    self._alarms.pop((self._reclaim, hold), None)
+                    self._alarms.pop((self.reclaim, hold), None)
                     self._freed(hold, now)
         return halves
+
+
+def _is_within(hold: Hold, runs: Runs) -> bool:
+    return any(run.position <= hold.position and hold.end <= run.end for run in runs)

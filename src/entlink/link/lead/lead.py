@@ -177,9 +177,11 @@ class Lead:
     def _close(self, order: Order, grant: records.Grant, now: int) -> None:
         """Once both ends have fenced it, no pair beyond the further one can be handed over."""
         self._admissions.remove(order, now)
-        here, there = self._end.stop_serving(order), order.fenced_there
+        here, there = self._end.fences.fence(order), order.fenced_there
         if there is None or there.stamp != grant.stamp:
-            self._end.peer.send(peer.Fence(order.name))
+            if order.asked_to_fence != grant.stamp:  # In a new session it does so unasked.
+                order.asked_to_fence = grant.stamp
+                self._end.peer.send(peer.Fence(order.name))
         elif here:
             fences = [fence for fence in (here, there) if fence.is_final] or [here, there]
             ceiling = max(fence.position for fence in fences)

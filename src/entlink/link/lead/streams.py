@@ -7,8 +7,13 @@ from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import Order
 from entlink.model.limits import WINDOW
+from entlink.model.time import SECOND
 from entlink.policy.interface import Job
 from entlink.wire.peer_messages import Table
+from entlink.wire.records import STAMP_BITS
+
+FIRST_BATCH_NS = SECOND // 2
+"""An epoch's end loses the open batches, so an order that outlives one gets a short batch next."""
 
 
 @dataclass(slots=True)
@@ -39,7 +44,9 @@ class Streams:
         if running.row and credit < missing:
             earlier = running.row[1].until
             until = earlier if running.count + credit // 2 < earlier <= until else until
-        row = job.rank, Stream(record.opened, until, job.stream_weight, job.batch_ns)
+        is_resuming = not running.count and record.opened >> STAMP_BITS != self._end.book.epoch
+        batch_ns = min(job.batch_ns, FIRST_BATCH_NS) if is_resuming else job.batch_ns
+        row = job.rank, Stream(record.opened, until, job.stream_weight, batch_ns)
         if row != running.row:
             running.row = row
             self._publish()

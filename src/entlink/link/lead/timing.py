@@ -29,6 +29,7 @@ class Timings:
     def follower_says(self, timing: Timing, now: int) -> None:
         self._follower, self._heard_at = timing, now
         self._lags |= timing.lags
+        self._end.alarms.setdefault((self._retime_channels, None), now)
 
     def follower_queueing_ns(self, now: int) -> int:
         return self._follower.queueing_ns if now - self._heard_at < MEMORY_NS else 0

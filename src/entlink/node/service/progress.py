@@ -1,5 +1,7 @@
 """What applications report about one link's orders: cursors and resumptions."""
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.history import deadlines, rules
 from entlink.link.order import Order
@@ -15,7 +17,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
-from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
+from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor, Record
 
 
 class Progress:
@@ -33,19 +35,8 @@ class Progress:
     def acknowledge(
         self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
     ) -> None:
-        end, record, old = self._end, order.record, order.cursor
-        through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
-        if through <= old.through or _omits_unknown_runs(ack, order):
-            return
-        pace = Pace.URGENT if lost else self._pace(order, through)
-        acked = Acked(order.name, order.side, _cursor(order, through, lost, ack))
-        if order.stored:
-            self._readers.taken(
-                order, through, lost, min(connection.clock.local_after(ack.now), now)
-            )
-        else:
-            acked = rules.settling(record, acked)
-        end.changed(end.replica.publish(acked, pace) or order, now)
+        if acked := self._believed(order, connection, ack, now):
+            self._publish(order, acked, now)
 
     def resume(
         self, order: Order, connection: Connection, request: client.Resume, now: int
@@ -63,16 +54,18 @@ class Progress:
         if stranger and (order.stored or not request.take_over):
             connection.send(status(self._end, order, now))
             return
-        self.acknowledge(order, connection, request, now)
-        order = self._end.book.open.get(order.name, order)
-        if not _may_have_been_fulfilled(order):
-            order.seen_unfulfilled = True
-        elif stranger and not record.verdict:
+        acked = self._believed(order, connection, request, now)
+        seen = 0 if stranger else request.send_from
+        is_spent = _may_have_been_fulfilled(record, order.side, acked, seen)
+        is_barred = is_spent and stranger and not record.verdict
+        if stranger and not (is_barred or record.ended):  # before the lead can seal it
+            self._end.role.tell(TakeOver(order.name, connection.client), now)
+        order = self._publish(order, acked, now) if acked else order
+        if is_barred:
             connection.send(status(self._end, order, now))
             return
+        order.seen_unfulfilled |= not is_spent
         self.claims[order.name] = (connection, request)
-        if stranger and not record.ended:
-            self._end.role.tell(TakeOver(order.name, connection.client), now)
         self.answer_claim(order, now)
 
     def answer_claim(self, order: Order, now: int) -> None:
@@ -114,6 +107,29 @@ class Progress:
             if request.take_over and origin_of(name) != end.config.peer:
                 end.role.tell(TakeOver(name, connection.client), now)
 
+    def _believed(
+        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+    ) -> Acked | None:
+        """As much of it as is new and can be true."""
+        end = self._end
+        through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
+        if through <= order.cursor.through or _omits_unknown_runs(ack, order):
+            return None
+        if not order.stored:
+            acked = Acked(order.name, order.side, _cursor(order, through, lost, ack))
+            return rules.settling(order.record, acked)
+        self._readers.taken(order, through, lost, min(connection.clock.local_after(ack.now), now))
+        for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
+        return Acked(order.name, order.side, Cursor(through, lost), for_good)
+
+    def _publish(self, order: Order, acked: Acked, now: int) -> Order:
+        """Returns the order, which this opens again if it was filed."""
+        end, cursor = self._end, acked.cursor
+        pace = Pace.URGENT if cursor.lost else self._pace(order, cursor.through)
+        order = end.replica.publish(acked, pace) or order
+        end.changed(order, now)
+        return order
+
     def _pace(self, order: Order, through: int) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
         record, pairs = order.record, order.record.ticket.terms.pairs
@@ -128,9 +144,7 @@ class Progress:
 def _cursor(
     order: Order, through: int, lost: tuple[Lost, ...], ack: client.Ack | client.Resume
 ) -> Cursor:
-    if order.stored:
-        return Cursor(through, lost)
-    if isinstance(ack, client.Resume):  # which says nothing of voids, or of the client's age
+    if isinstance(ack, client.Resume):  # which says nothing of voids
         return Cursor(through, lost, 0, through)
     if ack.void_saved is None:
         return Cursor(through, lost)
@@ -158,8 +172,14 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
     return held and unheard_of and record.doubted and not record.verdict
 
 
-def _may_have_been_fulfilled(order: Order) -> bool:
-    """Old disks may have lost that verdict, which a new holder could contradict."""
-    record = order.record
-    has_all = order.cursor.through >= record.committed and rules.missing(record) <= 0
-    return record.doubted and has_all
+def _may_have_been_fulfilled(record: Record, side: int, acked: Acked | None, seen: int) -> bool:
+    """Old disks may have lost that verdict, which a new holder could contradict.
+
+    The holder may have heard `complete` too, and only have yet to take the pairs that it has seen.
+    """
+    if not record.doubted:
+        return False
+    if acked:
+        rules.apply(record := replace(record), acked)
+    has_all = max(record.cursors[side].through, seen) >= record.committed
+    return has_all and rules.missing(record) <= 0

@@ -123,7 +123,9 @@ class Readers:
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
-        if record.receiver_bases is None or given_up:  # the client may have missed that refusal
+        # A grant may have been served although no disk has the acceptance that came before.
+        is_accepted = record.receiver_bases is not None or (order.stored and record.committed)
+        if given_up or not is_accepted:  # the client may have missed that refusal
             if not (record.ended and replica.is_safe(order)):
                 return False
             if record.committed or (record.doubted and not given_up):
@@ -171,7 +173,7 @@ class Readers:
                     return False
                 connection.send(handover.stored_pairs(end, hold, connection, now))
                 reader.untaken.append(hold)
-                hold.is_sent = True
+                hold.sent_to = connection.client
                 order.note_sent(hold.position, hold.end)
                 reader.sent = hold.end
                 self._count(order, hold.end - hold.position)

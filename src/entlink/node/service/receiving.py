@@ -39,7 +39,8 @@ class Receiving:
                 record.ended and order.cursor.through >= record.committed
             ):
                 continue
-            if order not in self._readers and order.left_at < left_before:
+            is_orphan = order not in self._readers and order.left_at < left_before
+            if is_orphan and order.name not in self._end.fences.inherited:
                 self._adopt(order, now)
             if order.attended and record.receiver_bases is None and not record.ended:
                 # It may have been accepted on a disk that is now lost.

@@ -1,0 +1,72 @@
+"""How far this end got with a grant, once it has stopped serving it.
+
+A running end knows. One that has restarted *inherits* the open grants, of which it may have handed
+over any part. Only the station can then say, and failing that the whole grant is in doubt.
+"""
+
+from collections.abc import Callable, Iterable
+
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.grants import Grants
+from entlink.link.order import Order
+from entlink.model.limits import COUNT_PATIENCE_NS
+from entlink.wire.channel import Channel
+from entlink.wire.peer_messages import Fenced
+from entlink.wire.records import Grant
+from entlink.wire.station_messages import Counted, Withdraw
+
+
+class Fences:
+    def __init__(
+        self, grants: Grants, station: Channel, alarms: Alarms, tell: Callable[[Fenced, int], None]
+    ) -> None:
+        self.inherited: dict[str, Grant] = {}
+        """By order, until they are closed."""
+        self._grants = grants
+        self._station = station
+        self._alarms = alarms
+        self._tell = tell
+        self._uncounted: dict[int, tuple[Order, Grant]] = {}  # by stamp
+
+    def inherit(self, orders: Iterable[Order], now: int) -> None:
+        """Call once, when this end has first caught up. A grant that was armed is among these."""
+        for order in orders:
+            if grant := order.record.grant:
+                self.inherited[order.name] = grant
+                self._uncounted[grant.stamp] = order, grant
+                self._alarms[self.counted, Counted(grant.stamp, None)] = now + COUNT_PATIENCE_NS
+        self.ask_station()
+
+    def ask_station(self) -> None:
+        for stamp in self._uncounted:
+            self._station.send(Withdraw(stamp, asks_count=True))
+
+    def counted(self, counted: Counted, now: int) -> None:
+        if (uncounted := self._uncounted.pop(counted.stamp, None)) is None:
+            return
+        order, grant = uncounted
+        self._alarms.pop((self.counted, Counted(grant.stamp, None)), None)
+        if order.record.grant == grant:
+            known = counted.count is not None
+            position = grant.end if counted.count is None else grant.position + counted.count
+            order.fenced = Fenced(order.name, grant.stamp, position, known, not known)
+            self._tell(order.fenced, now)
+
+    def fence(self, order: Order) -> Fenced | None:
+        """None if the order has no open grant, or while the station's count is awaited."""
+        self._grants.fence(order)
+        grant = order.record.grant
+        if grant is None or grant.stamp in self._uncounted:
+            return None
+        if order.fenced is None or order.fenced.stamp != grant.stamp:
+            # It came in a catch-up, so this end never armed it.
+            order.fenced = Fenced(order.name, grant.stamp, grant.position, is_final=True)
+        return order.fenced
+
+    def has_just_closed(self, order: Order, *, is_open: bool) -> bool:
+        """Whether the order's inherited grant is over. True only once."""
+        grant = self.inherited.get(order.name)
+        if grant is None or (is_open and order.record.grant == grant):
+            return False
+        del self.inherited[order.name]
+        return True
