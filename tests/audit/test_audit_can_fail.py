@@ -5,26 +5,39 @@ silent, and with a defect patched in from here. The product has no switch for an
 """
 
 import pytest
-from entlink.node.lead import epochs, queue
-from entlink.node.lead.attempts import Attempts
 from msgspec import structs
 
+from entlink.audit import records
 from entlink.audit.report import Kind
 from entlink.client import events
 from entlink.client.session import Session
+from entlink.hardware.device import Discard, Keep, Release
 from entlink.link.end import End
+from entlink.link.hardware import qubits
+from entlink.link.hardware.grants import Grants
+from entlink.link.hardware.qubits import Qubits
+from entlink.link.lead import admissions, epochs
+from entlink.link.lead.lead import Lead
+from entlink.link.lead.streams import Streams
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.connection import Connection
 from entlink.node.service import handover
 from entlink.scenario import Link
+from entlink.station.station import Station
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
+from entlink.virtual.search import checks
+from entlink.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.wire import client_messages as wire
+from entlink.wire.records import Closed
+from tests.support.virtual import delivered, recorded
 
 LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 690)  # 80 ms above 0.9
 SENSING = Terms("keep", 4, 0.9, 200, together=True, hold_ms=5)
+SINGLY = Terms("keep", 300, 0.9, 10_000, hold_ms=1)
+"""More than one grant has."""
 KEY = Terms("measure", 1000, 0.9, 30_000)
 SETTLE_S = 4
 
@@ -88,6 +101,52 @@ def key_order_beside_sensing(cluster):
         sensing(cluster)
 
 
+def long_holds(cluster):
+    cluster.app("a").order("b", structs.replace(SENSING, hold_ms=500))
+    cluster.run(1)
+
+
+def power_cut_in_a_regrant(cluster):
+    """The disks are full, and only the receiver's end would get to hand anything over."""
+    cluster.app("a").order("b", SINGLY)
+    cluster.run_until(lambda: delivered(cluster, "a"))
+    cluster.inject("disk_full", "*", for_s=3)
+    cluster.run_until(lambda: len(delivered(cluster, "a")) == 256)
+    cluster.run(0.015)
+    cluster.inject("cut", "*>a", for_s=0.2)
+    cluster.run(0.15)
+    cluster.inject("power_cut", "*", for_s=0.1)
+    cluster.run(12)
+
+
+def follower_never_arms(cluster):
+    """It has the grant on its disk, but does not hear that the lead has too."""
+    cluster.inject("disk_slow", "a", for_s=0.01, value=3)
+    cluster.app("a").order("b", SINGLY)
+    cluster.run(0.002)
+    cluster.inject("cut", "*>b", for_s=0.2)
+    cluster.run(0.15)
+    cluster.inject("rekey", "b", for_s=0)
+    cluster.run(5)
+
+
+def cancels_with_heralds_on_their_way(cluster):
+    cluster.inject("delay", "*", for_s=60, value=15)
+    for _ in range(5):
+        order = cluster.app("a").order("b", structs.replace(SINGLY, min_fidelity=0.7))
+        cluster.run(0.3)
+        cluster.app("a").cancel(order)
+        cluster.run(0.3)
+    cluster.run(60)
+
+
+def follower_dies_in_a_grant(cluster):
+    cluster.app("a").order("b", SINGLY)
+    cluster.run_until(lambda: recorded(cluster, records.Stored))
+    cluster.inject("kill", "b", for_s=0.2)
+    cluster.run(5)
+
+
 # The defects
 
 
@@ -100,12 +159,13 @@ def wrap(patch, owner, name, replacement):
 def tamper(patch, kind, change, nodes="ab"):
     """Alter, or with None withhold, what nodes are about to send to their applications."""
 
-    def pairs_for(original, end, *args):
+    def tampered(original, end, *args):
         pairs = original(end, *args)
         here = "a" if end.leads else "b"
         return change(pairs) if isinstance(pairs, kind) and here in nodes else pairs
 
-    wrap(patch, handover, "pairs_for", pairs_for)
+    for name in ("stored_pairs", "measured_pairs"):
+        wrap(patch, handover, name, tampered)
 
 
 def reuse_an_epoch(patch):
@@ -114,7 +174,7 @@ def reuse_an_epoch(patch):
 
 
 def skip_the_sync(patch):
-    patch.setattr(DiskLedger, "sync", lambda self: None)
+    wrap(patch, DiskLedger, "begin_sync", lambda begin, ledger: begin(ledger) and (lambda: None))
 
 
 def hand_over_late(patch):
@@ -125,13 +185,78 @@ def overstate_the_bound(patch):
     tamper(patch, wire.StoredPairs, lambda p: structs.replace(p, born=[t + MS for t in p.born]))
 
 
-def discard_a_committed_half(patch):
-    def take(original, end, order, commit, now):
-        original(end, order, commit, now)
-        if end.leads:
-            end.memory.drop(commit.attempts)
+def discard_a_bound_half(patch):
+    def hold(original, qubits, order, grant, herald, now):
+        qubits._device.send(Release(herald.halves[:1], by_application=False))
+        return original(qubits, order, grant, herald, now)
 
-    wrap(patch, End, "take", take)
+    wrap(patch, Qubits, "hold", hold)
+
+
+def let_a_discard_overtake_its_herald(patch):
+    def heralded(original, grants, herald):
+        grants._hardware.device.send(Discard(herald.bound_at))
+        return original(grants, herald)
+
+    wrap(patch, Grants, "heralded", heralded)
+
+
+def never_keep(patch):
+    patch.setattr(qubits, "Keep", lambda halves, until: Keep([], until))
+
+
+def arm_before_the_sync(patch):
+    def opened(original, end, order, slot, now):
+        original(end, order, slot, now)
+        if slot:
+            end.grants.arm(order.record.grant.stamp)
+
+    wrap(patch, End, "opened", opened)
+
+
+def bind_on_one_arm(patch):
+    def arm(original, station, end, *args):
+        for each in (0, 1) * (end == 0):
+            original(station, each, *args)
+
+    wrap(patch, Station, "_arm", arm)
+
+
+def hand_over_after_a_fence(patch):
+    def fence(original, grants, order):
+        before = dict(grants.queue)
+        is_fenced = original(grants, order)
+        if is_fenced and order.side:
+            grants.late = before
+        return is_fenced
+
+    def heralded(original, grants, herald):
+        if late := getattr(grants, "late", {}).get(herald.stamp):
+            late.order.heralded += len(herald.halves)
+            return late.order, late.grant
+        return original(grants, herald)
+
+    wrap(patch, Grants, "fence", fence)
+    wrap(patch, Grants, "heralded", heralded)
+
+
+def misstate_closings(patch, change):
+    """`change` gets the closing, and the grant that it closes."""
+
+    def decide(original, lead, fact):
+        if isinstance(fact, Closed):
+            fact = change(fact, lead._end.book.open[fact.name].record.grant)
+        original(lead, fact)
+
+    wrap(patch, Lead, "_decide", decide)
+
+
+def close_too_low(patch):
+    misstate_closings(patch, lambda closed, grant: structs.replace(closed, ceiling=grant.position))
+
+
+def doubt_without_cause(patch):
+    misstate_closings(patch, lambda c, grant: structs.replace(c, ceiling=grant.end, in_doubt=True))
 
 
 def swap_two_pairs(patch):
@@ -203,21 +328,20 @@ def complete_without_the_receiver(patch):
 
 
 def starve_key_orders(patch):
-    def arm(original, attempts, decision, *times):
-        decision.shares = []
-        original(attempts, decision, *times)
-
-    wrap(patch, Attempts, "arm", arm)
+    patch.setattr(Streams, "_publish", lambda streams: None)
 
 
 def overstate_chances(patch):
     """Admit whatever has any chance, and call it nearly sure."""
 
-    def reckless(job, name, flow, weight, terms, *rest, **more):
-        return job(name, flow, weight, structs.replace(terms, confidence=0), *rest, **more)
+    def reckless(job, flow, weight, terms, *rest):
+        return job(flow, weight, structs.replace(terms, confidence=0), *rest)
 
-    wrap(patch, queue, "Job", reckless)
-    wrap(patch, queue, "Record", lambda record, ticket, chance, *rest: record(ticket, 0.99, *rest))
+    def boastful(record, ticket, chance, *rest, **more):
+        return record(ticket, 0.99, *rest, **more)
+
+    wrap(patch, admissions, "Job", reckless)
+    wrap(patch, admissions, "Record", boastful)
 
 
 def play(run):
@@ -237,7 +361,14 @@ def play(run):
         (hide_lost_pairs, slow_receiver, Kind.UNREPORTED_PAIR),
         (never_tell_of_voids, slow_receiver, Kind.VOID_NOT_TOLD),
         (hand_over_late, slow_receiver, Kind.BELOW_MINIMUM),
-        (discard_a_committed_half, sensing, Kind.BELOW_MINIMUM),
+        (arm_before_the_sync, power_cut_in_a_regrant, Kind.UNREPORTED_PAIR),
+        (bind_on_one_arm, follower_never_arms, Kind.UNREPORTED_PAIR),
+        (hand_over_after_a_fence, cancels_with_heralds_on_their_way, Kind.UNREPORTED_PAIR),
+        (close_too_low, follower_dies_in_a_grant, Kind.UNREPORTED_PAIR),
+        (doubt_without_cause, follower_dies_in_a_grant, Kind.PAIR_NEVER_MADE),
+        (discard_a_bound_half, sensing, Kind.BELOW_MINIMUM),
+        (let_a_discard_overtake_its_herald, sensing, Kind.BELOW_MINIMUM),
+        (never_keep, long_holds, Kind.RESET_WITHIN_HOLD),
         (overstate_the_bound, sensing, Kind.BELOW_CLAIMED_BOUND),
         (skip_the_sync, power_cut_at_both_ends, Kind.ORDER_FORGOTTEN),
         (drop_the_outcome, sensing, Kind.NO_OUTCOME),
@@ -255,3 +386,23 @@ def test_the_audit_catches(defect, run, kind, monkeypatch):
     assert (intact.violations, intact.unverified) == ([], {})
     defect(monkeypatch)
     assert kind in {violation.kind for violation in play(run).violations}
+
+
+@pytest.mark.parametrize("times", [0, 1, 2])
+def test_the_search_catches_a_label_that_is_not_corrected_exactly_once(times, monkeypatch):
+    """Only outcomes can show it. Each half is acted on twice."""
+
+    def translate(original, qubits, app, action, operation):
+        if times == 2 and (hold := qubits.by_pair.get(action.pair)):
+            hold.corrected = frozenset()
+        original(qubits, app, action, operation)
+        if times == 0:
+            operation.command.corrections.clear()
+
+    wrap(monkeypatch, Qubits, "_translate", translate)
+    cluster = Cluster([structs.replace(LINK, fidelity=1, decay_ms=PERFECT_DECAY_MS)], seed=1)
+    for node in "ab":
+        cluster.app(node).habits = Habits(measure=1)
+    sensing(cluster)
+    assert len(cluster.app("a").notebook.flipped_bits) == 20
+    assert any(checks.operations_done_once(cluster)) == (times != 1)

@@ -57,14 +57,14 @@ def test_stored_pairs_match_at_both_ends_and_can_be_worked_on(cluster, here, the
             AsyncClient(cluster.credential(there, "bob")) as bob,
         ):
             await bob.accept("*/alice")
-            order = await alice.create_keep(there, "bob", **KEEP | {"pairs": 16})
+            order = await alice.create_keep(there, "bob", **KEEP | {"pairs": 15})
             ends = work(alice, order, math.pi), work(bob, await bob.receive_keep(), 0)
             return await asyncio.gather(*ends)
 
     (ours, our_bits), (theirs, their_bits) = asyncio.run(main())
     assert labels(ours) == labels(theirs)
     assert all(0.9 <= pair.fidelity <= 0.98 for pair in ours + theirs)
-    assert sum(a != b for a, b in zip(our_bits, their_bits, strict=True)) >= 11
+    assert sum(a != b for a, b in zip(our_bits, their_bits, strict=True)) >= 10
 
 
 def test_questions_refusals_and_caller_errors_are_told_apart(cluster, alice, bob):

@@ -2,6 +2,7 @@
 
 from entlink.link.history.book import Book
 from entlink.link.history.log import Log
+from entlink.model.delays import Samples
 from entlink.model.limits import LAZY_SYNC_NS
 from entlink.model.time import SECOND
 from entlink.storage.ledger import DiskLedger
@@ -11,14 +12,13 @@ from entlink.wire import records
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 
 
-def test_a_busy_node_makes_no_sync_that_nobody_waits_for(monkeypatch):
+def test_a_busy_node_makes_no_sync_that_nobody_waits_for():
     cluster = Cluster([link()], seed=1)
-    awaited, sync = [], Log.sync
-    monkeypatch.setattr(Log, "sync", lambda log, now: awaited.append(log.urgent) or sync(log, now))
+    before = [node.syncs for node in cluster.nodes.values()]
     for _ in range(30):
         cluster.app("a").order("b", ONE_PAIR)
         cluster.run(0.5)
-    assert len(awaited) > 60 and all(awaited)
+    assert [node.syncs - 30 for node in cluster.nodes.values()] == before  # one for each grant
 
 
 def test_a_quiet_node_still_syncs_in_time():
@@ -29,7 +29,7 @@ def test_a_quiet_node_still_syncs_in_time():
     cluster.inject("power_cut", "a", for_s=60)
     ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
     book = Book("a:b", "a", ledger, {})
-    for name, entry in Log(ledger, 0).recover():
+    for name, entry in Log(ledger, Samples(), 0).recover():
         if name == book.link:
             book.apply(entry)
     assert book.find(order.name).record.verdict.state == "fulfilled"
@@ -48,7 +48,7 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
         record = records.Record(ticket, 0.99, stamp, stamp + 1, 0, "gone", 1, (), True)
         record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
         book.apply(records.Filed(stamp + 2, record))
-    Log(ledger, 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+    Log(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
 
     archive, _ = cluster.nodes["b"].disk.open()
     sizes, commit = [], archive.commit

@@ -15,10 +15,10 @@ REQUESTS = 300
 PAIRS = 300
 
 
-def misbehave(seed, damage, workers):
+def misbehave(seed, damage):
     """`rogue` at both ends sends hostile requests, while `app` runs a key order between them."""
     rng = Random(seed)
-    cluster = Cluster([link()], ("app", "rogue"), seed=seed, workers=workers)
+    cluster = Cluster([link()], ("app", "rogue"), seed=seed)
     for node in "ab":
         cluster.app(node, "rogue").kill()
     order = cluster.app("a").order("b", key(PAIRS))
@@ -52,11 +52,9 @@ def misbehave(seed, damage, workers):
 
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("damage", [0, 0.5])
-@pytest.mark.parametrize(
-    ("seed", "workers"), [*((seed, 1) for seed in range(12)), *((seed, 3) for seed in range(4))]
-)
-def test_no_request_crashes_a_node_or_disturbs_another_application(seed, workers, damage):
-    cluster, order = misbehave(seed, damage, workers)
+@pytest.mark.parametrize("seed", range(16))
+def test_no_request_crashes_a_node_or_disturbs_another_application(seed, damage):
+    cluster, order = misbehave(seed, damage)
     assert run_to_end(cluster, order) == ["fulfilled"]
     assert len(delivered(cluster, "a", order)) >= PAIRS
     for node, peer in ("ab", "ba"):

@@ -6,9 +6,8 @@ from fnmatch import fnmatchcase
 from itertools import product
 
 import pytest
-from entlink.node.lead import lead
-from entlink.node.service.incoming import Incoming
 
+from entlink.link.lead import admissions
 from entlink.model.orders import Reason
 from entlink.node.connection import Connection
 from entlink.virtual.cluster import Cluster
@@ -102,16 +101,20 @@ def test_an_order_has_a_largest_size(client, fields):
     assert_closed_with(client, "malformed")
 
 
-def test_a_link_queues_at_most_128_orders(cluster):
+def test_a_link_queues_at_most_128_orders_and_one_application_three_quarters_of_them(cluster):
     orders = [cluster.app("a").order("b", key(2000, WEEK_MS)) for _ in range(129)]
     cluster.run(1)
     reasons = [order.declined and order.declined.reason for order in orders]
-    assert reasons == [None] * 128 + [Reason.TOO_MANY_ORDERS]
+    assert reasons == [None] * 96 + [Reason.TOO_MANY_ORDERS] * 33
+    others = (cluster.app("b"), "a"), (cluster.app("a", "raw"), "b"), (cluster.app("b", "raw"), "a")
+    orders += [app.order(peer, key(2000, WEEK_MS)) for app, peer in others for _ in range(33)]
+    cluster.run(1)
+    assert 120 <= sum(order.declined is None for order in orders) <= 128
 
 
 def test_open_orders_are_limited_for_an_application_and_for_the_link(cluster, monkeypatch):
-    monkeypatch.setattr(lead, "MAX_OPEN_PER_APPLICATION", 4)
-    monkeypatch.setattr(lead, "MAX_OPEN_PER_LINK", 6)
+    monkeypatch.setattr(admissions, "MAX_OPEN_PER_APPLICATION", 4)
+    monkeypatch.setattr(admissions, "MAX_OPEN_PER_LINK", 6)
     for app, room in ((cluster.app("a"), 4), (cluster.app("b"), 2)):
         peer = "b" if app is cluster.app("a") else "a"
         orders = [app.order(peer, key(2000, WEEK_MS)) for _ in range(room + 1)]
@@ -135,35 +138,15 @@ def test_32_requests_of_256_actions_may_wait_for_a_device(cluster, client):
 
 
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
-def test_a_flood_of_hopeless_quotes_is_not_planned_for(cluster, node, peer):
+def test_a_flood_of_hopeless_quotes_is_answered_and_stops_no_order(cluster, node, peer):
     client = RawClient(cluster, node, "raw")
     cluster.run(0.1)
     for ref in range(400):
         client.send("get_quote", ref=ref, peer=peer, terms=terms(pairs=10**6 + ref))
     bystander = cluster.app(node).order(peer, key(10))
     assert run_to_end(cluster, bystander) == ["fulfilled"]
-    reasons = Counter(answer["quote"]["reason"] for answer in client.of_type("quoted"))
-    assert (
-        reasons["hopeless"] in (32, 33, 34) and reasons["over_share"] == 400 - reasons["hopeless"]
-    )
-    cluster.run(0.1)
+    assert [answer["quote"]["reason"] for answer in client.of_type("quoted")] == ["hopeless"] * 400
     assert client.answer_to(order(client, peer=peer))["type"] == "acknowledged"
-
-
-@pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])
-def test_other_planning_that_gives_no_pairs_is_rationed_too(client, waste):
-    for number in range(34):
-        if waste == "quotes":
-            client.send("get_quote", ref=1, peer="b", terms=terms())
-        else:
-            cancel = client.line("cancel", ref=1, order=f"a/raw/{number}")
-            client.write(order(client, str(number)) + cancel)
-        client.cluster.run(0.0002)
-    client.write(order(client))
-    client.cluster.run(0.1)
-    reasons = {event["order"]: event["quote"]["reason"] for event in client.of_type("refused")}
-    assert reasons["a/raw/o"] == "over_share"
-    assert client.answer_to(order(client, "later"))["type"] == "acknowledged"
 
 
 def test_needless_pongs_cost_no_more_with_many_open_orders(cluster, client):
@@ -191,7 +174,7 @@ def test_a_client_cannot_make_a_record_grow_without_end(cluster, client):
 
 
 def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
-    connection = Connection(1, {}, Incoming(1), 0)
+    connection = Connection(1, {}, 0)
     words = ["".join(letters) for n in range(1, 6) for letters in product("ab*", repeat=n)]
     texts = [word for word in words if "*" not in word]
     for pattern in words:

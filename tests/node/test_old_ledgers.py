@@ -9,6 +9,7 @@ import pytest
 
 from entlink.storage.disk import FORMAT_VERSION
 from tests.fixtures import write_ledger as fixture
+from tests.fixtures import write_stored_orders as stored
 from tests.support.raw_client import RawClient
 
 FIXTURES = Path(fixture.__file__).parent
@@ -43,6 +44,42 @@ def assert_opens_whole(ledgers, kept, folder):
 def test_a_kept_ledger_opens_whole(name, kept, tmp_path, caplog):
     assert_opens_whole(FIXTURES / name, kept, tmp_path)
     assert not [record for record in caplog.records if record.levelno >= logging.WARNING]
+
+
+def assert_stored_orders_go_on(ledgers, kept, folder):
+    """One is fulfilled. The other's pairs, which no client acknowledged, are reported lost."""
+    told = json.loads((ledgers / "expected.json").read_text())
+    for node in kept:
+        shutil.copytree(ledgers / node, folder / node)
+    cluster = fixture.cluster_on(folder)
+    for name, is_taken in stored.ORDERS.items():
+        ends = [RawClient(cluster, node, "key", name.split("/")[2]) for node in "ab"]
+        start = len(told[name]) * is_taken
+        for client in ends:
+            client.send("resume", order=name, peer=fixture.PEER[client.node], through=start)
+        for _ in range(100):
+            for client in ends:
+                client.send("ack", order=name, through=is_taken * stored.PAIRS)
+            cluster.run(0.005)
+        here, there = (stored.pairs_told(client, name) for client in ends)
+        assert here == there
+        if is_taken:
+            assert len(here) == stored.PAIRS - start and ends[0].of_type("complete")
+        else:
+            assert here[: len(told[name])] == told[name]
+            assert not any(client.of_type("stored_pairs") for client in ends)
+    fixture.shut_down(cluster)
+
+
+@pytest.mark.parametrize("kept", ["ab", "a", "b"])
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("stored-*")))
+def test_a_kept_ledgers_stored_orders_go_on(name, kept, tmp_path):
+    assert_stored_orders_go_on(FIXTURES / name, kept, tmp_path)
+
+
+def test_the_script_still_writes_stored_orders(tmp_path):
+    stored.write(tmp_path / "new")
+    assert_stored_orders_go_on(tmp_path / "new", "ab", tmp_path)
 
 
 def test_every_version_of_the_format_has_a_kept_ledger():

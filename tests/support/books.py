@@ -37,7 +37,15 @@ def open_book(disk=None, node="a"):
 def new_record(rng, stamp):
     terms = Terms(rng.choice(("keep", "measure")), rng.randint(1, 12), 0.9, 1000)
     ticket = r.Ticket(f"{rng.choice('ab')}/app/{stamp}", "app", terms, (Z,), 1.0)
-    return r.Record(ticket, 0.99, stamp, stamp, deadline=1000, holder="first")
+    record = r.Record(ticket, 0.99, stamp, stamp, deadline=1000, holder="first")
+    if terms.mode == "keep":
+        record.grant = new_grant(rng, record, stamp)
+    return record
+
+
+def new_grant(rng, record, stamp):
+    count = rng.randint(1, record.ticket.terms.pairs - record.committed)
+    return r.Grant(stamp, record.committed, 1, 7, 16 * stamp, bytes(count))
 
 
 def next_change(rng, record, stamp):
@@ -45,18 +53,23 @@ def next_change(rng, record, stamp):
     name, position = record.ticket.name, record.committed
     side = rng.randrange(2)
     start = record.cursors[side].through
-    through = rng.randint(start, position)
+    through = rng.randint(start, record.granted)
     lost = (Lost(start, through - start, "p", "q"),) * (through > start and rng.random() < 0.3)
     acked = r.Acked(name, side, r.Cursor(through, lost))
     changes = [acked] * 6 + [r.Accepted(name, (X,)), r.Decided(name, rng.choice(VERDICTS))]
-    if not record.ended:
+    if record.ended:
+        return rng.choice(changes)
+    changes += [r.Held(name, stamp, f"client{stamp}"), r.Retimed(name, stamp, rng.randrange(2000))]
+    if record.grant:
+        ceiling = rng.randint(max(position, *(c.through for c in record.cursors)), record.granted)
+        return rng.choice(changes + [r.Closed(name, stamp, ceiling, rng.random() < 0.2)] * 3)
+    changes.append(r.Ended(name, stamp, rng.choice((None, Reason.DEADLINE))))
+    if record.ticket.terms.mode == "keep":
+        changes += [r.Granted(name, new_grant(rng, record, stamp))] * 6
+    else:
         seqs = list(range(position, position + rng.randint(1, 4)))
         commit = r.Commit(stamp, position, 1, 7, seqs, bytes(len(seqs)), seqs)
-        changes += [r.Committed(name, commit)] * 6 + [
-            r.Held(name, stamp, f"client{stamp}"),
-            r.Retimed(name, stamp, rng.randrange(2000)),
-            r.Ended(name, stamp, rng.choice((None, Reason.DEADLINE))),
-        ]
+        changes += [r.Committed(name, commit)] * 6
     return rng.choice(changes)
 
 
@@ -85,7 +98,7 @@ def link_history(rng, book, length):
             yield r.Filed(stamp, copy(order.record))
         else:
             yield (change := next_change(rng, order.record, stamp))
-            if isinstance(change, r.Committed) and not order.stored:
+            if isinstance(change, r.Committed):
                 count = len(change.commit.seqs)
                 yield r.Outcomes(order.name, stamp, bytes(count), rng.randbytes(count))
 

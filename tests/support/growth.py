@@ -6,14 +6,12 @@ from collections import Counter, deque
 from random import Random
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
-from entlink.hub.guests import Guest
-from entlink.hub.worker import Worker
-
 from entlink.model.orders import Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
 from entlink.node.connection import Connection
 from entlink.node.link import Link
+from entlink.simulator.device import Device
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
@@ -31,9 +29,8 @@ CAPPED = {
     "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "Device._operations": "a simulated device's last 256 results",
-    "Agreement._left": "a station's last 64 epochs",
+    "Station._bound": "a station's last 256 grants",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
-    "Refusals._feasible": "counter-offers to a link's last 64 hopeless terms",
 }
 """Tables that are bounded by their length alone."""
 FAULTS = [
@@ -48,9 +45,9 @@ FAULTS = [
 class Churn:
     """Orders with ever-new IDs and terms, clients that come and go, and faults."""
 
-    def __init__(self, seed, workers=1):
+    def __init__(self, seed):
         links = [link("a", "b"), link("b", "c")]
-        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S, workers=workers)
+        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S)
         self.orders = 0
         for cache in _function_caches():
             cache.cache_clear()
@@ -82,7 +79,8 @@ class Churn:
         roots = {f"node {name}": p.node for name, p in cluster.nodes.items() if p.alive}
         roots |= {f"station {name}": p.midpoint for name, p in cluster.stations.items() if p.alive}
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
-        cached = Counter({f.__qualname__: f.cache_info().currsize for f in _function_caches()})
+        unbounded = [f for f in _function_caches() if f.cache_info().maxsize is None]
+        cached = Counter({f.__qualname__: f.cache_info().currsize for f in unbounded})
         counts = {name: census(root) for name, root in roots.items()}
         return counts | {"any process": (cached, Counter())}
 
@@ -153,7 +151,7 @@ def _parts(thing, holder, in_table):
     if kind is FunctionType:
         return [(cell, holder, in_table) for cell in thing.__closure__ or ()]
     is_table = isinstance(thing, dict | set | list | deque | Recent)
-    in_table = (in_table or is_table) and kind not in (Worker, Guest, Link, Channel, Connection)
+    in_table = (in_table or is_table) and kind not in (Link, Channel, Connection, Device)
     if not in_table and kind.__module__.startswith("entlink."):
         names = {*getattr(thing, "__dict__", ())}
         names.update(*(getattr(base, "__slots__", ()) for base in kind.__mro__))
@@ -166,4 +164,4 @@ def _is_foreign(thing):
     module = type(thing).__module__
     shared = isinstance(thing, type | ModuleType | BuiltinFunctionType)
     simulated = module.startswith(("entlink.virtual", "entlink.storage.memory"))
-    return shared or (simulated and module != "entlink.virtual.hub")
+    return shared or simulated

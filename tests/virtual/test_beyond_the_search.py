@@ -98,30 +98,35 @@ def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     assert cluster.app("a").ask(wire.LookUp, order=order.name).refusal.reason == "not_accepting"
 
 
-def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepting():
+@pytest.mark.parametrize(
+    ("terms", "reason"), [(key(1), "cancelled"), (ONE_PAIR, "handover_missed")]
+)
+def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepting(terms, reason):
+    """Nobody knows that the stored order's grant was never armed, so its pair is in doubt."""
     cluster = Cluster([link()])
     cluster.inject("kill", "b", for_s=0.05)
     cluster.inject("kill_app", "b", for_s=5)
     cluster.inject("kill", "a", for_s=0.05, step=Step.SYNCED)
-    order = cluster.app("a").order("b", ONE_PAIR)
+    order = cluster.app("a").order("b", terms)
     cluster.run(0.3)
     cluster.app("a").cancel(order)
     cluster.run_until(lambda: order.is_over)
-    assert str(order.outcome) == "failed: cancelled"
+    assert str(order.outcome) == f"failed: {reason}"
     cluster.inject("wipe", "b", for_s=0.05)
     cluster.inject("kill", "a", for_s=0.05)
     cluster.run(8)
     assert cluster.app("a").ask(wire.LookUp, order=order.name).state == "failed"
 
 
-@pytest.mark.parametrize("step", [Step.DECIDED, Step.SENDING, Step.SYNCED])
+@pytest.mark.parametrize("step", [Step.RECEIVED, Step.DECIDED, Step.SENDING, Step.SYNCED])
 def test_a_node_that_wakes_from_a_long_pause_does_not_take_its_client_for_lost(step):
     cluster = Cluster([link()])
     order = cluster.app("b").order("a", SENSING)
     cluster.run_until(lambda: cluster.nodes["b"].syncs and order.chance)
     cluster.inject("pause", "b", for_s=70, step=step)
     cluster.run(80)
-    assert [told.state for told in recorded(cluster, records.Outcome, "a", order)] == ["failed"]
+    state = "fulfilled" if step is Step.SYNCED else "failed"  # The next sync follows the verdict.
+    assert [told.state for told in recorded(cluster, records.Outcome, "a", order)] == [state]
     audited(cluster)
 
 
@@ -162,7 +167,7 @@ def test_pairs_that_an_earlier_client_was_sent_are_left_alone_whatever_a_later_o
     cluster.app("b").kill()
     earlier, later = (RawClient(cluster, "b", "app", name) for name in ("earlier", "later"))
     earlier.answer_to(earlier.line("accept", ref=1, senders=["*"]))
-    order = cluster.app("a").order("b", Terms("keep", 20, 0.9, 2000, hold_ms=1000))
+    order = cluster.app("a").order("b", Terms("keep", 15, 0.9, 2000, hold_ms=1000))
     cluster.run_until(lambda: earlier.of_type("stored_pairs"))
     later.send("resume", order=order.name, peer="a", through=0)
     cluster.run_until(lambda: later.of_type("stored_pairs"))

@@ -5,7 +5,6 @@ from random import Random
 import pytest
 
 from entlink.audit import records
-from entlink.model.limits import HANDOVER_LIMIT_NS
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.process import Step
@@ -49,31 +48,32 @@ def test_queues_do_not_drift_under_loss(loss):
     at_a, at_b = sorted(delivered(cluster, "a")), sorted(delivered(cluster, "b"))
     # The hazard was there: the ends heard of the orders in different sequences.
     assert filed_by_own_queue(cluster, "a", at_a) != filed_by_own_queue(cluster, "b", at_a)
-    # The cure: only the lead's commit files a pair.
+    # The cure: only the station binds a pair, to a grant that both ends have armed.
     assert at_a == at_b
 
 
 @pytest.mark.parametrize("victim", ["a", "b"])
-def test_halves_orphaned_by_a_restart_are_dropped_and_never_delivered(victim):
+@pytest.mark.parametrize("is_bound", [False, True])
+def test_halves_orphaned_by_a_restart_are_dropped_or_void(victim, is_bound):
     cluster = Cluster([link(decay_ms=60_000, success_prob=2e-5)], seed=2)
     order = cluster.app("a").order("b", Terms("keep", 12, 0.9, 10_000, together=True))
     cluster.run(0.15)
     cluster.inject("kill", victim, for_s=1)
-    cluster.run(1)  # the station has gathered the whole set
-    orphans = {born.t for born in cluster.truth if isinstance(born, records.Born)}
-    assert min(occupied(cluster)) >= 12, "the halves outlive the process"
+    if not is_bound:
+        cluster.inject("dark", "a:b", for_s=1.1)
+    cluster.run(1)  # Given light, the station has bound the whole set.
+    restarted_at = cluster.loop.now
+    assert occupied(cluster)["ab".index(victim)] == 12 * is_bound, "they outlive the process"
 
-    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert run_to_end(cluster, order) == ["failed: handover_missed" if is_bound else "fulfilled"]
+    cluster.run(1)
+    assert occupied(cluster) == (0, 0)
     audited(cluster)
-    for node in "ab":
-        dropped = {
-            time
-            for ended in cluster.truth
-            if isinstance(ended, records.HalvesEnded) and ended.node == node
-            for time in ended.born
-            if not ended.by_application
-        }
-        assert orphans <= dropped
+    if is_bound:
+        (lost,), (void,) = recorded(cluster, records.Lost), recorded(cluster, records.Void)
+        assert (lost.node, len(lost.seqs)) == (victim, 12) and void.node != victim
+    else:
+        assert min(r.t for r in cluster.truth if isinstance(r, records.Born)) > restarted_at
 
 
 @pytest.mark.parametrize("victim", ["a", "b"])
@@ -94,7 +94,8 @@ def test_a_restart_in_a_hand_over_spares_the_pair_that_the_other_end_got(victim)
         for ended in cluster.truth
         if isinstance(ended, records.HalvesEnded) and ended.node == victim and ended.t >= killed_at
     ]
-    assert min(resets) >= killed_at + HANDOVER_LIMIT_NS
+    oldest = min(born.t for born in cluster.truth if isinstance(born, records.Born))
+    assert min(resets) >= oldest + link().calibration.life_ns(SENSING.min_fidelity)
     assert sum(len(lost.seqs) for lost in recorded(cluster, records.Lost, victim)) == 8
     assert recorded(cluster, records.Void, survivor)
 

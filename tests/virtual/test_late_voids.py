@@ -58,20 +58,21 @@ def test_later_orders_do_not_crowd_out_one_that_awaits_a_void(monkeypatch):
 @ENDS
 @pytest.mark.parametrize("restarted", "ab")
 @pytest.mark.parametrize("also_paused", [False, True])
-def test_a_link_is_down_for_longer_than_retention(requester, receiver, restarted, also_paused):
-    """Only the follower hears, and so only it hands the pair over."""
+@pytest.mark.parametrize("cut", ["b>a", "*>a"])
+def test_a_link_is_down_for_longer_than_retention(requester, receiver, restarted, also_paused, cut):
+    """If only the follower hears the station, only it hands the pairs over."""
     cluster = Cluster([link()], retention_s=1)
     order = cluster.app(requester).order(receiver, Terms("keep", 20, 0.8, 1000, hold_ms=1))
     cluster.run_until(lambda: delivered(cluster, "a", order))
-    cluster.inject("cut", "b>a", for_s=70)
+    cluster.inject("cut", cut, for_s=70)
     cluster.run(2)
     if also_paused:
         cluster.inject("pause", restarted, for_s=66)
     cluster.run(67)
     cluster.inject("kill", restarted, for_s=0.1)
     cluster.run(5)
-    assert recorded(cluster, records.Lost, "a", order)
-    assert recorded(cluster, records.Void, "b", order)
+    assert bool(recorded(cluster, records.Lost, "a", order)) == (cut == "*>a")
+    assert bool(recorded(cluster, records.Void, "b", order)) == (cut == "*>a")
     audited(cluster)
 
 

@@ -27,7 +27,7 @@ def test_both_ends_keep_the_same_pairs_through_any_restarts(seed, monkeypatch):
     rng = Random(seed)
     settle_at = rng.choice((2, 2, 3))
     shrink_bounds(monkeypatch, settle_at, settle_at + rng.choice((0, 1, 3)))
-    cluster = Cluster([SLOW], seed=seed, workers=1)
+    cluster = Cluster([SLOW], seed=seed)
     for node in "ab":
         wait_ns = rng.choice((20 * MS, SECOND, 60 * SECOND))
         cluster.app(node).habits = Habits(dawdle=rng.choice((0, 0.1, 1)), dawdle_ns=wait_ns)

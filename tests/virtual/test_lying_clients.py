@@ -133,7 +133,7 @@ def test_pairs_that_the_node_called_lost_cannot_be_acknowledged_as_received(part
     cluster = parties.cluster
     parties.order(terms("keep", 8, 5000, together=True))
     cluster.run_until(lambda: parties.receiver.of_type("incoming"))
-    cluster.inject("disk_slow", "*", for_s=1, value=300)  # longer than the pairs live
+    cluster.inject("pause", "*", for_s=0.3)  # longer than the pairs live
     cluster.run_until(lambda: parties.receiver.of_type("lost_pairs"))
     cluster.run(2)
     for client in (parties.requester, parties.receiver):

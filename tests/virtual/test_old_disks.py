@@ -291,7 +291,11 @@ def test_an_order_whose_acceptance_is_forgotten_is_not_refused(cluster):
     before_acceptance = copy_disks(cluster)["a"]
     cluster.run_until(lambda: delivered(cluster, "b"))
     restart(cluster, {"a": before_acceptance, "b": None})
-    assert run_to_end(cluster, order) == ["failed: history_lost"]
+    assert run_to_end(cluster, order, within_s=2) == ["failed: handover_missed"]
+    cluster.run(1)
+    assert (
+        len(recorded(cluster, records.Lost, "a")) == len(recorded(cluster, records.Void, "b")) == 1
+    )
 
 
 def test_a_failed_order_frees_its_receivers_seat_before_the_verdict(cluster):
@@ -305,22 +309,24 @@ def test_a_failed_order_frees_its_receivers_seat_before_the_verdict(cluster):
 
 
 @ENDS
-@pytest.mark.parametrize("receiver_restarts", [False, True])
+@pytest.mark.parametrize("meanwhile", ["no pairs", "pairs are bound", "the receiver restarts"])
 def test_a_stored_order_goes_on_only_with_the_client_that_knows_its_past(
-    cluster, requester, receiver, receiver_restarts
+    cluster, requester, receiver, meanwhile
 ):
     order = acknowledged(cluster, requester, receiver, Terms("keep", 4, 0.9, 60_000, together=True))
     cluster.run_until(lambda: recorded(cluster, records.Incoming))
     disks = copy_disks(cluster)
     cluster.inject("pause_app", requester, for_s=0.5)
     cluster.inject("disconnect", requester, for_s=0.5)
-    if receiver_restarts:
+    if meanwhile == "no pairs":
+        cluster.inject("dark", "a:b", for_s=0.3)
+    elif meanwhile == "the receiver restarts":
         cluster.run_until(lambda: delivered(cluster, receiver))
         cluster.inject("kill_app", receiver, for_s=0.1)
     restart(cluster, disks)
-    outcome = "failed: handover_missed" if receiver_restarts else "fulfilled"
+    outcome = "fulfilled" if meanwhile == "no pairs" else "failed: handover_missed"
     assert run_to_end(cluster, order) == [outcome]
-    assert len(delivered(cluster, receiver)) == 4
+    assert len(delivered(cluster, receiver)) == (0 if meanwhile == "pairs are bound" else 4)
 
 
 def test_orders_of_two_histories_do_not_share_pairs(cluster):

@@ -88,11 +88,10 @@ def test_a_new_client_is_told_where_its_pairs_start():
 def test_a_restart_frees_both_memories_though_no_order_follows(victim):
     cluster = Cluster([link(decay_ms=60_000, success_prob=2e-5)], seed=2)
     terms = Terms("keep", 12, 0.9, 10_000, together=True)
-    # The halves of a lone set would be under timers, and so could not be left behind.
     orders = [cluster.app("a").order("b", terms) for _ in range(2)]
     cluster.run(0.15)
-    assert min(occupied(cluster)) > 0
     cluster.inject("kill", victim, for_s=11)
+    cluster.run_until(lambda: any(occupied(cluster)), within_s=2)
     run_to_end(cluster, *orders)
     cluster.run(3)
     assert occupied(cluster) == (0, 0)

@@ -51,7 +51,7 @@ def test_every_action_is_injected_and_survived(action, tmp_path):
 def test_a_node_that_is_still_stuck_at_the_end_does_not_cost_the_whole_replay(tmp_path):
     played = scenario(Fault(0.5, "disk_slow", "c", 3600, 3_600_000))
     reports = replay(played, tmp_path, seed=1, drain_s=1)
-    assert [report.node for report in reports] == ["a", "b"]
+    assert [report.node for report in reports] == ["a", "b", "c"]  # It answers while it syncs.
     assert audit_folder(tmp_path, played).violations == []
 
 

@@ -3,9 +3,9 @@
 import itertools
 
 import pytest
-from entlink.node.hardware.memory import Memory
 
 from entlink.cli import main
+from entlink.link.hardware.qubits import Qubits
 from entlink.link.history import rules
 from entlink.node.service.receiving import Receiving
 from entlink.virtual.search import trial
@@ -57,7 +57,7 @@ def test_it_finds_settled_runs_that_are_not_made_up(monkeypatch):
 
 
 def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypatch):
-    monkeypatch.setattr(Memory, "drop", lambda memory, halves: None)
+    monkeypatch.setattr(Qubits, "reclaim", lambda qubits, hold, now: None)
     case = draw_case(first_failure("qubit_leaked"))
     smaller = shrink(case, "qubit_leaked")
     assert len(smaller.requests) + len(smaller.strikes) <= 2
@@ -71,7 +71,7 @@ def test_it_finds_a_clock_bound_that_forgets_drift(monkeypatch):
 
 def test_it_finds_a_computation_that_does_not_end(monkeypatch):
     monkeypatch.setattr(trial, "MAX_CPU_S", 0.2)
-    monkeypatch.setattr(Receiving, "review", lambda *_: all(True for _ in itertools.count()))
+    monkeypatch.setattr(Receiving, "adopt_orphans", lambda *_: all(True for _ in itertools.count()))
     assert [failure.kind for failure in run_seed(0).failures] == ["stuck"]
 
 
@@ -79,7 +79,7 @@ def test_the_command_reports_a_failure_and_replays_it(monkeypatch, capsys):
     assert main(["search", "--seeds", "3", "--jobs", "1"]) == 0
     assert "3 seeds" in capsys.readouterr().out
 
-    monkeypatch.setattr(Receiving, "review", lambda *_: 1 / 0)
+    monkeypatch.setattr(Receiving, "adopt_orphans", lambda *_: 1 / 0)
     assert main(["search", "--seeds", "3", "--jobs", "1"]) == 1
     assert "crash: ZeroDivisionError" in capsys.readouterr().out
     assert main(["search", "--replay", "0"]) == 1

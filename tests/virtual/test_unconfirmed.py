@@ -113,11 +113,12 @@ def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(cluster)
     cluster.inject("kill", "b", for_s=0.1)
     cluster.inject("disk_slow", "b", for_s=0.3, value=30)
     cluster.run(0.33)
-    cluster.run_until(lambda: cluster.nodes["a"].node.link_states()["b"] == "idle")
+    lead = cluster.nodes["a"]
+    cluster.run_until(lambda: lead.node.link_states(lead.now())["b"] == "idle")
     order = acknowledged(cluster, "b", "a", key(1, deadline_ms=8000))
     deadline = order.submitted_ns + 8000 * MS
     cluster.run_until(lambda: recorded(cluster, records.Measured, "b"))
-    cluster.run(0.001)
+    cluster.run(0.0002)  # so that it has acknowledged the pair, but not heard `complete`
     cluster.inject("kill_app", "b", for_s=20)
     cluster.run(10)
     (told,) = recorded(cluster, records.Outcome, "a", order)

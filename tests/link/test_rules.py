@@ -27,9 +27,13 @@ def after(first, changes):
 
 
 def some_copy(rng, first, changes):
-    """What one disk might have: it stops somewhere, and lacks some facts that only accumulate."""
+    """What one disk might have: it stops somewhere, and lacks some facts that only accumulate.
+
+    An acknowledgement that may close a grant comes before the lead's next decision, on both disks.
+    """
     seen = changes[: rng.randint(0, len(changes))]
-    kept = [c for c in seen if not isinstance(c, Accepted | Acked | Decided) or rng.random() < 0.7]
+    optional = Accepted | Decided if first.grant else Accepted | Acked | Decided
+    kept = [c for c in seen if not isinstance(c, optional) or rng.random() < 0.7]
     record = after(first, kept)
     record.doubted = rng.random() < 0.2
     return record
@@ -84,5 +88,5 @@ def test_a_pair_lost_at_both_ends_is_made_up_once(histories):
     for _, first, changes in histories:
         record = after(first, changes)
         runs = [run for cursor in record.cursors for run in cursor.lost]
-        void = {at for run in runs for at in range(run.position, run.position + run.count)}
+        void = {at for run in runs for at in range(run.position, min(run.end, record.committed))}
         assert rules.missing(record) == record.ticket.terms.pairs - record.committed + len(void)

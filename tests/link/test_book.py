@@ -33,7 +33,8 @@ class Writer:
         self.ledger.checkpoint([msgpack.encode(entry) for entry in self.book.snapshot()], now)
 
     def restarted(self):
-        self.ledger.sync()
+        self.ledger.begin_sync()()
+        self.ledger.end_sync(True)
         return Writer(self.disk.snapshot())
 
 

@@ -1,0 +1,187 @@
+"""How a grant ends when it does not complete. See journal/grant-holes.md."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.audit import records
+from entlink.model.limits import COUNT_PATIENCE_NS
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.virtual.process import Step
+from entlink.virtual.timing import Span, Timing
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart, states
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import audited, delivered, key, link, occupied, recorded, run_to_end
+
+PATIENT = Terms("keep", 4, 0.9, 20_000, together=True, hold_ms=5)
+VICTIMS = pytest.mark.parametrize("victim", "ab")
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()])
+
+
+def armed_in_the_dark(cluster, requester, receiver, for_s):
+    """An order that has had no pair, and can have none for so long."""
+    order = acknowledged(cluster, requester, receiver, PATIENT)
+    cluster.inject("dark", "a:b", for_s=for_s)
+    cluster.run(0.01)
+    return order
+
+
+@ENDS
+@pytest.mark.parametrize("action", ["kill", "power_cut", "wipe", "rekey", "recalibrate"])
+@VICTIMS
+def test_an_order_that_has_lost_nothing_gets_a_new_grant(
+    cluster, requester, receiver, action, victim
+):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject(action, victim, for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert recorded(cluster, records.Lost) == []
+    audited(cluster)
+
+
+@ENDS
+def test_so_does_one_whose_station_restarts(cluster, requester, receiver):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_a_grant_that_a_running_end_met_only_in_a_catch_up_is_not_in_doubt(cluster):
+    cluster.inject("cut", "a>b", for_s=0.05)
+    cluster.inject("kill", "a", for_s=0.1, step=Step.SYNCED)
+    order = cluster.app("a").order("b", PATIENT)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert recorded(cluster, records.Lost) == []
+    audited(cluster)
+
+
+@ENDS
+def test_a_power_cut_of_both_ends_and_the_station_puts_the_grant_in_doubt(
+    cluster, requester, receiver
+):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("power_cut", "*", for_s=0.3)
+    cluster.inject("power_cut_station", "a:b", for_s=0.3)
+    assert run_to_end(cluster, order, within_s=2) == ["failed: handover_missed"]
+    cluster.run(1)
+    here, there = recorded(cluster, records.Lost)
+    assert here.in_doubt and there.in_doubt and len(here.seqs) == 4
+    assert (here.prefix, here.seqs, here.bells) == (there.prefix, there.seqs, there.bells)
+
+
+@ENDS
+@VICTIMS
+def test_a_restarted_end_does_not_wait_for_ever_for_a_dead_station(
+    cluster, requester, receiver, victim
+):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("kill_station", "a:b", for_s=1000)
+    cluster.inject("kill", victim, for_s=0.1)
+    cluster.run(COUNT_PATIENCE_NS / SECOND + 0.5)
+    assert [told.state for told in recorded(cluster, records.Outcome, order=order)] == [
+        "failed"
+    ] * 2
+
+
+@ENDS
+def test_a_client_cannot_claim_pairs_of_a_grant_that_its_restarted_node_has_yet_to_count(
+    cluster, requester, receiver
+):
+    cluster.app(receiver).kill()
+    liar = RawClient(cluster, receiver, "app")
+    liar.answer_to(liar.line("accept", ref=1, senders=["*"]))
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=5)
+    cluster.inject("kill", receiver, for_s=0.1)
+    cluster.run_until(lambda: cluster.nodes[receiver].alive)
+    RawClient(cluster, receiver, "app").send("resume", order=order.name, peer=requester, through=4)
+    assert run_to_end(cluster, order, within_s=1) == ["failed: cancelled"]
+    assert recorded(cluster, records.Lost) == []
+
+
+@ENDS
+def test_a_holder_that_has_yet_to_take_its_pairs_when_both_disks_go_back_is_believed(
+    requester, receiver
+):
+    """It has heard `complete`, and takes its pair in the last moment."""
+    cluster = Cluster([link(decay_ms=60_000)], timing=Timing(timer_lateness=Span(0, 0)))
+    cluster.app(requester).habits = Habits(brink=1)
+    order = acknowledged(cluster, requester, receiver, PATIENT)
+    disks = copy_disks(cluster)
+    cluster.run_until(lambda: delivered(cluster, receiver))
+    cluster.run(0.002)
+    for node in "ab":
+        cluster.nodes[node].kill()
+        cluster.nodes[node].disk.restore(disks[node])
+        cluster.nodes[node].revive()
+    cluster.inject("pause_app", receiver, for_s=1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(3)
+    assert states(cluster, order) == {"fulfilled"}
+
+
+@ENDS
+def test_a_grant_that_two_old_disks_close_anew_does_not_add_to_a_later_ones_pairs(
+    cluster, requester, receiver
+):
+    order = acknowledged(cluster, requester, receiver, Terms("keep", 200, 0.9, 20_000, hold_ms=1))
+    cluster.inject("dark", "a:b", for_s=0.1)
+    with_first_grant = copy_disks(cluster)
+    cluster.inject("rekey", "a", for_s=0)
+    cluster.run_until(lambda: delivered(cluster, "a") and delivered(cluster, "b"))
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    restart(cluster, with_first_grant)
+    assert run_to_end(cluster, order) == ["failed: history_lost"]
+    cluster.run(10)
+    assert recorded(cluster, records.Lost) == []
+
+
+@ENDS
+@pytest.mark.parametrize("late", "ab")
+def test_a_lost_pair_does_not_keep_its_qubit_for_its_hold(cluster, requester, receiver, late):
+    order = acknowledged(cluster, requester, receiver, replace(PATIENT, hold_ms=60_000))
+    cluster.inject("pause_app", late, for_s=0.3)
+    cluster.run(0.31)
+    assert run_to_end(cluster, order) == ["failed: handover_missed"]
+    assert occupied(cluster) == ((0, 4) if late == "a" else (4, 0))
+
+
+@ENDS
+def test_a_closing_client_frees_the_qubits_that_it_still_holds(cluster, requester, receiver):
+    order = cluster.app(requester).order(receiver, replace(PATIENT, hold_ms=60_000))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert occupied(cluster) == (4, 4)
+    for app in map(cluster.app, "ab"):
+        app.post(lambda app=app: app.session.close(app.now()))
+    cluster.run(0.01)
+    assert occupied(cluster) == (0, 0)
+
+
+@ENDS
+def test_a_take_over_that_acknowledges_the_last_pair_is_not_sealed_out(
+    cluster, requester, receiver
+):
+    first = RawClient(cluster, requester, "app", "first")
+    asked = {"peer": receiver, "receiver": "app", "terms": terms(), "submitted": cluster.loop.now}
+    first.send("order", id="1", **asked)
+    cluster.run_until(lambda: first.of_type("measured_pairs"))
+    first.close()
+    cluster.run(0.1)
+    heir = RawClient(cluster, requester, "app", "heir")
+    cursor = {"order": f"{requester}/app/1", "peer": receiver, "through": 10}
+    assert heir.answer_to(heir.line("resume", take_over=True, **cursor))["holding"]
+    cluster.run_until(lambda: heir.of_type("complete"), within_s=1)
+
+
+def test_a_key_order_that_outlives_an_epoch_soon_gets_pairs_again(cluster):
+    order = acknowledged(cluster, "a", "b", key(100_000, deadline_ms=3_600_000))
+    cluster.run(3)
+    cluster.inject("rekey", "b", for_s=0)
+    cluster.run(0.6)
+    assert delivered(cluster, "a", order)
