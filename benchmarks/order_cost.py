@@ -48,7 +48,9 @@ def main():
         cost = measure(KINDS[kind])
         each = [(getattr(cost, name) - getattr(idle, name)) / ORDERS for name in counts]
         print(f"{kind:12}", *(f"{count:14.1f}" for count in each))
-        for code, count in (cost.by_function - idle.by_function).most_common(120 * len(sys.argv[1:])):
+        for code, count in (cost.by_function - idle.by_function).most_common(
+            120 * len(sys.argv[1:])
+        ):
             print(f"{count / ORDERS:8.0f} {Path(code.co_filename).stem}: {code.co_qualname}")
 
 
