@@ -1,77 +1,94 @@
-"""CPU that a midpoint spends on a pair, with encryption, the nature file and the truth file.
+"""What one link's station and simulator cost for each kind of order, on the virtual cluster.
 
-Run from the repository's root: `python -m benchmarks.midpoint_cost`. No sockets are involved.
+Run from the repository's root: `python -m benchmarks.midpoint_cost`. Counts are steady where times
+are not. They leave out the sockets and the event loop.
 """
 
-import tempfile
-import time
-from pathlib import Path
+import sys
+from collections import Counter
+from contextlib import ExitStack, contextmanager
+from random import Random
+from unittest import mock
 
-from entlink.model.physics import X, Z
-from entlink.model.time import MS, SECOND
+from msgspec.structs import replace
+
+from entlink.audit import records
+from entlink.model.orders import Terms
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore
-from entlink.simulator.truth import TruthFile
-from entlink.wire.device_messages import Release
-from entlink.wire.station_messages import Measured
-from tests.support.midpoint import Rig, link_config, stream
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.station import StationProcess
+from tests.support.virtual import ONE_PAIR, SENSING, key, link
+
+CASES = {
+    "a set, 1 a second": (SENSING, 1),
+    "a single pair, 1 a second": (ONE_PAIR, 1),
+    "8 one by one, 1 a second": (replace(SENSING, together=False), 1),
+    "100 measured, 1 in 3 s": (key(100, 10_000), 1 / 3),
+    "a set, under overload": (SENSING, 29),
+}
+COLUMNS = "turns", "writes", "saves", "channels", "the rest", "distinct"
 
 
-class Timed:
-    """Stands in for a midpoint, and adds up the CPU time spent in it."""
+@contextmanager
+def counting(counts: Counter):
+    """Bytecodes within the midpoint's methods. `distinct` counts each once in a turn."""
+    seen = set()
 
-    def __init__(self, midpoint: Midpoint) -> None:
-        self._midpoint = midpoint
-        self.cpu_ns = 0
+    def trace(frame, event, _):
+        frame.f_trace_opcodes, frame.f_trace_lines = True, False
+        if event == "opcode" and "/entlink/" in (name := frame.f_code.co_filename):
+            counts["channels" if "/wire/" in name else "the rest"] += 1
+            counts["distinct"] += (place := (id(frame.f_code), frame.f_lasti)) not in seen
+            seen.add(place)
+        return trace
 
-    def __getattr__(self, name):
-        def call(*args):
-            start = time.thread_time_ns()
-            result = getattr(self._midpoint, name)(*args)
-            self.cpu_ns += time.thread_time_ns() - start
-            return result
+    def traced(method):
+        def call(*arguments):
+            sys.settrace(trace)
+            try:
+                return method(*arguments)
+            finally:
+                sys.settrace(None)
 
         return call
 
+    def counted(method, column):
+        def call(*arguments):
+            counts[column] += 1
+            if column == "turns":
+                seen.clear()
+            return method(*arguments)
 
-def measured(rig: Rig, streams: int, batch_ms: int, seconds: int) -> int:
-    terms = [stream(n, weight=n + 1, batch_ns=batch_ms * MS) for n in range(streams)]
-    rig.measure(*terms, bases=((Z, X), (Z, X)))
-    rig.run(seconds * SECOND)
-    return sum(len(batch.seqs) for batch in rig.messages(Measured))
+        return call
+
+    with ExitStack() as stack:
+        for owner, name, wrapper in (
+            *((Midpoint, n, traced(m)) for n, m in vars(Midpoint).items() if n[0] != "_"),
+            (StationProcess, "_take_turn", counted(StationProcess._take_turn, "turns")),
+            (NatureStore, "save", counted(NatureStore.save, "saves")),
+        ):
+            stack.enter_context(mock.patch.object(owner, name, wrapper))
+        yield
 
 
-def stored(rig: Rig, sets: int) -> int:
-    for count in range(8, 8 * sets + 1, 8):
-        rig.received.clear()
-        rig.arm(rig.plan(count), report_at=count, report_within_ns=SECOND)
-        while not rig.heralds():
-            rig.run(rig.wake_at - rig.now)
-        rig.command(Release([herald.at for herald in rig.heralds()], True))
-    return 8 * sets
-
-
-CASES = {
-    "1 stream, 200,000 pairs/s, 10 ms batches": (0.1, lambda rig: measured(rig, 1, 10, 2)),
-    "8 streams, 200,000 pairs/s, 10 ms batches": (0.1, lambda rig: measured(rig, 8, 10, 2)),
-    "1 stream, 200 pairs/s, 500 ms batches": (1e-4, lambda rig: measured(rig, 1, 500, 200)),
-    "sets of 8 stored pairs: arm, herald, release": (1e-4, lambda rig: stored(rig, 2000)),
-}
+def cost(terms: Terms, per_s: float, orders: int = 200) -> dict[str, float]:
+    """For each admitted order, on a link of 20 qubits and 200 pairs a second."""
+    cluster, random, counts = Cluster([link(success_prob=1e-4)]), Random(1), Counter()
+    cluster.stations["a:b"].midpoint._truth._write = lambda _: counts.update(writes=1)
+    with counting(counts):
+        for _ in range(orders):
+            cluster.app("a").order("b", terms)
+            cluster.run(random.expovariate(per_s))
+    admitted = sum(isinstance(record, records.Acknowledged) for record in cluster.history)
+    return {column: counts[column] / admitted for column in COLUMNS}
 
 
 def main() -> None:
-    for name, (success_prob, play) in CASES.items():
-        hardware = {"qubits": 20, "emitters": 20, "success_prob": success_prob}
-        with tempfile.TemporaryDirectory() as directory:
-            store = NatureStore.open(Path(directory), link_config(**hardware))
-            truth = TruthFile(Path(directory) / "truth.jsonl")
-            rig = Rig(store=store, write_truth=truth.write, **hardware)
-            rig.midpoint = timed = Timed(rig.midpoint)
-            pairs = play(rig)
-            print(f"{name:45} {timed.cpu_ns / pairs / 1000:6.1f} µs a pair", end="")
-            print(f" {rig.wake_ups / pairs:7.4f} timer wake-ups a pair")
-            timed.close()
-            truth.close()
+    print(f"{'':26}", *(f"{column:>9}" for column in COLUMNS))
+    for name, case in CASES.items():
+        row = cost(*case).values()
+        print(f"{name:26}", *(f"{value:9,.{0 if value > 99 else 1}f}" for value in row))
 
 
 if __name__ == "__main__":

@@ -1,22 +1,12 @@
 """Working ahead of time, on a clock that the test turns."""
 
-import contextlib
 from random import Random
 from statistics import mean
 
 import pytest
 
 from entlink.model.time import MS, US
-from entlink.runtime.io.loop import Loop
-from entlink.runtime.parts import station_host
-from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.head_start import MAX_NS, HeadStart
-from entlink.runtime.parts.station_host import StationHost
-from entlink.runtime.setup import create_network
-from entlink.simulator.midpoint import Midpoint
-from tests.support.cluster import CHAIN
-
-pytestmark = pytest.mark.usefixtures("closed_sockets")
 
 
 class Clock:
@@ -51,26 +41,3 @@ def test_it_spins_little_however_erratic_the_machine_is(slow_share):
     rounds = list(play(5 * MS if random.random() < slow_share else 0 for _ in range(2000)))
     assert mean(waited_ns for waited_ns, _, _ in rounds) <= 26 * US
     assert all(0 <= ns <= MAX_NS for _, _, ns in rounds)
-
-
-def test_a_station_that_runs_ahead_sends_nothing_before_its_time(tmp_path, monkeypatch):
-    """With no nodes, each link keeps a timer for its greetings."""
-    clock, advance, ahead, early = Clock(), Midpoint.advance, [], []
-    monkeypatch.setattr(station_host, "now_ns", clock)
-
-    def slow_advance(midpoint, now):
-        clock.now += Random(now).randint(50 * US, 150 * US)
-        ahead.append((now, now > clock.now))
-        return advance(midpoint, now)
-
-    monkeypatch.setattr(Midpoint, "advance", slow_advance)
-    layout = create_network(tmp_path, CHAIN, {})
-    with contextlib.closing(Loop()) as loop:
-        host = StationHost(loop, layout, "station.0", PartOptions())
-        host.udp.send = lambda _datagrams, _now: early.append(clock.now < ahead[-1][0])
-        for _ in range(300):
-            clock.now = max(host.turn(), clock.now)
-        host.stop()
-    assert sum(was_ahead for _, was_ahead in ahead) > 50
-    assert len(early) >= 300
-    assert not any(early)

@@ -8,8 +8,8 @@ import pytest
 
 from entlink.model.time import MS, SECOND, US
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
-from entlink.runtime.io import udp
 from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.stamps import Clocks, time_of
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 
@@ -26,17 +26,50 @@ def test_only_a_copy_that_directly_follows_its_original_is_dropped():
     assert received == [b"", b"one", b"two", b"one"]
 
 
-@pytest.mark.parametrize("jump_ns", [0, SECOND, -SECOND])
-def test_the_wait_in_the_socket_is_never_overstated_when_the_wall_clock_jumps(jump_ns, monkeypatch):
-    address, waits, wall_ns = (LOOPBACK, next(free_ports(LOOPBACK))), [], time.time_ns
-    monkeypatch.setattr(udp, "MAX_WAITED_NS", SECOND // 2 if jump_ns else 60 * SECOND)
+def test_a_stamped_port_knows_when_each_datagram_came_however_late_it_reads():
+    address, arrivals, sendings = (LOOPBACK, next(free_ports(LOOPBACK))), [], []
     with contextlib.closing(Loop()) as loop, socket.socket(type=socket.SOCK_DGRAM) as sender:
-        port = StampedUdpPort(loop, address, lambda _data, _now: waits.append(port.waited_ns))
+        port = StampedUdpPort(loop, address, lambda _data, _now, at: arrivals.append(at))
         time.sleep(0.05)  # The kernel turns stamping on in the background.
-        began = now_ns()
-        sender.sendto(b"one", address)
-        time.sleep(0.002)
-        monkeypatch.setattr(time, "time_ns", lambda: wall_ns() + jump_ns)
-        loop.wait(now_ns() + 30 * SECOND)
-    (waited_ns,) = waits
-    assert (0 if jump_ns else 2 * MS) <= waited_ns <= now_ns() - began + US
+        for number in range(150):
+            began = now_ns()
+            sender.sendto(b"%d" % number, address)
+            sendings.append((began, now_ns()))
+        time.sleep(0.05)
+        woke_at = now_ns()
+        assert woke_at <= port.read_all() <= now_ns()
+    for (began, ended), arrived_at in zip(sendings, arrivals, strict=True):
+        assert began - MS < arrived_at < ended + MS
+
+
+def test_a_flood_does_not_keep_a_stamped_port_reading():
+    address, arrivals = (LOOPBACK, next(free_ports(LOOPBACK))), []
+
+    def send_two_more(_data, _now, arrived_at):
+        arrivals.append(arrived_at)
+        for copy in (b"a", b"b")[: 1 + (len(arrivals) < 40)]:
+            sender.sendto(copy + b"%d" % len(arrivals), address)
+
+    with contextlib.closing(Loop()) as loop, socket.socket(type=socket.SOCK_DGRAM) as sender:
+        port = StampedUdpPort(loop, address, send_two_more)
+        sender.sendto(b"first", address)
+        assert port.read_all() == arrivals[-1]
+
+
+@pytest.mark.parametrize("slew", [-0.1, 0, 0.1])
+@pytest.mark.parametrize("jump_ns", [0, -3600 * SECOND, -80 * MS, 80 * MS, 3600 * SECOND])
+@pytest.mark.parametrize("jumps_at", [SECOND, 5 * SECOND + 10 * MS], ids=["before", "after"])
+def test_the_time_of_arrival_is_right_when_the_wall_clock_is_slewed_or_jumps(
+    slew, jump_ns, jumps_at
+):
+    def clocks(now):
+        slewed = round(now * (1 + slew))
+        return Clocks(now, slewed, 1_800_000_000 * SECOND + slewed + jump_ns * (now > jumps_at))
+
+    arrived_at = time_of(clocks(5 * SECOND).wall, clocks(0), clocks(5 * SECOND + 30 * MS))
+    assert arrived_at == pytest.approx(5 * SECOND, abs=US)
+
+
+@pytest.mark.parametrize(("stamp", "expected"), [(0, 100), (10**19, 200)])
+def test_a_senseless_stamp_gives_a_time_between_the_readings(stamp, expected):
+    assert time_of(stamp, Clocks(100, 0, 10**18), Clocks(200, 100, 10**18 + 100)) == expected

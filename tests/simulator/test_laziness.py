@@ -1,135 +1,186 @@
 """The simulator wakes only to send, at exactly the right time, and that never shows."""
 
+import time
 from random import Random
 
 import pytest
 
 from entlink.audit.records import Born, HalvesEnded, MeasuredBatch
+from entlink.hardware.device import MAX_BATCH, Keep, Outcomes, Release, Rule
 from entlink.model.physics import X, Z
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.wire.device_messages import Outcomes, Release
-from entlink.wire.station_messages import MAX_BATCH, Measured
-from tests.support.midpoint import ENDS, MANY, Rig, stream
+from entlink.simulator.nature import Nature
+from entlink.station.rate_meter import TICK_NS
+from entlink.wire.channel import Pace
+from entlink.wire.station_messages import Herald, Measured, Withdraw
+from tests.support.midpoint import ENDS, HOUR, LEAD, MANY, Rig, recipe, stream
 
 
-def play(seed, let_time_pass, cutoffs):
-    """Random plans, releases and darkness. No input depends on when a herald arrives."""
+def play(seed, let_time_pass, *, orders=True):
+    """Random orders, streams, commands and faults. No input depends on when a herald arrives."""
     random = Random(seed)
-    rig = Rig(
-        seed=seed,
-        qubits=random.randint(2, 12),
-        success_prob=random.choice([1e-3, 1e-2, 0.3]),
-        km=random.choice([0, 20, 300]),
-    )
-    keep_until = 0
-    for _ in range(30):
-        action = random.random()
-        if action < 0.5:
-            counts = {n: len(rig.seqs(n)) for n in random.sample(range(4), random.randint(0, 3))}
+    choice = random.choice
+    hardware = {"success_prob": choice([3e-4, 1e-3, 1e-2]), "km": choice([0, 20, 300])}
+    rig = Rig(seed=seed, qubits=random.randint(4, 12), **hardware)
+    halves, arms, cutoff_ns = rig.fill(4).halves, [], 0
+    for _ in range(60):
+        action, ends = random.random(), choice([ENDS, ENDS, [0], [1]])
+        if action < 0.3 and orders:
+            how = recipe(
+                choice([5, 20, 20, 80]) * MS,
+                margin_ns=choice([0, 2 * MS]),
+                grace_ns=choice([0, MS]),
+                batch=choice([1, 3, MANY]),
+                patience_ns=choice([0, 3 * MS, NEVER]),
+                fresh_ns=choice([0, 5 * MS, NEVER]),
+            )
+            cutoff_ns, slot = how.cutoff_ns, {"rank": choice([0, 1]), "for_ns": 200 * MS}
+            arms.append(rig.order(random.randint(1, 5), how, **slot))
+        elif action < 0.5:
             streams = [
-                stream(
-                    number,
-                    until=count + random.choice([3, 40, MANY]),
-                    first_until=count + random.choice([-5, 2, 20]),
-                    weight=random.randint(1, 5),
-                    batch_ns=random.choice([MS, 7 * MS, SECOND]),
-                )
-                for number, count in counts.items()
+                stream(number, choice([3, 40, MANY]), choice([0, 1, 5]), choice([MS, 30 * MS]))
+                for number in random.sample(range(40), random.randint(1, 3))
             ]
-            keep_until += random.randint(0, 5)
-            for_ns = random.choice([10 * MS, SECOND])
-            terms = {"keep_until": keep_until, "for_ns": for_ns}
-            if cutoffs:
-                streams = random.choice([streams, [], []])
-                terms["cutoff_ns"] = random.choice([0, 50 * US, MS, 5 * MS, 5 * MS, SECOND])
-                terms["gather"] = random.random() < 0.5
-            plan = rig.measure(*streams, bases=[(Z, X)] * 2, **terms)
-            within_ns = random.choice([0, 3 * MS, NEVER])
-            rig.arm(plan, report_at=keep_until - random.randint(0, 3), report_within_ns=within_ns)
-        elif action < 0.9:
-            halves = [born.t - rig.now + rig.link_now for born in rig.records(Born)]
-            rig.command(Release(halves, True), random.choice([ENDS, ENDS, [0], [1]]))
+            rule = Rule(cutoff_ns, choice([0, 1]), choice([0, 5, NEVER]), choice([0, 7]))
+            rig.measure(*streams, bases=[(Z, X)] * 2, rule=rule)
+        elif action < 0.85:
+            halves = rig.halves()[-8:] if orders else random.sample(halves, len(halves))
+            until = rig.link_now + random.randrange(30 * MS)
+            rig.command(choice([Release(halves[:2], True), Keep(halves[1:], until)]), ends)
+        elif action < 0.9 and arms:
+            rig.send("station", ends[0], Withdraw(choice(arms).grant.stamp))
         else:
-            rig.midpoint.set_dark(random.random() < 0.4, rig.now)
-            rig.exchange()
-        let_time_pass(rig, random.randint(0, 20 * MS))
+            rig.impair(
+                lit=random.random() < 0.8,
+                brightness=choice([1, 1, 0.3]),
+                fidelity_loss=choice([0, 0.2]),
+            )
+        let_time_pass(rig, random.randrange(choice([2, 30, 30, 900]) * MS))
     return rig
 
 
-def oversleep(rig, duration_ns):
-    rig.now += duration_ns
-    rig.exchange()
+def restlessly(rig, duration_ns):
+    rig.run(duration_ns, poll_ns=1370 * US)
 
 
-@pytest.mark.parametrize("seed", range(25))
-@pytest.mark.parametrize("cutoffs", [False, True])
-def test_extra_wake_ups_change_nothing_and_late_ones_only_delay_the_messages(seed, cutoffs):
-    punctual = play(seed, Rig.run, cutoffs)
-    restless = play(seed, lambda rig, duration_ns: rig.run(duration_ns, poll_ns=370 * US), cutoffs)
-    late = play(seed, oversleep, cutoffs)
-    assert punctual.records(Born) or punctual.records(MeasuredBatch)
+@pytest.mark.parametrize("seed", range(20))
+def test_extra_wake_ups_change_nothing(seed):
+    punctual, restless = play(seed, Rig.run), play(seed, restlessly)
+    assert len(punctual.halves()) > 4
     assert restless.received == punctual.received
-    assert [(b.t, b.seq, b.bell) for b in late.records(Born)] == [
-        (b.t, b.seq, b.bell) for b in punctual.records(Born)
-    ]
-    assert late.messages(Measured) == punctual.messages(Measured)
-    assert late.messages(Outcomes) == punctual.messages(Outcomes)
+    assert restless.records(Born | MeasuredBatch) == punctual.records(Born | MeasuredBatch)
 
 
-def test_a_set_of_stored_pairs_costs_one_wake_up():
-    rig = Rig()
-    rig.run(SECOND)
-    rig.wake_ups = 0
-    assert len(rig.fill(8)) == 8
-    assert rig.wake_ups == 1
+@pytest.mark.parametrize("seed", range(20))
+def test_the_station_is_woken_at_the_first_moment_when_it_can_bind(seed, monkeypatch):
+    """Were that forecast late, a station that keeps looking would herald sooner."""
+    punctual, wake_at = play(seed, Rig.run), Nature.wake_at
+
+    def sooner(nature, until):
+        at = wake_at(nature, until)
+        return min(at, nature._now + 430 * US) if nature.trigger else at
+
+    monkeypatch.setattr(Nature, "wake_at", sooner)
+    assert play(seed, Rig.run).messages(Herald) == punctual.messages(Herald)
 
 
-def test_a_stream_costs_one_wake_up_a_batch():
+@pytest.mark.parametrize("seed", range(20))
+def test_late_wake_ups_only_delay_measured_pairs(seed):
+    punctual, late = (play(seed, way, orders=False) for way in (Rig.run, Rig.oversleep))
+    assert punctual.messages(Measured)
+    for kind in (Measured, Outcomes):
+        assert late.messages(kind) == punctual.messages(kind)
+
+
+@pytest.mark.parametrize("km", [0, 300])
+def test_a_set_costs_one_wake_up_besides_the_rate_meters_ticks(km):
+    rig, how = Rig(emitters=8, success_prob=3e-4, km=km), recipe(40 * MS)
+    for _ in range(40):
+        halves = rig.next_herald(rig.order(6, how)).halves
+        assert rig.link_now - halves[-1] == km * 4897
+        rig.command(Release(halves, True))
+    assert 40 <= rig.wake_ups <= 40 + (rig.now - SECOND) // TICK_NS
+
+
+def test_a_stream_costs_one_wake_up_a_batch_besides_those_ticks():
     rig = Rig(success_prob=0.05)
     rig.measure(stream(1, batch_ns=20 * MS), stream(2, weight=3, batch_ns=70 * MS))
-    rig.wake_ups = 0
     rig.run(SECOND)
     assert len(rig.readings()) > 15_000
-    assert rig.wake_ups <= len(rig.messages(Measured)) + 2
+    assert rig.wake_ups <= len(rig.messages(Measured)) + SECOND // TICK_NS
+
+
+def datagram_of(rig, command):
+    device, sent = rig.channels["device", LEAD], []
+    device.send(command, Pace.TWICE)
+    device.transmit(rig.now, sent)
+    return sent[0][1]
+
+
+def test_a_release_that_nothing_waits_for_needs_no_turn_and_is_recorded_with_the_next_datagram():
+    rig = Rig()
+    halves = rig.next_herald(rig.order(2)).halves
+    rig.run(MS)
+    released_at, release = rig.now, datagram_of(rig, Release(halves, True))
+    assert not rig.midpoint.datagram_received(release, rig.now, rig.now)
+    rig.run(SECOND)
+    assert rig.records(HalvesEnded) == []
+    rig.channels["station", LEAD].probe()
+    rig.exchange()
+    assert [record.t for record in rig.records(HalvesEnded)] == [released_at]
+
+
+@pytest.mark.parametrize("held_for_ns", [0, 100 * HOUR])
+def test_an_order_after_days_of_idleness_does_not_replay_them(held_for_ns):
+    rig, how = Rig(), recipe(40 * MS)
+    rig.command(Keep(rig.next_herald(rig.order(2, how)).halves, rig.link_now + held_for_ns))
+    rig.now += 100 * HOUR + MS
+    began = time.process_time()
+    assert len(rig.next_herald(rig.arm(rig.grant(2, how))).halves) == 2
+    assert time.process_time() - began < 1
 
 
 def test_a_late_simulator_keeps_true_attempt_times_and_records_how_late_it_was():
     rig = Rig()
-    rig.arm(rig.plan(1))
+    rig.order(1)
     due = rig.wake_at
-    oversleep(rig, 300 * MS)
+    rig.oversleep(300 * MS)
     (born,) = rig.records(Born)
     assert born.t < due
     assert born.late_ns == rig.now - due
 
 
-def test_a_command_takes_effect_when_it_arrived_but_the_clock_bounds_do_not_trust_that():
+@pytest.mark.parametrize("late_ns", [100 * US, 30 * MS, 60 * SECOND])
+def test_a_command_takes_effect_when_it_arrived_however_late_it_is_read(late_ns):
     rig = Rig()
-    (herald,) = rig.fill(1)
-    rig.run(MS)
-    device, sent = rig.channels["device", 0], []
-    device.send(Release([herald.at], True))
-    device.transmit(rig.now, sent)
-    rig.now += 100 * US
-    rig.midpoint.datagram_received(sent[0][1], rig.now, waited_ns=80 * US)
-    rig.exchange()
-    assert rig.records(HalvesEnded)[-1].t == rig.now - 80 * US
+    halves = rig.next_herald(rig.order(2, recipe(20 * MS))).halves
+    rig.run(10 * US)
+    arrived_at, keep = rig.now, datagram_of(rig, Keep(halves, rig.link_now + HOUR))
+    rig.now += late_ns
+    rig.midpoint.datagram_received(keep, rig.now, arrived_at)
+    rig.run(20 * MS)
+    assert rig.occupied() == (2, 0)
 
-    rig.run(MS)
+
+def test_the_bounds_on_the_links_clock_do_not_trust_the_time_of_arrival():
+    rig = Rig()
+    rig.run(SECOND)
+    device, sent = rig.channels["device", LEAD], []
     device.probe()
     device.transmit(rig.now, sent)
-    rig.midpoint.datagram_received(sent[-1][1], rig.now, waited_ns=500 * US)  # a clock jumped
-    rig.exchange()
-    assert device.clock.at_most(rig.now) >= rig.link_now
+    rig.midpoint.datagram_received(sent[-1][1], rig.now, rig.now - 500 * MS)
+    rig.exchange(wake=True)
+    assert rig.link_now <= device.clock.at_most(rig.now) < rig.link_now + US
 
 
 @pytest.mark.parametrize(("success_prob", "most"), [(1e-3, 550), (1, 17 * MAX_BATCH)])
 def test_a_long_pause_is_dark_and_brings_no_flood(success_prob, most):
     rig = Rig(success_prob=success_prob)
     rig.measure(stream(1))
-    oversleep(rig, 600 * SECOND)
+    rig.oversleep(600 * SECOND)
     burst = sum(len(batch.seqs) for batch in rig.records(MeasuredBatch))
     assert 300 < burst <= most
     rig.run(200 * MS)
-    assert len(rig.seqs(1)) > burst
-    assert rig.seqs(1) == list(range(1, len(rig.seqs(1)) + 1))
+    seqs = [seq for batch in rig.records(MeasuredBatch) for seq in batch.seqs]
+    assert seqs == list(range(1, len(seqs) + 1))
+    assert len(seqs) > burst

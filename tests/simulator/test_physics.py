@@ -7,15 +7,14 @@ from statistics import correlation, fmean, pstdev
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from entlink.audit.records import Attempted, Born, HalvesEnded, MeasuredBatch
-from entlink.model.names import pair_prefix
+from entlink.hardware.device import Keep, Measure, Release, Rotate, Rule
+from entlink.model.names import measuring_nonce, pair_prefix
 from entlink.model.physics import Basis, Bell, X, Y, Z
-from entlink.model.time import MS, SECOND, US
-from entlink.wire.device_messages import Begin, Measure, Release, Rotate, SetBases
-from entlink.wire.station_messages import Measured, Stored
-from tests.support.midpoint import ENDS, FOLLOWER, LEAD, MANY, Rig, stream
+from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.wire.station_messages import Herald, Measured
+from tests.support.midpoint import ENDS, FOLLOWER, LEAD, Rig, recipe, stream
 
 PAULI = {
     "x": np.array([[0, 1], [1, 0]]),
@@ -55,11 +54,17 @@ def sign(*bits):
     return -1 if sum(bits) % 2 else 1
 
 
-def test_an_emitter_at_the_briefs_figures_makes_ten_pairs_a_second():
+def measured_in(rig, duration_ns):
+    rig.measure(stream(1, batch_ns=SECOND))
+    rig.run(duration_ns)
+    rig.command(Rule())
+    rig.run(2 * SECOND)
+    return rig.count(1)
+
+
+def test_an_emitter_of_100_khz_and_one_chance_in_10_000_makes_ten_pairs_a_second():
     rig = Rig(emitters=1, attempt_hz=100_000, success_prob=1e-4)
-    rig.measure(stream(1, batch_ns=5 * SECOND))
-    rig.run(1000 * SECOND)
-    assert len(rig.seqs(1)) == pytest.approx(10_000, abs=450)
+    assert measured_in(rig, 1000 * SECOND) == pytest.approx(10_000, abs=400)
 
 
 @pytest.mark.parametrize(
@@ -68,50 +73,64 @@ def test_an_emitter_at_the_briefs_figures_makes_ten_pairs_a_second():
 )
 def test_the_rate_follows_the_free_qubits_at_the_fuller_end(emitters, held, attempting):
     rig = Rig(qubits=8, emitters=emitters, success_prob=0.05)
-    halves = [herald.at for herald in rig.fill(8)]
+    halves = rig.fill(8).halves
     for end in ENDS:
         rig.command(Release(halves[held[end] :], True), [end])
-    assert rig.midpoint.occupied() == held
-    rig.measure(stream(1), for_ns=SECOND)
-    rig.run(2 * SECOND)
+    assert rig.occupied() == held
     expected = 5000 * attempting
-    assert len(rig.seqs(1)) == pytest.approx(expected, abs=4 * math.sqrt(expected))
+    assert measured_in(rig, SECOND) == pytest.approx(expected, abs=4 * math.sqrt(expected))
+
+
+def test_a_timer_that_runs_out_raises_the_rate_at_its_time():
+    rig = Rig(qubits=8, emitters=8, success_prob=0.05)
+    halves = rig.fill(8).halves
+    rig.command(Keep(halves[:6], rig.link_now + 250 * MS), [LEAD])
+    rig.command(Keep(halves[4:], rig.link_now + 500 * MS), [FOLLOWER])
+    assert measured_in(rig, SECOND) == pytest.approx(4 * 2500, abs=400)
+
+
+@pytest.mark.parametrize("brightness", [0, 0.3])
+def test_a_dim_link_makes_that_part_of_its_pairs(brightness):
+    rig = Rig(success_prob=0.05)
+    rig.impair(brightness=brightness)
+    expected = 20_000 * brightness
+    assert measured_in(rig, SECOND) == pytest.approx(expected, abs=4 * math.sqrt(expected))
 
 
 def test_frequent_changes_of_rate_do_not_bias_it():
     rig = Rig(success_prob=0.005)
     rig.measure(stream(1))
     for _ in range(2000):
-        for dark in (False, True):
-            rig.midpoint.set_dark(dark, rig.now)
-            rig.exchange()
+        for lit in (True, False):
+            rig.impair(lit=lit)
             rig.run(500 * US)
     rig.run(SECOND)
-    assert len(rig.seqs(1)) == pytest.approx(2000, abs=180)
+    assert rig.count(1) == pytest.approx(2000, abs=180)
 
 
 def test_each_stored_pair_takes_an_emitter_away_and_gaps_are_exponential():
     rig = Rig(qubits=2000, emitters=2000, success_prob=1e-4)
-    times = [rig.link_now] + [herald.at for herald in rig.fill(2000)]
+    times = [rig.link_now, *rig.fill(2000).halves]
     gaps = [(b - a) / SECOND * 10 * (2000 - i) for i, (a, b) in enumerate(pairwise(times))]
     assert fmean(gaps) == pytest.approx(1, abs=0.09)
     assert pstdev(gaps) == pytest.approx(1, abs=0.13)
 
 
 def test_attempt_times_stay_distinct_at_any_rate():
-    rig = Rig(qubits=500, emitters=500, attempt_hz=1e9, success_prob=1)
-    times = [herald.at for herald in rig.fill(500)]
-    assert times == sorted(set(times))
+    times = Rig(qubits=500, emitters=500, attempt_hz=1e12, success_prob=1).fill(500).halves
+    assert min(b - a for a, b in pairwise(times)) >= 2
 
 
 def test_no_herald_leaves_before_light_has_crossed_the_fibre():
     rig = Rig(km=100)
-    rig.measure(stream(1, until=5, batch_ns=0), keep_until=5)
+    rig.measure(stream(1, until=5, batch_ns=0))
+    rig.run(SECOND, poll_ns=100 * US)
+    rig.order(5, recipe(batch=1))
     rig.run(SECOND, poll_ns=100 * US)
     waits = [
-        at - rig.now + rig.link_now - (m.first_at if isinstance(m, Measured) else m.heralds[0].at)
-        for at, *_, m in rig.received
-        if isinstance(m, Stored | Measured)
+        at - (m.first_at if isinstance(m, Measured) else m.halves[0])
+        for at, _, end, m in rig.received
+        if isinstance(m, Herald | Measured) and end == LEAD
     ]
     assert waits == [pytest.approx(100e3 * 1.468 / 299_792_458 * SECOND, rel=1e-3)] * 10
 
@@ -120,7 +139,7 @@ def measured_rows(bases, fidelity, pairs=80_000):
     rig = Rig(success_prob=0.5, fidelity=fidelity)
     rig.measure(stream(1, until=pairs), bases=bases)
     rig.run(SECOND)
-    assert len(rig.seqs(1)) == pairs
+    assert rig.count(1) == pairs
     return rig.readings()
 
 
@@ -160,57 +179,101 @@ def big_memory(seed=1, **hardware):
     return rig, rig.fill(4000)
 
 
-def measure_all(rig, end, heralds, basis=Z):
-    return rig.operate(end, [Measure(herald.at, basis) for herald in heralds])
+def measure_all(rig, end, halves, basis=Z, corrections=None):
+    return rig.operate(end, [Measure(half, basis) for half in halves], corrections=corrections)
 
 
-def z_agreement(heralds, bits_a, bits_b):
-    return [sign(h.bell >> 1, a, b) for h, a, b in zip(heralds, bits_a, bits_b, strict=True)]
+def z_agreement(bells, bits_a, bits_b):
+    return [sign(bell >> 1, a, b) for bell, a, b in zip(bells, bits_a, bits_b, strict=True)]
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_stored_halves_match_the_density_matrix_after_any_rotations_in_any_order(seed):
     random = Random(seed)
-    rig, heralds = big_memory(seed, fidelity=0.98, decay_ms=1e9)
+    rig, herald = big_memory(seed, fidelity=0.98, decay_ms=1e9)
     bases = [Basis(random.uniform(0, 3), random.uniform(0, 6)) for _ in ENDS]
     turns = [[(axis, random.uniform(-3, 3)) for axis in random.sample("xyz", 3)] for _ in ENDS]
     bits = {}
     for end in ENDS if seed % 2 else reversed(ENDS):
-        rig.operate(end, [Rotate(h.at, *turn) for h in heralds for turn in turns[end]])
-        bits[end] = measure_all(rig, end, heralds, bases[end])
+        rig.operate(end, [Rotate(half, *turn) for half in herald.halves for turn in turns[end]])
+        bits[end] = measure_all(rig, end, herald.halves, bases[end])
         assert_mean([sign(bit) for bit in bits[end]], 0)
     for bell in Bell:
-        signs = [sign(bits[0][n], bits[1][n]) for n, h in enumerate(heralds) if h.bell == bell]
+        signs = [sign(bits[0][n], bits[1][n]) for n, b in enumerate(herald.bells) if b == bell]
+        assert_mean([1 if label == bell else -1 for label in herald.bells], -0.5)
         assert_mean(signs, expected_product(bell, 0.98, bases, turns))
-    assert rig.midpoint.occupied() == (0, 0)
+    assert rig.occupied() == (0, 0)
+
+
+@pytest.mark.parametrize("granted", Bell)
+@pytest.mark.parametrize("follower_first", [False, True])
+def test_a_correction_gives_the_granted_label_whichever_end_acts_first(granted, follower_first):
+    rig, herald = big_memory(fidelity=0.98, decay_ms=1e9)
+    bases, turns = (Basis(0.9, 0.5), Basis(1.1, 1.2)), ([("y", 0.3)], [])
+    corrections = {h: bell ^ granted for h, bell in zip(herald.halves, herald.bells, strict=True)}
+    theirs = follower_first and measure_all(rig, FOLLOWER, herald.halves, bases[1])
+    rig.operate(LEAD, [Rotate(h, *turns[0][0]) for h in herald.halves], corrections=corrections)
+    ours = measure_all(rig, LEAD, herald.halves, bases[0])
+    theirs = theirs or measure_all(rig, FOLLOWER, herald.halves, bases[1])
+    assert_mean([*map(sign, ours, theirs)], expected_product(granted, 0.98, bases, turns))
 
 
 @pytest.mark.parametrize(
     ("decay_ms", "first_ms", "second_ms"), [(100, 0, 0), (100, 60, 60), (100, 0, 60), (10, 2, 12)]
 )
 def test_each_half_causes_half_of_the_decay_while_it_is_stored(decay_ms, first_ms, second_ms):
-    rig, heralds = big_memory(fidelity=0.97, decay_ms=decay_ms, km=0)
+    rig, herald = big_memory(fidelity=0.97, decay_ms=decay_ms, km=0)
     rig.run(first_ms * MS)
-    first = measure_all(rig, FOLLOWER, heralds)
+    first = measure_all(rig, FOLLOWER, herald.halves)
     rig.run((second_ms - first_ms) * MS)
-    second = measure_all(rig, LEAD, heralds)
+    second = measure_all(rig, LEAD, herald.halves)
     fidelity = 0.25 + 0.72 * math.exp(-(first_ms + second_ms) / 2 / decay_ms)
-    assert_mean(z_agreement(heralds, first, second), (4 * fidelity - 1) / 3)
+    assert_mean(z_agreement(herald.bells, first, second), (4 * fidelity - 1) / 3)
 
 
 def test_a_half_whose_partner_was_reset_is_noise_and_the_truth_says_who_did_it():
-    rig, heralds = big_memory()
-    rig.command(Begin(rig.nonce, [heralds[0].at]), [FOLLOWER])
-    assert rig.midpoint.occupied() == (4000, 1)
-    assert measure_all(rig, FOLLOWER, heralds[1:3]) == [None, None]
-    assert_mean(z_agreement(heralds, measure_all(rig, LEAD, heralds), [0] * 4000), 0)
+    rig, herald = big_memory()
+    rig.begin(herald.halves[:1], ends=[FOLLOWER])
+    rig.run(US)
+    assert rig.occupied() == (4000, 1)
+    assert measure_all(rig, FOLLOWER, herald.halves[1:3]) == [None, None]
+    assert_mean(z_agreement(herald.bells, measure_all(rig, LEAD, herald.halves), [0] * 4000), 0)
     reset, *measured = rig.records(HalvesEnded)
     assert (reset.node, reset.by_application, len(reset.born)) == ("b", False, 3999)
     assert {(record.node, record.by_application) for record in measured} == {("a", True)}
 
 
+def test_noise_spoils_the_pairs_made_in_its_time_and_the_truth_has_their_fidelity():
+    rig = Rig(qubits=4000, emitters=4, success_prob=1e-2, fidelity=0.97, decay_ms=1e9)
+    arm = rig.order(4000)
+    for loss in (0, 0.17, 0.9, 0):
+        rig.impair(fidelity_loss=loss)
+        rig.run(240 * MS)
+    herald = rig.next_herald(arm)
+    signs = z_agreement(herald.bells, *(measure_all(rig, end, herald.halves) for end in ENDS))
+    births = rig.records(Born)
+    for spell, fidelity in enumerate((None, 0.97 - 0.17, 0.25, None)):
+        made = [n for n, born in enumerate(births) if (born.t - SECOND) // (240 * MS) == spell]
+        assert {births[n].fidelity for n in made} == {fidelity}
+        assert_mean([signs[n] for n in made], (4 * (fidelity or 0.97) - 1) / 3)
+
+
+def test_noise_spoils_the_measured_pairs_of_its_time():
+    rig = Rig(success_prob=0.05, fidelity=0.97)
+    rig.measure(stream(1, batch_ns=NEVER))
+    for loss in (0.17, 0, 0.17):
+        rig.run(90 * MS)
+        rig.impair(fidelity_loss=loss)
+    rig.run(MS)
+    batches = rig.records(MeasuredBatch)
+    assert [batch.fidelity for batch in batches] == [None, 0.97 - 0.17, None]
+    for batch in batches:
+        signs = z_agreement(batch.bells, batch.bits_a, batch.bits_b)
+        assert_mean(signs, (4 * (batch.fidelity or 0.97) - 1) / 3)
+
+
 def gaps(rig):
-    return [b.at - a.at for a, b in pairwise(rig.fill(2000))]
+    return [b - a for a, b in pairwise(rig.fill(2000).halves)]
 
 
 def test_a_seed_repeats_but_links_seeds_and_restarts_are_independent():
@@ -222,66 +285,31 @@ def test_a_seed_repeats_but_links_seeds_and_restarts_are_independent():
         assert abs(correlation(gaps(rig), reference)) < 0.09
 
 
-def test_the_truth_names_pairs_as_heralded_and_times_them_on_the_hosts_clock():
+def test_the_truth_names_pairs_as_granted_and_times_them_on_the_hosts_clock():
     rig = Rig()
-    rig.measure(stream(1, until=20, batch_ns=SECOND), keep_until=2, bases=((Z, X), (Z, X, Y)))
+    herald, offset = rig.fill(3), rig.now - rig.link_now
+    assert rig.records(Born) == [
+        Born(at + offset, pair_prefix("a:b", rig.epoch, rig.nonce), n + 1, n, 0, rig.link_now - at)
+        for n, at in enumerate(herald.halves)
+    ]
+    rig.measure(stream(1, until=20, batch_ns=SECOND), bases=((Z, X), (Z, X, Y)))
     rig.run(SECOND)
-    prefix, offset = pair_prefix("a:b", rig.epoch, rig.nonce), rig.now - rig.link_now
-    births = [replace(born, so_far=None) for born in rig.records(Born)]
-    assert births == [Born(h.at + offset, prefix, h.seq, h.bell) for h in rig.heralds()]
     (batch,), (herald,) = rig.records(MeasuredBatch), rig.messages(Measured)
-    assert (batch.t, batch.prefix, batch.seqs) == (herald.first_at + offset, prefix, herald.seqs)
+    assert batch.prefix == pair_prefix("a:b", rig.epoch, measuring_nonce(rig.nonce))
+    assert (batch.t, batch.seqs) == (herald.first_at + offset, [*range(1, 21)])
     columns = (batch.bells, batch.bases_a, batch.bits_a, batch.bases_b, batch.bits_b)
     assert list(zip(*columns, strict=True)) == rig.readings()
 
 
-def test_the_truth_expects_successes_only_of_attempts_that_were_made():
-    rig = Rig()
-    rig.run(SECOND)
-    rig.fill(2)
-    rig.run(SECOND)
-    rig.measure(stream(1), for_ns=10 * SECOND)
-    rig.run(20 * SECOND)
-    assert [born.so_far[1] for born in rig.records(Born)] == [1, 2]
+@pytest.mark.parametrize("brightness", [1, 0.5])
+def test_the_truth_expects_successes_only_of_attempts_that_were_made(brightness):
+    rig = Rig(qubits=1, emitters=1, success_prob=1e-2)
+    rig.impair(brightness=brightness)
+    for _ in range(600):
+        herald = rig.next_herald(rig.order(1, recipe(50 * MS)))
+        rig.command(Rule(49 * MS))
+        rig.run(40 * MS)
+        rig.command(Release(herald.halves, True))
     expected, successes = rig.records(Attempted)[-1].so_far
-    assert successes == 2 + len(rig.seqs(1)) > 1000
-    assert abs(successes - expected) < 4 * math.sqrt(expected)
-
-
-@pytest.mark.parametrize(
-    "bases",
-    [
-        (Basis(math.nan),),
-        (Basis(0, math.inf),),
-        (Basis(weight=0),),
-        (Basis(weight=-1), Z),
-        (Z,) * 17,
-    ],
-)
-def test_unusable_bases_are_logged_and_measure_nothing(bases, caplog):
-    rig = Rig()
-    rig.measure(stream(1))
-    rig.command(SetBases(1, bases), [LEAD])
-    rig.run(SECOND)
-    assert rig.seqs(1) == []
-    assert "ignores the bases of stream 1" in caplog.text
-
-
-def test_an_action_with_a_senseless_angle_does_nothing():
-    rig = Rig()
-    half = rig.fill(1)[0].at
-    actions = [Rotate(half, "x", math.inf), Measure(half, Basis(math.nan))]
-    assert rig.operate(LEAD, actions) == [None, None]
-    assert rig.midpoint.occupied() == (1, 1)
-
-
-def test_a_stale_command_cannot_hit_a_qubits_next_occupant():
-    rig = Rig(qubits=1)
-    old = rig.fill(1)[0].at
-    rig.command(Release([old], False))
-    rig.arm(rig.plan(MANY))
-    rig.run(SECOND)
-    rig.command(Release([old, old], False))
-    assert rig.operate(LEAD, [Rotate(old, "x", 1), Measure(old, Z)]) == [None, None]
-    assert rig.midpoint.occupied() == (1, 1)
-    assert len(rig.records(HalvesEnded)) == 2
+    assert successes == 600
+    assert expected == pytest.approx(600, abs=100)

@@ -3,8 +3,10 @@
 import math
 import multiprocessing
 import os
+import shutil
 import signal
 import time
+from pathlib import Path
 from random import Random
 from statistics import fmean
 
@@ -12,6 +14,7 @@ import msgspec
 import pytest
 
 from entlink.audit.records import Born, Closed, Down, HalvesEnded, Header, TruthRecord
+from entlink.hardware.device import Keep, Measure, Release, Rotate
 from entlink.model.physics import Z
 from entlink.model.time import MS, SECOND
 from entlink.simulator.clock import Host, LinkClock
@@ -25,51 +28,50 @@ from entlink.simulator.store import (
 )
 from entlink.simulator.truth import TruthFile
 from entlink.simulator.werner import UNROTATED
-from entlink.wire.device_messages import Measure, Rotate
-from tests.support.midpoint import FOLLOWER, HOST, LEAD, WALL_NS, Rig, link_config
+from tests.support.midpoint import FOLLOWER, HOST, LEAD, WALL_NS, Rig, link_config, recipe
 
 FAST = {"qubits": 3000, "emitters": 3000, "attempt_hz": 1e6, "success_prob": 1, "fidelity": 1}
 
 
 def test_halves_outlive_a_kill_with_their_rotations_and_go_on_decaying():
     rig = Rig(**FAST, decay_ms=100)
-    heralds = rig.fill(3000)
-    first = rig.operate(LEAD, [Measure(herald.at, Z) for herald in heralds])
-    rig.operate(FOLLOWER, [Rotate(herald.at, "x", math.pi) for herald in heralds])
+    herald = rig.fill(3000)
+    first = rig.operate(LEAD, [Measure(half, Z) for half in herald.halves])
+    rig.operate(FOLLOWER, [Rotate(half, "x", math.pi) for half in herald.halves])
     rig.now += 100 * MS
     rig.start()
-    assert rig.midpoint.occupied() == (0, 3000)
-    second = rig.operate(FOLLOWER, [Measure(herald.at, Z) for herald in heralds])
-    flipped = [(h.bell >> 1) ^ a ^ b for h, a, b in zip(heralds, first, second, strict=True)]
+    assert rig.occupied() == (0, 3000)
+    second = rig.operate(FOLLOWER, [Measure(half, Z) for half in herald.halves])
+    flipped = [(bell >> 1) ^ a ^ b for bell, a, b in zip(herald.bells, first, second, strict=True)]
     assert 2 * fmean(flipped) - 1 == pytest.approx(math.exp(-0.5), abs=0.06)
 
 
 def test_a_repeated_operation_is_answered_and_not_done_again_even_after_a_kill():
     rig = Rig(qubits=40, fidelity=1, decay_ms=1e12)
-    heralds = rig.fill(40)
-    flip = [Rotate(herald.at, "y", math.pi) for herald in heralds]
-    measure = [Measure(herald.at, Z) for herald in heralds]
-    rig.operate(LEAD, flip, operation=100)
-    bits = rig.operate(FOLLOWER, measure, operation=100)
+    herald = rig.fill(40)
+    flip = [Rotate(half, "y", math.pi) for half in herald.halves]
+    measure = [Measure(half, Z) for half in herald.halves]
+    corrections = dict(zip(herald.halves, herald.bells, strict=True))
+    rig.operate(LEAD, flip, 100, corrections)
+    bits = rig.operate(FOLLOWER, measure, 100)
     rig.start()
-    assert rig.operate(LEAD, flip, operation=100) == [0] * 40
-    assert rig.operate(FOLLOWER, measure, operation=100) == bits
-    expected = [bit ^ (herald.bell >> 1) ^ 1 for bit, herald in zip(bits, heralds, strict=True)]
-    assert rig.operate(LEAD, measure) == expected
+    assert rig.operate(LEAD, flip, 100, corrections) == [0] * 40
+    assert rig.operate(FOLLOWER, measure, 100) == bits
+    assert rig.operate(LEAD, measure) == [bit ^ 1 for bit in bits]
 
 
 def test_a_restarted_node_may_number_its_operations_afresh():
     rig = Rig()
-    old, new = (herald.at for herald in rig.fill(2))
+    old, new = rig.fill(2).halves
     rig.operate(LEAD, [Rotate(old, "x", 1), Measure(old, Z)], operation=1)
     assert len(rig.operate(LEAD, [Measure(new, Z)], operation=1)) == 1
-    assert rig.midpoint.occupied() == (0, 2)
+    assert rig.occupied() == (0, 2)
 
 
 @pytest.mark.parametrize("actions", [1, 256])
 def test_the_memory_of_operations_is_bounded(actions):
     rig = Rig()
-    half = rig.fill(1)[0].at
+    (half,) = rig.fill(1).halves
     remembered = min(MAX_OPERATIONS, MAX_RESULTS // actions)
     for _ in range(remembered + 10):
         rig.operate(LEAD, [Rotate(half, "z", 1)] * actions)
@@ -83,15 +85,78 @@ def test_a_restarted_station_is_dark_until_both_devices_begin_again():
     rig.fill(3)
     rig.now += SECOND
     rig.start()
-    rig.arm(rig.plan(8))
+    rig.order(1, for_ns=SECOND)
     rig.run(SECOND)
-    assert len(rig.heralds()) == 3
+    assert len(rig.halves()) == 3
     rig.new_epoch()
-    assert rig.midpoint.occupied() == (0, 0)
-    assert len(rig.fill(8)) == 8
-    assert [record.born for record in rig.records(HalvesEnded)] == [
+    assert len(rig.fill(8).halves) == 8
+    assert [sorted(record.born) for record in rig.records(HalvesEnded)] == [
         [born.t for born in rig.records(Born)[:3]]
     ] * 2
+
+
+def test_timers_run_on_through_a_kill_and_a_keep_just_before_it_counts():
+    rig = Rig()
+    short, long = rig.next_herald(rig.order(2, recipe(80 * MS))).halves
+    rig.command(Keep([long], rig.link_now + SECOND))
+    rig.now += 500 * MS
+    rig.start()
+    rig.run(MS)
+    assert rig.occupied() == (1, 1)
+    assert {record.t - rig.now + rig.link_now for record in rig.records(HalvesEnded)} == {
+        short + 80 * MS
+    }
+
+
+def test_a_release_that_a_kill_took_with_it_is_made_good_by_the_timer():
+    rig = Rig()
+    halves = rig.fill(2).halves
+    rig.command(Keep(halves, rig.link_now + SECOND))
+    rig.command(Release(halves, True))
+    rig.start()
+    rig.run(SECOND)
+    assert rig.occupied() == (0, 0)
+    assert [len(record.born) for record in rig.records(HalvesEnded)] == [2, 2]
+
+
+def test_timers_do_not_jump_with_the_clock_at_a_reboot():
+    rig = Rig()
+    rig.command(Keep(rig.fill(2).halves, rig.link_now + SECOND))
+    rig.start(Host("second boot", WALL_NS + 3600 * SECOND))
+    rig.run(990 * MS)
+    assert rig.occupied() == (2, 2)
+    rig.run(20 * MS)
+    assert rig.occupied() == (0, 0)
+
+
+def test_a_link_can_come_back_with_fewer_qubits_than_it_holds():
+    rig = Rig()
+    halves = rig.fill(8).halves
+    rig.config = link_config(qubits=2, emitters=2)
+    rig.start()
+    rig.new_epoch(halves)
+    arm = rig.order(2)
+    for half in halves:
+        assert rig.halves(arm) == []
+        rig.command(Release([half], True))
+        rig.run(SECOND)
+    assert len(rig.halves(arm)) == 2
+
+
+def test_a_nature_file_from_before_halves_had_timers_opens_whole(tmp_path):
+    """It was killed with 8 perfect pairs, of which the lead had flipped and measured six."""
+    fixture = Path(__file__).parents[1] / "fixtures" / "nature-1"
+    expected = msgspec.json.decode((fixture / "expected.json").read_bytes())
+    shutil.copy(fixture / "link.nature", tmp_path / "a:b.nature")
+    halves, bits, hardware = expected["halves"], expected["bits"], {"fidelity": 1, "decay_ms": 1e12}
+    rig = Rig(store=NatureStore.open(tmp_path, link_config()), begins=False, **hardware)
+    assert rig.occupied() == (2, 8)
+    assert rig.operate(LEAD, [Measure(half, Z) for half in halves[:6]], operation=2) == bits
+    assert rig.operate(FOLLOWER, [Measure(half, Z) for half in halves[:6]]) == [
+        bit ^ 1 ^ bell >> 1 for bit, bell in zip(bits, expected["bells"][:6], strict=True)
+    ]
+    rig.begin()
+    assert len(rig.fill(8).halves) == 8
 
 
 def link_time(rig):
@@ -109,7 +174,10 @@ def test_the_clock_runs_on_through_a_kill_whatever_the_wall_clock_does():
 @pytest.mark.parametrize("wall_error_s", [-3600, 3600])
 def test_after_a_reboot_the_clock_follows_the_wall_but_never_goes_back(wall_error_s):
     rig = Rig()
-    rig.run(2500 * MS, poll_ns=100 * MS)
+    for _ in range(25):
+        rig.run(100 * MS)
+        rig.channels["station", LEAD].probe()
+        rig.exchange()
     before = rig.link_now
     rig.now = 10 * MS
     rig.start(Host("second boot", before + wall_error_s * SECOND))
@@ -120,7 +188,7 @@ def test_after_a_reboot_the_clock_follows_the_wall_but_never_goes_back(wall_erro
 
 def test_a_clean_stop_loses_no_truth_even_across_a_reboot():
     rig = Rig()
-    rig.midpoint.close()
+    rig.midpoint.close(rig.now)
     rig.start(Host("second boot", WALL_NS))
     assert rig.records(Closed) == [Closed(SECOND, "a:b")]
     assert not rig.records(Down)[0].truth_lost
@@ -140,10 +208,11 @@ def snapshot(number, qubits=8):
     """As large as any can be, with `number` throughout."""
     big = 2**62
     half = Half(big, UNROTATED, (0.1, 0.2, 0.3))
-    pairs = {big + n: Pair(big + number, 3, (half, half)) for n in range(2 * qubits)}
+    pairs = {big + n: Pair(big + number, 3, (half, half), 0.5) for n in range(2 * qubits)}
     results = [None] * (MAX_RESULTS // MAX_OPERATIONS)
     operations = {(big + n, big): results for n in range(MAX_OPERATIONS)}
-    return Snapshot(LinkClock("b" * 64, big, big), big, number, True, pairs, (operations,) * 2)
+    clock, timers = LinkClock("b" * 64, big, big, big), dict.fromkeys(pairs, big)
+    return Snapshot(clock, big, number, True, pairs, (operations,) * 2, (timers,) * 2)
 
 
 @pytest.mark.parametrize("saves", [1, 2])
@@ -229,8 +298,8 @@ def test_new_secrets_and_addresses_apply_but_new_hardware_does_not():
     )
     rig.midpoint.reconfigure(rig.config)
     rig.redial("station", LEAD)
-    rig.arm(rig.plan(1))
-    datagrams, _ = rig.midpoint.advance(rig.now + SECOND)
+    rig.order(1)
+    datagrams = rig.midpoint.advance(rig.now + SECOND)
     assert {route.address for route, _ in datagrams} == {("127.0.0.1", 9)}
     with pytest.raises(ValueError, match="cannot change"):
         rig.midpoint.reconfigure(link_config(qubits=9))

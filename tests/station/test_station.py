@@ -1,219 +1,225 @@
 """The heralding protocol, as two nodes see it over their channels."""
 
-from itertools import pairwise
-
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit.records import MeasuredBatch
-from entlink.model.physics import Z
-from entlink.model.time import MS, NEVER, SECOND
-from entlink.wire.device_messages import Begin, Outcomes, Release, SetBases
-from entlink.wire.station_messages import MAX_BATCH, Light, Measured, Stored
-from tests.support.midpoint import ENDS, FOLLOWER, LEAD, MANY, Rig, stream
+from entlink.audit.records import Born
+from entlink.hardware.device import Release, Rule
+from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.time import MS, SECOND
+from entlink.station.station import REMEMBERED_GRANTS
+from entlink.wire.channel import Pace
+from entlink.wire.station_messages import Counted, Herald, Light, Measured, Waiting, Withdraw
+from tests.support.midpoint import ENDS, FOLLOWER, HOUR, LEAD, Rig, recipe, stream
+
+ONE_BY_ONE = recipe(batch=1)
 
 
-def heralds_after(rig, duration_ns=SECOND):
+def attempting(**hardware):
+    rig = Rig(**hardware)
+    rig.command(Rule(HOUR))
+    return rig
+
+
+def bound_after(rig, arm=None, duration_ns=SECOND):
     rig.run(duration_ns)
-    return len(rig.heralds())
+    return len(rig.halves(arm))
 
 
-def test_nothing_is_attempted_until_both_ends_arm_the_same_plan():
+def count_of(rig, arm, end=LEAD):
+    rig.send("station", end, Withdraw(arm.grant.stamp, asks_count=True))
+    return rig.messages(Counted, end)[-1].count
+
+
+@pytest.mark.parametrize("first", ENDS)
+def test_a_grant_is_bound_only_once_both_ends_have_armed_it_and_both_hear_the_same(first):
+    rig = attempting()
+    arm = rig.arm(rig.grant(3), [first, first])
+    assert bound_after(rig) == 0
+    rig.arm(arm, [1 - first])
+    assert bound_after(rig) == 3
+    assert rig.messages(Herald, LEAD) == rig.messages(Herald, FOLLOWER)
+
+
+def test_arms_that_differ_bind_nothing():
+    rig = attempting()
+    arm = rig.arm(rig.grant(3), [LEAD])
+    rig.arm(replace(arm, grant=replace(arm.grant, seq=99)), [FOLLOWER])
+    assert bound_after(rig) == 0
+
+
+def test_each_position_is_bound_once_even_if_both_ends_arm_again():
     rig = Rig()
-    plan = rig.arm(rig.plan(3), [LEAD])
-    assert heralds_after(rig) == 0
-    rig.arm(replace(plan, keep_until=4), [FOLLOWER])
-    assert heralds_after(rig) == 0
-    rig.arm(rig.plan(3))
-    assert heralds_after(rig) == 3
-    assert [herald.seq for herald in rig.heralds()] == [1, 2, 3]
-    assert rig.messages(object, FOLLOWER) == []
+    arm = rig.order(3, ONE_BY_ONE)
+    rig.next_herald(arm)
+    for _ in range(2):
+        rig.arm(arm)
+        assert bound_after(rig) == 3
+    assert [(born.seq, born.bell) for born in rig.records(Born)] == [(1, 0), (2, 1), (3, 2)]
 
 
-def test_the_newest_common_plan_runs_while_one_end_is_ahead():
-    rig = Rig()
-    plans = [rig.arm(rig.plan(count), [LEAD]) for count in (1, 2, 3, 4, 5)]
-    for index in (0, 2, 4):
-        rig.arm(plans[index], [FOLLOWER])
-        assert heralds_after(rig) == index + 1
-
-
-def test_an_older_version_never_runs_again():
-    rig = Rig()
-    older, newer = rig.plan(5), rig.plan(1)
-    rig.arm(newer)
-    rig.arm(older)
-    assert heralds_after(rig) == 1
+def test_two_runs_of_the_station_cannot_each_use_an_ends_one_arm():
+    rig = attempting()
+    arm = rig.arm(rig.grant(3), [LEAD])
+    rig.start()
+    rig.begin()
+    rig.command(Rule(HOUR))
+    rig.arm(arm, [FOLLOWER])
+    assert bound_after(rig) == 0
 
 
 @pytest.mark.parametrize("end", ENDS)
-def test_a_new_session_voids_that_ends_arms(end):
-    rig = Rig()
-    plan = rig.arm(rig.plan(3))
+def test_a_new_session_voids_all_arms_but_not_their_counts(end):
+    rig = Rig(qubits=2, emitters=2)
+    arm, half_armed = rig.order(3, ONE_BY_ONE), rig.arm(rig.grant(1), [end])
+    assert bound_after(rig) == 2
     rig.redial("station", end)
-    assert heralds_after(rig) == 0
-    rig.arm(plan, [end])
-    assert heralds_after(rig) == 3
+    rig.arm(half_armed, [1 - end])
+    rig.command(Release(rig.halves(), True))
+    assert bound_after(rig) == 2
+    assert (count_of(rig, arm, end), count_of(rig, half_armed, end)) == (2, 0)
 
 
 @pytest.mark.parametrize("end", ENDS)
-def test_both_devices_must_have_begun_the_epoch(end):
+def test_either_end_can_withdraw_a_grant_and_learn_how_far_it_got(end):
     rig = Rig()
-    rig.command(Begin(rig.nonce + 1, []), [end])
-    rig.arm(rig.plan(3))
-    assert heralds_after(rig) == 0
-    rig.command(Begin(rig.nonce, []), [end])
-    assert heralds_after(rig) == 3
+    arm, following = rig.order(5, ONE_BY_ONE), rig.order(2)
+    rig.next_herald(arm)
+    assert count_of(rig, arm, end) == 1
+    assert (bound_after(rig, arm), len(rig.halves(following))) == (1, 2)
+    assert (count_of(rig, following, end), count_of(rig, rig.grant(1), end)) == (2, None)
 
 
-def test_numbers_restart_with_each_epoch_and_a_left_epoch_is_never_entered_again():
+def test_a_grant_that_was_withdrawn_half_armed_is_never_bound():
+    rig = attempting()
+    arm = rig.arm(rig.grant(1), [LEAD])
+    assert count_of(rig, arm, FOLLOWER) == 0
+    rig.arm(arm)
+    assert bound_after(rig) == 0
+
+
+def test_grants_are_served_by_rank_and_then_by_age():
     rig = Rig()
-    first = rig.arm(rig.plan(2))
+    arms = [rig.arm(rig.grant(2, rank=rank)) for rank in (5, 3, 9, 3)]
+    rig.command(Rule(HOUR))
     rig.run(SECOND)
+    assert [h.stamp for h in rig.messages(Herald)] == [arms[n].grant.stamp for n in (1, 3, 0, 2)]
+    assert rig.halves() == sorted(rig.halves())
+
+
+def test_a_grant_keeps_its_place_however_many_others_pass_it():
+    rig = Rig()
+    patient = rig.order(8, rank=1)
+    for _ in range(REMEMBERED_GRANTS + 10):
+        rig.command(Release(rig.next_herald(rig.order(1)).halves, True))
+    assert bound_after(rig, patient) == 8
+
+
+def test_an_expired_grant_gives_way_at_once():
+    rig = Rig()
+    hopeless, following = rig.order(9, for_ns=130 * MS), rig.order(2)
+    assert rig.next_herald(following).bound_at == hopeless.slot.expires
+    assert count_of(rig, hopeless) == 0
+
+
+def test_a_grant_is_bound_only_in_its_own_epoch():
+    rig = Rig()
+    old = rig.grant(1)
     rig.new_epoch()
-    assert [herald.seq for herald in rig.fill(2)] == [1, 2]
-    rig.command(Begin(first.nonce, []))
-    rig.arm(replace(first, version=99, keep_until=5))
-    assert heralds_after(rig) == 4
+    rig.command(Rule(HOUR))
+    rig.arm(old)
+    assert bound_after(rig) == 0
 
 
-def test_an_expired_plan_stops_the_attempts():
+def test_the_lead_hears_at_once_of_a_grant_that_both_have_armed():
     rig = Rig()
-    plan = rig.measure(stream(1), for_ns=100 * MS)
+    for count in (1, 2):
+        arm = rig.arm(rig.grant(1), [LEAD])
+        assert len(rig.messages(Waiting)) == count - 1
+        rig.arm(arm, [FOLLOWER])
+        assert len(rig.messages(Waiting)) == count
+    rig.command(Rule(HOUR))
     rig.run(SECOND)
-    assert rig.seqs(1)
-    assert rig.records(MeasuredBatch)[-1].until - rig.now + rig.link_now < plan.expires
+    rig.arm(rig.grant(1))
+    assert (len(rig.messages(Waiting)), len(rig.halves())) == (2, 3)
+
+
+def test_the_station_asks_for_an_arm_whose_datagrams_were_lost():
+    rig = attempting()
+    arm, follower = rig.arm(rig.grant(1), [LEAD]), rig.channels["station", FOLLOWER]
+    follower.send(arm, Pace.TWICE)
+    follower.transmit(rig.now, [])
+    assert bound_after(rig, arm, 20 * MS) == 1
+
+
+@pytest.mark.parametrize("margin_ms", [0, 10])
+def test_a_set_is_bound_whole_with_its_margin_and_t_precedes_every_reset(margin_ms):
+    rig = Rig(emitters=8, success_prob=3e-4)
+    how = recipe(40 * MS, margin_ns=margin_ms * MS, grace_ns=MS, patience_ns=40 * MS)
+    margins = []
+    for _ in range(60):
+        herald = rig.next_herald(rig.order(6, how))
+        assert len(herald.halves) == 6
+        assert herald.limit == herald.halves[0] + 40 * MS
+        margins.append(herald.limit - herald.bound_at)
+        rig.command(Release(herald.halves, True))
+    assert margin_ms * MS <= min(margins) < (margin_ms + 2) * MS
+
+
+def test_t_follows_the_shortest_timer_if_the_devices_ran_other_rules():
+    rig, how = Rig(km=0), recipe(80 * MS, grace_ns=MS)
+    rig.command(Rule(how.cutoff_ns))
+    rig.run(8 * MS)
+    rig.command(Rule())
+    rig.command(Rule(20 * MS))
+    changed_at = rig.link_now
+    herald = rig.next_herald(rig.arm(rig.grant(7, how)))
+    assert herald.halves[0] < changed_at
+    assert herald.limit == min(at for at in herald.halves if at > changed_at) + 19 * MS
+
+
+def test_t_is_never_far_off_however_long_pairs_last():
+    herald = Rig().fill(2)
+    assert herald.limit == herald.bound_at + HANDOVER_LIMIT_NS
+
+
+@pytest.mark.parametrize(("too_old", "passed_over"), [(0, 0), (2, 2), (7, 5)])
+def test_with_pairs_to_spare_a_grant_takes_the_oldest_that_are_fresh(too_old, passed_over):
+    twin, rig = attempting(), attempting()
+    for each in (twin, rig):
+        each.run(SECOND)
+    halves = twin.next_herald(twin.order(8)).halves
+    herald = rig.next_herald(rig.order(3, recipe(fresh_ns=rig.link_now - halves[too_old])))
+    assert herald.halves == halves[passed_over : passed_over + 3]
+    assert herald.spare == 5 - passed_over
+
+
+def test_pairs_share_a_herald_up_to_the_batch_or_the_patience():
+    rig = Rig(qubits=7)
+    rig.order(9, recipe(batch=3, patience_ns=200 * MS))
+    rig.run(SECOND)
+    heralds = rig.messages(Herald)
+    assert [len(herald.halves) for herald in heralds] == [3, 3, 1]
+    assert heralds[-1].bound_at == heralds[-1].halves[0] + 200 * MS
+
+
+def test_measured_pairs_are_numbered_afresh_in_each_epoch_and_only_the_lead_hears_of_them():
+    rig = Rig()
+    for _ in range(2):
+        rig.measure(stream(1, until=2, batch_ns=0))
+        rig.run(SECOND)
+        rig.new_epoch()
+    assert [batch.seq for batch in rig.messages(Measured)] == [1, 2, 1, 2]
+    assert rig.messages(Measured, FOLLOWER) == []
 
 
 def test_the_lead_hears_of_the_light_at_each_session_and_change():
     rig = Rig()
-    rig.midpoint.set_dark(True, rig.now)
-    rig.arm(rig.plan(3))
-    assert heralds_after(rig) == 0
-    rig.midpoint.set_dark(False, rig.now)
-    rig.exchange()
-    assert heralds_after(rig) == 3
-    rig.redial("station", LEAD)
-    assert [light.lit for light in rig.messages(Light)] == [True, False, True, True]
-
-
-def test_successes_go_to_urgent_streams_then_to_memory_then_to_the_rest():
-    rig = Rig()
-    rig.measure(stream(1, until=8, first_until=3), keep_until=2)
-    rig.run(SECOND)
-    assert [batch.seqs for batch in rig.messages(Measured)] == [[1, 2, 3], [6, 7, 8, 9, 10]]
-    assert [herald.seq for herald in rig.heralds()] == [4, 5]
-
-
-def test_streams_share_by_weight_even_if_the_plan_keeps_changing():
-    rig = Rig()
-    for _ in range(600):
-        rig.measure(stream(1, weight=9), stream(2, weight=1))
-        rig.run(2 * MS)
-    rig.measure()
-    rig.run(SECOND)
-    assert len(rig.seqs(2)) > 30
-    assert {later - earlier for earlier, later in pairwise(rig.seqs(2))} == {10}
-
-
-def test_a_stream_needs_bases_at_both_ends():
-    rig = Rig()
-    rig.command(SetBases(1, (Z,)), [LEAD])
-    rig.arm(rig.plan(streams=[stream(1, until=5, first_until=5)], keep_until=1))
-    assert heralds_after(rig) == 1
-    assert rig.seqs(1) == []
-    rig.command(SetBases(1, (Z,)), [FOLLOWER])
-    rig.run(SECOND)
-    assert len(rig.seqs(1)) == 5
-
-
-@pytest.mark.parametrize(("forgotten", "total"), [(False, 8), (True, 13)])
-def test_a_stream_that_leaves_the_plan_keeps_its_count_while_it_has_bases(forgotten, total):
-    rig = Rig()
-    rig.measure(stream(1, until=5))
-    rig.run(SECOND)
-    rig.arm(rig.plan())
-    if forgotten:
-        rig.command(SetBases(1, ()))
-    rig.measure(stream(1, until=8))
-    rig.run(SECOND)
-    assert len(rig.seqs(1)) == total
-
-
-@pytest.mark.parametrize(
-    "interruption",
-    [
-        lambda rig: rig.arm(rig.plan()),
-        lambda rig: rig.measure(stream(1, until=1, batch_ns=NEVER)),
-        lambda rig: rig.command(SetBases(1, ()), [FOLLOWER]),
-        lambda rig: rig.new_epoch(),
-    ],
-    ids=["dropped", "cut short", "bases forgotten", "new epoch"],
-)
-def test_an_interrupted_stream_closes_its_batch(interruption):
-    rig = Rig()
-    rig.measure(stream(1, batch_ns=NEVER))
-    rig.run(100 * MS)
-    assert rig.readings() == []
-    interruption(rig)
-    rig.run(MS)
-    assert len(rig.messages(Measured)) == 1
-    assert len(rig.readings()) > 10
-
-
-def test_a_batch_closes_by_age_and_its_outcomes_go_first():
-    rig = Rig(km=0)
-    rig.measure(stream(1, batch_ns=30 * MS))
     rig.received.clear()
-    rig.run(SECOND)
-    assert [type(message) for *_, message in rig.received[:3]] == [Outcomes, Outcomes, Measured]
-    for at, *_, message in rig.received:
-        assert at - rig.now + rig.link_now == message.first_at + 30 * MS
-
-
-def test_a_batch_closes_when_it_is_full():
-    rig = Rig(success_prob=0.5)
-    rig.measure(stream(1, until=2 * MAX_BATCH + 7, batch_ns=SECOND))
-    rig.run(100 * MS)
-    assert [len(batch.seqs) for batch in rig.messages(Measured)] == [MAX_BATCH, MAX_BATCH, 7]
-
-
-def report_sizes(rig):
-    return [len(report.heralds) for report in rig.messages(Stored)]
-
-
-def test_stored_pairs_are_reported_together_up_to_the_wanted_count_and_then_singly():
-    rig = Rig(km=0)
-    rig.arm(rig.plan(7), report_at=5, report_within_ns=SECOND)
-    rig.run(SECOND)
-    assert report_sizes(rig) == [5, 1, 1]
-
-
-def test_a_herald_waits_no_longer_than_the_lead_allows():
-    rig = Rig(qubits=3)
-    rig.arm(rig.plan(MANY), report_at=MANY, report_within_ns=200 * MS)
-    rig.run(SECOND)
-    at, *_, report = rig.received[-1]
-    assert report_sizes(rig) == [3]
-    assert at - rig.now + rig.link_now == report.heralds[0].at + 200 * MS
-
-
-def test_only_the_leads_wishes_count_and_they_apply_before_agreement():
-    rig = Rig()
-    rig.arm(rig.plan(MANY), report_at=MANY, report_within_ns=NEVER)
-    rig.run(SECOND)
-    plan = rig.arm(rig.plan(MANY), [FOLLOWER])
-    assert report_sizes(rig) == []
-    rig.arm(replace(plan, version=plan.version + 1), [LEAD])
-    assert report_sizes(rig) == [8]
-
-
-def test_a_report_holds_every_success_up_to_its_time():
-    rig = Rig(qubits=50, km=400)
-    rig.arm(rig.plan(MANY))
-    for _ in range(20):
-        rig.run(20 * MS)
-        rig.command(Release([herald.at for herald in rig.heralds()], True))
-    assert len(rig.messages(Stored)) > 50
-    for earlier, later in pairwise(rig.messages(Stored)):
-        assert earlier.heralds[-1].at <= earlier.as_of < later.heralds[0].at
+    rig.impair(lit=False)
+    rig.order(3)
+    assert bound_after(rig) == 0
+    rig.impair(lit=True)
+    assert bound_after(rig) == 3
+    rig.redial("station", LEAD)
+    assert [light.lit for light in rig.messages(Light)] == [False, True, True]

@@ -4,23 +4,42 @@ from random import Random
 
 import msgspec
 
+from entlink.hardware.device import (
+    Begin,
+    Done,
+    FromDevice,
+    Keep,
+    Operate,
+    Outcomes,
+    Rule,
+    Stream,
+    Streams,
+)
 from entlink.model.config import StationConfig
 from entlink.model.physics import Calibration, Z
+from entlink.model.slot import Recipe, Slot
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.simulator.clock import Host
-from entlink.simulator.midpoint import Midpoint
+from entlink.simulator.midpoint import Conditions, Midpoint
 from entlink.simulator.store import NatureStore
-from entlink.wire.channel import Channel, channel_id, device_channel_name, station_channel_name
+from entlink.wire.channel import (
+    Channel,
+    Pace,
+    channel_id,
+    device_channel_name,
+    station_channel_name,
+)
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
-from entlink.wire.device_messages import Begin, Done, FromDevice, Operate, Outcomes, SetBases
-from entlink.wire.station_messages import Arm, FromStation, Measured, Plan, Stored, Stream
+from entlink.wire.records import Grant
+from entlink.wire.station_messages import Arm, FromStation, Herald, Light, Measured
 
 LEAD, FOLLOWER = ENDS = (0, 1)
 NONCE = 0xC0FFEE
 WALL_NS = 1_800_000_000 * SECOND
 HOST = Host("first boot", WALL_NS)
 MANY = 10**12
+HOUR = 3600 * SECOND
 
 
 def link_config(ends=("a", "b"), **hardware):
@@ -41,27 +60,33 @@ def link_config(ends=("a", "b"), **hardware):
     )
 
 
-def stream(number, until=MANY, first_until=0, weight=1, batch_ns=50 * MS):
-    return Stream(number, until, first_until, weight, batch_ns)
+def stream(number, until=MANY, weight=1, batch_ns=50 * MS):
+    return Stream(number, until, weight, batch_ns)
+
+
+def recipe(life_ns=HOUR, *, margin_ns=0, grace_ns=0, batch=MANY, patience_ns=NEVER, fresh_ns=NEVER):
+    """By default a whole set at once, of pairs that last."""
+    return Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns)
 
 
 class Rig:
     """Datagrams arrive at once. `now` is the host's time, and `link_now` the link's."""
 
-    def __init__(self, *, seed=1, store=None, write_truth=None, ends=("a", "b"), **hardware):
+    def __init__(self, *, seed=1, store=None, ends=("a", "b"), begins=True, **hardware):
         self.config = link_config(ends, **hardware)
         self.store = store or NatureStore.in_memory(self.config)
         self.seed = seed
         self.now = SECOND
         self.truth = []
-        self._write_truth = write_truth or self.truth.extend
-        self.nonce, self.epoch, self.version = NONCE, 1, 0
-        self.received = []  # (host time, "station" or "device", end, message)
+        self.nonce, self.epoch = NONCE, 1
+        self.received = []  # (link time, "station" or "device", end, message)
         self.wake_ups = 0
         self._random_bytes = Random(0).randbytes
-        self._operations = 0
+        self._operations = self._stamp = 0
+        self._seq = 1
         self.start()
-        self.begin()
+        if begins:
+            self.begin()
 
     def start(self, host=HOST):
         """Start a midpoint. Any earlier one is as good as killed."""
@@ -72,9 +97,9 @@ class Rig:
             host=host,
             random_bytes=self._random_bytes,
             now=self.now,
-            write_truth=self._write_truth,
+            write_truth=self.truth.extend,
         )
-        self.channels = {}
+        self.channels, self.wake_at = {}, self.now
         for kind in ("station", "device"):
             for end in ENDS:
                 self.redial(kind, end)
@@ -93,6 +118,7 @@ class Rig:
             decoder=msgspec.msgpack.Decoder(messages),
             random_bytes=self._random_bytes,
             clock=RemoteClock(),
+            keepalive_ns=NEVER,
         )
         self.exchange()
         assert self.channels[kind, end].session
@@ -102,22 +128,24 @@ class Rig:
         """True while the link's clock is as the first start set it."""
         return self.now - SECOND + WALL_NS
 
-    def exchange(self):
-        """Pass datagrams until neither side has any more."""
+    def exchange(self, *, wake=False):
+        """Pass datagrams until neither side has any more. The midpoint runs only if it asks to."""
         by_id = {channel.id: (key, channel) for key, channel in self.channels.items()}
         while True:
-            up = []
+            up, down = [], []
             for channel in self.channels.values():
                 channel.transmit(self.now, up)
             for _, data in up:
-                self.midpoint.datagram_received(data, self.now)
-            down, self.wake_at = self.midpoint.advance(self.now)
-            assert self.wake_at > self.now
+                wake |= self.midpoint.datagram_received(data, self.now, self.now)
+            if wake or self.now >= self.wake_at:
+                down, wake = self.midpoint.advance(self.now), False
+                self.wake_at = self.midpoint.wake_at()
+                assert self.wake_at > self.now
             for _, data in down:
-                if channel_id(data) not in by_id:
-                    continue  # not dialled yet
-                key, channel = by_id[channel_id(data)]
-                self.received += [(self.now, *key, m) for m in channel.receive(data, self.now)]
+                if channel_id(data) in by_id:  # unless it is not dialled yet
+                    key, channel = by_id[channel_id(data)]
+                    messages = channel.receive(data, self.now)
+                    self.received += [(self.link_now, *key, message) for message in messages]
             if not up and not down:
                 return
 
@@ -128,63 +156,94 @@ class Rig:
             timers = [channel.wake_at for channel in self.channels.values()]
             self.now = max(self.now, min(until, self.now + poll_ns, self.wake_at, *timers))
             self.wake_ups += self.now == self.wake_at
-            self.exchange()
+            self.exchange(wake=poll_ns < NEVER)
 
-    def send(self, kind, end, message):
-        self.channels[kind, end].send(message)
+    def oversleep(self, duration_ns):
+        self.now += duration_ns
+        self.exchange()
+
+    def send(self, kind, end, message, pace=Pace.TWICE):
+        self.channels[kind, end].send(message, pace)
         self.exchange()
 
     def command(self, message, ends=ENDS):
         for end in ends:
             self.send("device", end, message)
 
-    def begin(self, keep=()):
-        self.command(Begin(self.nonce, list(keep)))
+    def impair(self, **conditions):
+        self.exchange(wake=self.midpoint.set_conditions(Conditions(**conditions), self.now))
 
-    def new_epoch(self, keep=()):
-        self.epoch, self.nonce, self.version = self.epoch + 1, self.nonce + 1, 0
-        self.begin(keep)
+    def begin(self, keep=(), within_ns=0, ends=ENDS):
+        self.command(Begin(self.epoch, self.nonce, list(keep), within_ns), ends)
 
-    def plan(self, keep_until=0, streams=(), for_ns=3600 * SECOND, **cutoff):
-        self.version += 1
-        expires = self.link_now + for_ns
-        name = self.epoch, self.nonce, self.version
-        return Plan(*name, expires, keep_until, tuple(streams), **cutoff)
+    def new_epoch(self, keep=(), within_ns=0):
+        self.epoch, self.nonce = self.epoch + 1, self.nonce + 2
+        self.begin(keep, within_ns)
 
-    def arm(self, plan, ends=ENDS, **wishes):
+    def grant(self, count, how=None, *, rank=0, for_ns=HOUR):
+        """The arm for a new grant, whose labels count 0, 1, 2, 3, 0..."""
+        self._stamp, self._seq = self._stamp + 1, self._seq + count
+        bells = bytes(n % 4 for n in range(count))
+        grant = Grant(self._stamp, 0, self.epoch, self.nonce, self._seq - count, bells)
+        return Arm(grant, Slot(rank, self.link_now + for_ns, how or recipe()))
+
+    def arm(self, arm, ends=ENDS):
         for end in ends:
-            self.send("station", end, Arm(plan, **wishes))
-        return plan
+            self.send("station", end, arm)
+        return arm
 
-    def measure(self, *streams, bases=((Z,), (Z,)), **plan):
-        for terms in streams:
-            for end in ENDS:
-                self.send("device", end, SetBases(terms.stream, tuple(bases[end])))
-        return self.arm(self.plan(streams=streams, **plan))
+    def order(self, count, how=None, **slot):
+        """What both nodes do for a stored order."""
+        arm = self.grant(count, how, **slot)
+        self.command(Rule(arm.slot.recipe.cutoff_ns))
+        return self.arm(arm)
+
+    def next_herald(self, arm, within_ns=60 * SECOND):
+        """The grant's first. Time stops when it comes."""
+        until, searched = self.now + within_ns, max(len(self.received) - 8, 0)
+        while True:
+            for *_, message in self.received[searched:]:
+                if isinstance(message, Herald) and message.stamp == arm.grant.stamp:
+                    return message
+            assert self.wake_at < until
+            searched = len(self.received)
+            self.run(self.wake_at - self.now)
 
     def fill(self, count):
-        """Store this many more pairs, and return their heralds as soon as they come."""
-        before = len(self.heralds())
-        in_epoch = sum(len(m.heralds) for m in self.messages(Stored) if m.nonce == self.nonce)
-        self.arm(self.plan(in_epoch + count), report_at=MANY, report_within_ns=NEVER)
-        while len(self.heralds()) < before + count:
-            assert self.wake_at < self.now + 60 * SECOND
-            self.run(self.wake_at - self.now)
-        return self.heralds()[before:]
+        """Store this many more pairs for an hour, and then stop attempting."""
+        herald = self.next_herald(self.order(count))
+        self.command(Rule())
+        self.command(Keep(herald.halves, self.link_now + HOUR))
+        return herald
 
-    def operate(self, end, actions, operation=None):
+    def measure(self, *streams, bases=((Z,), (Z,)), rule=None):
+        for end in ENDS:
+            self.send("device", end, Streams(streams, [tuple(bases[end])] * len(streams)))
+        self.command(rule or Rule(shared=NEVER))
+
+    def operate(self, end, actions, operation=None, corrections=None):
         self._operations += 1
-        self.send("device", end, Operate(operation or self._operations, list(actions)))
+        command = Operate(operation or self._operations, list(actions), corrections or {})
+        self.send("device", end, command)
         return self.messages(Done, end)[-1].results
+
+    def occupied(self):
+        self.exchange(wake=True)
+        return self.midpoint.occupied()
 
     def messages(self, kind, end=LEAD):
         return [m for _, _, to, m in self.received if to == end and isinstance(m, kind)]
 
-    def heralds(self):
-        return [herald for report in self.messages(Stored) for herald in report.heralds]
+    def halves(self, arm=None):
+        """All that were heralded, or those of one grant."""
+        heralds = [h for h in self.messages(Herald) if not arm or h.stamp == arm.grant.stamp]
+        return [half for herald in heralds for half in herald.halves]
 
-    def seqs(self, number):
-        return [seq for m in self.messages(Measured) if m.stream == number for seq in m.seqs]
+    def count(self, number):
+        return sum(len(m.bells) for m in self.messages(Measured) if m.stream == number)
+
+    def rate(self):
+        return self.messages(Light)[-1].rate
 
     def readings(self):
         """Each measured pair as (label, lead's basis, lead's bit, follower's basis, its bit)."""

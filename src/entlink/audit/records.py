@@ -242,7 +242,7 @@ HistoryRecord = (
 
 Yield = tuple[float, int]
 """Since the simulator started: the successes that a link's attempts give on average, and those
-that they gave. Attempts under a cut-off timer are left out."""
+that they gave. Those of a long idle time are left out."""
 
 
 class Born(_Record):
@@ -255,8 +255,10 @@ class Born(_Record):
     late_ns: Nanoseconds = 0
     """How long after it was due the simulator got round to it."""
     timed_ns: Nanoseconds = 0
-    """How long it lay under a cut-off timer, until a plan had it heralded."""
+    """How long it lay under a cut-off timer, until the station bound it."""
     so_far: Yield | None = None
+    fidelity: float | None = None
+    """When it was new, if that was not the calibration's."""
 
 
 class Attempted(_Record):
@@ -290,6 +292,8 @@ class MeasuredBatch(_Record):
     bases_b: bytes
     bits_b: bytes
     late_ns: Nanoseconds = 0
+    fidelity: float | None = None
+    """If it was not the calibration's."""
 
 
 class Down(_Record):

@@ -15,9 +15,12 @@ from typing import Literal
 from msgspec import Struct
 
 from entlink.model.physics import Basis
+from entlink.model.time import MS
 
 MAX_BATCH = 2048
 """Measured pairs in one batch."""
+MIN_CUTOFF_NS = MS
+"""A rule's cut-off is raised to this, unless it is 0."""
 
 
 class Begin(Struct, frozen=True, array_like=True, tag=1):
@@ -42,7 +45,7 @@ class Rule(Struct, frozen=True, array_like=True, tag=2):
     shared: int = 0
     """Then the streams with a weight share this many successes."""
     account: int = 0
-    """Rules with the same account, if that is not 0, count those successes together."""
+    """Rules with the same account count those successes together."""
 
 
 class Stream(Struct, frozen=True, array_like=True):
@@ -58,7 +61,7 @@ class Stream(Struct, frozen=True, array_like=True):
 
 
 class Streams(Struct, frozen=True, array_like=True, tag=3):
-    """Every stream, and this end's bases for each. One with no bases gets nothing."""
+    """Every stream, and this end's bases for each. One with no usable bases gets nothing."""
 
     streams: tuple[Stream, ...]
     bases: list[tuple[Basis, ...]]

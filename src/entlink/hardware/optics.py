@@ -38,10 +38,12 @@ class Optics(Protocol):
     """The epoch that both ends attempt for."""
     cutoff_ns: int
     """How long they keep a new half: 0 while they store none, and unchanged while they disagree."""
-    measuring: bool
+    counting: bool
+    """Whether `attempts` is to be read even while no grant waits. Real optics always say so."""
     trigger: Trigger | None
+    """`usable` sets it, and the station clears it."""
 
-    def usable(self, now: int) -> list[tuple[int, int]]:
+    def usable(self, trigger: Trigger, now: int) -> list[tuple[int, int]]:
         """The epoch's unclaimed pairs that the trigger counts: (attempt, reset), oldest first."""
 
     def claim(self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int) -> bytes:

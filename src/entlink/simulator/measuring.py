@@ -9,7 +9,7 @@ from entlink.model.recent import Recent
 from entlink.model.time import NEVER
 from entlink.simulator.streams import Progress, Turns
 from entlink.simulator.successes import Successes
-from entlink.simulator.werner import Readings, StreamStatistics
+from entlink.simulator.werner import Readings, are_usable, statistics_of
 
 _REMEMBERED_ACCOUNTS = 256
 
@@ -21,6 +21,7 @@ class Closed(NamedTuple):
     stream: int
     epoch: tuple[int, int]
     readings: Readings
+    fidelity: float
 
 
 class Measuring:
@@ -34,7 +35,7 @@ class Measuring:
         self._epoch = (0, 0)
         self._streams: dict[int, Progress] = {}
         self._accounts = Recent[int, int](_REMEMBERED_ACCOUNTS)
-        self._account = 0  # the one that the present turns count towards
+        self._account: int | None = None  # the one that the present turns count towards
 
     def begin(self, epoch: tuple[int, int], now: int) -> None:
         self.follow(Streams((), []), Streams((), []), now)
@@ -43,24 +44,24 @@ class Measuring:
     def follow(self, lead: Streams, follower: Streams, now: int) -> None:
         """Both ends have the same streams, each with its own bases."""
         earlier, self._streams = self._streams, {}
-        for terms, *bases in zip(lead.streams, lead.bases, follower.bases, strict=True):
-            progress = earlier.pop(terms.stream, None)
-            if progress is None and all(bases):
-                progress = Progress(terms, StreamStatistics(self._fidelity, *bases), self._close)
-            if progress:
-                progress.revise(terms, now)
-                self._streams[terms.stream] = progress
+        for terms, a, b in zip(lead.streams, lead.bases, follower.bases, strict=False):
+            if terms.stream in self._streams or not (are_usable(a) and are_usable(b)):
+                continue
+            statistics = statistics_of(self._fidelity, a, b)
+            progress = earlier.pop(terms.stream, None) or Progress(terms, statistics, self._close)
+            progress.revise(terms, statistics, now)
+            self._streams[terms.stream] = progress
         for progress in earlier.values():
             progress.close(now)
 
     def set_fidelity(self, fidelity: float, now: int) -> None:
         self._fidelity = fidelity
         for progress in self._streams.values():
-            progress.close(now)
-            progress.statistics = StreamStatistics(fidelity, *progress.statistics.bases)
+            statistics = statistics_of(fidelity, *progress.statistics.bases)
+            progress.revise(progress.terms, statistics, now)
 
     def choose(self, rule: Rule, table: Streams) -> None:
-        self.turns, self._account = None, 0
+        self.turns, self._account = None, None
         for terms in table.streams[: rule.first]:
             if (progress := self._streams.get(terms.stream)) and progress.room > 0:
                 self.turns = Turns([progress], NEVER)
@@ -72,7 +73,7 @@ class Measuring:
 
     def deal(self, turns: Turns, times: list[int]) -> None:
         turns.deal(times)
-        if account := self._account:
+        if (account := self._account) is not None:
             self._accounts.put(account, (self._accounts.get(account) or 0) + len(times), times[-1])
 
     def close_ripe(self, now: int) -> None:
@@ -80,21 +81,23 @@ class Measuring:
             if progress.ripe_at <= now:
                 progress.close(progress.ripe_at)
 
-    def next_close(self, successes: Successes, fastest: float, now: int) -> int:
-        """When a batch next closes, or the turns are over. `fastest` bounds the success rate."""
-        soonest = min([NEVER, *(progress.ripe_at for progress in self._streams.values())])
+    def next_close(self, successes: Successes, until: int) -> int:
+        """When a batch next closes, or the turns are over. It is exact only up to `until`."""
+        soonest = self.closed[0].at if self.closed else NEVER
+        for progress in self._streams.values():
+            soonest = min(soonest, progress.ripe_at)
         if turns := self.turns:
-            for count, batch_ns in sorted(turns.openings()):
-                if successes.work_out(count, soonest - batch_ns):
-                    soonest = min(soonest, successes.times[count - 1] + batch_ns)
-            count = turns.until_full()
-            is_in_reach = count < 2 * fastest * (soonest - now) + 20
-            if is_in_reach and successes.work_out(count, soonest):
-                soonest = min(soonest, successes.times[count - 1])
-        return min(soonest, self.closed[0].at) if self.closed else soonest
+            count, times = turns.until_full(), successes.times
+            if successes.work_out(count, min(soonest, until)):
+                soonest = min(soonest, times[count - 1])
+            for count, batch_ns in turns.openings():
+                if count <= len(times):
+                    soonest = min(soonest, times[count - 1] + batch_ns)
+        return soonest
 
     def _close(self, progress: Progress, times: list[int], now: int) -> None:
         # A generator for each batch, since a late wake-up closes them in a different order.
-        readings = progress.statistics.draw(len(times), Random(self._seed + times[0]))
-        batch = Closed(now, times[0], times[-1], progress.terms.stream, self._epoch, readings)
+        statistics, stream = progress.statistics, progress.terms.stream
+        readings = statistics.draw(len(times), Random(self._seed + times[0]))
+        batch = Closed(now, times[0], times[-1], stream, self._epoch, readings, statistics.fidelity)
         heapq.heappush(self.closed, batch)

@@ -1,7 +1,6 @@
 """The stored pairs whose halves go their own ways: claimed by the station, or given up."""
 
 import math
-from collections.abc import Iterable
 from itertools import zip_longest
 from random import Random
 
@@ -49,67 +48,82 @@ class Memory:
         self.timers = timers
         self.unkept: tuple[set[int], set[int]] = set(), set()
         """The epoch's halves whose timers no command has set."""
+        self.next_reset = 0
+        """No timer runs out before this. Call `reset_due` before anything later happens."""
         self.changed = False
         """Set on each change, for whoever saves the pairs."""
+        self.is_pressing = False
+        """Set unless the changes can wait until some datagram shows them."""
         self._calibration = calibration
         self._random = random
         self._truth = truth
+        self._freed: tuple[list[int], list[int]] = [], []  # when, since pairs were last added
         for at, pair in pairs.items():
             for half, timer in zip(pair.halves, timers, strict=True):
                 if half.ended_at is None:
                     timer.setdefault(at, NEVER)
 
-    @property
-    def next_reset(self) -> int:
-        lead, follower = self.timers
-        return min([NEVER, *lead.values(), *follower.values()]) if self.pairs else NEVER
+    def busy(self, after: int) -> list[int]:
+        """When each qubit of the fuller end is or was free again, in order.
 
-    def busy(self) -> list[int]:
-        """When each qubit of the fuller end is free again, soonest last."""
-        if not self.pairs:
-            return []
-        lead, follower = (sorted(timer.values(), reverse=True) for timer in self.timers)
-        return list(map(max, zip_longest(lead, follower, fillvalue=0)))
+        `after` can be in the past, but not before pairs were last added.
+        """
+        (lead, follower), (lead_freed, follower_freed) = self.timers, self._freed
+        ends = zip_longest(
+            sorted([*lead.values(), *lead_freed], reverse=True),
+            sorted([*follower.values(), *follower_freed], reverse=True),
+            fillvalue=0,
+        )
+        return sorted(filter(after.__lt__, map(max, ends)))
 
     def add(self, pairs: dict[int, Pair], resets: dict[int, int]) -> None:
         self.pairs |= pairs
         for timer, unkept in zip(self.timers, self.unkept, strict=True):
             timer |= resets
             unkept.update(resets)
+        self._freed = [], []
+        self.next_reset = min(self.next_reset, *resets.values())
         self.changed = True
 
     def keep(self, end: int, halves: list[int], until: int) -> None:
         timer = self.timers[end]
         timer |= dict.fromkeys(timer.keys() & halves, until)
         self.unkept[end].difference_update(halves)
-        self.changed = True
+        self.next_reset = min(self.next_reset, until)
+        self.changed = self.is_pressing = True
 
     def begin(self, end: int, keep: list[int], by: int) -> None:
         timer = self.timers[end]
-        timer |= {at: min(timer[at], by) for at in timer.keys() - keep}
+        self.keep(end, [at for at in timer.keys() - keep if timer[at] > by], by)
         self.unkept[end].clear()
-        self.changed = True
 
     def reset_due(self, now: int) -> None:
-        for end, timer in enumerate(self.timers):
-            self.release(end, [at for at, reset in timer.items() if reset <= now], False, now)
+        lead, follower = self.timers
+        while (soonest := min([NEVER, *lead.values(), *follower.values()])) <= now:
+            for end, timer in enumerate(self.timers):
+                self.release(end, [at for at in timer if timer[at] == soonest], False, soonest)
+        self.next_reset = soonest
 
-    def release(self, end: int, halves: Iterable[int], by_application: bool, now: int) -> None:
+    def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
         pairs, timer, other, named = self.pairs, self.timers[end], self.timers[1 - end], []
+        before = len(timer)
         for at in halves:
             if timer.pop(at, 0):
                 pair = pairs[at] if at in other else pairs.pop(at)
                 pair.halves[end].ended_at = now
                 if pair.born:
                     named.append(pair.born)
+        self._freed[end].extend([now] * (before - len(timer)))
         self.unkept[end].difference_update(halves)
         self.changed = True
         if named:
             self._truth.halves_ended(end, named, by_application, now)
+            self.is_pressing |= not by_application  # It may break a promise, so the audit needs it.
 
     def correct(self, end: int, half: int, pauli: int) -> None:
         if half in self.timers[end]:
             self.pairs[half].bell ^= pauli & 3
+            self.changed = True
 
     def act(self, end: int, action: Rotate | Measure, now: int) -> int | None:
         """The bit, or 0 for a rotation. None if the half is gone or an angle is not a number."""

@@ -83,55 +83,69 @@ class Midpoint:
             channel.name_own_clock(self._clock.name)
         self.channel_ids = (*self._device_of, *self._end_of)
         self._conditions = Conditions()
-        self._due_at = NEVER  # when nature next has something to show
-        self._was_serving = False
+        self._memory = self._nature.memory
+        self._due_at = self._now  # when the station is next to look at the optics
+        self._shows_at = NEVER  # when nature next has something to show
+        self._sends_at = NEVER
+        self._has_served = self._was_triggered = False
+        self.is_for_herald = False
+        """Whether `wake_at` last gave the time of a herald, which must not be late."""
 
-    def datagram_received(self, data: bytes, now: int, waited_ns: int = 0) -> None:
-        """A command takes effect as of `waited_ns` ago, when it arrived: a device need not wake.
+    def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
+        """Returns whether `advance` is now due.
 
-        That is an estimate, so the bounds on the link's clock do not rest on it.
+        A command takes effect as of its arrival, since a device need not wake. That time is an
+        estimate, so the bounds on the link's clock do not rest on it.
         """
-        read_at, name = self._clock.read(now), data[CHANNEL_ID]
+        read, name = self._clock.read, data[CHANNEL_ID]
         if device := self._device_of.get(name):
-            arrived_at = self._catch_up(read_at - waited_ns)
-            device.receive(data, arrived_at, max(read_at, arrived_at))
-        elif (end := self._end_of.get(name)) is not None:
-            self._station.receive(end, data, max(read_at, self._now))
+            arrived_at = self._catch_up(read(arrived_at))
+            now = max(read(now), arrived_at)
+            device.receive(data, arrived_at, now)
+            if self._nature.is_stirred:
+                self._due_at = min(self._due_at, arrived_at)
+                return True
+            return self._memory.is_pressing or device.channel.wake_at <= now
+        if (end := self._end_of.get(name)) is not None:
+            self._station.receive(end, data, max(read(now), self._now))
+        return end is not None
 
     def set_conditions(self, conditions: Conditions, now: int) -> bool:
-        """Returns whether they are new."""
+        """Returns whether they are new, so that `advance` is due."""
         if is_new := conditions != self._conditions:
-            self._nature.set_conditions(*conditions, self._catch_up(self._clock.read(now)))
-            self._conditions = conditions
+            now = self._catch_up(self._clock.read(now))
+            self._nature.set_conditions(*conditions, now)
+            self._conditions, self._due_at = conditions, min(self._due_at, now)
         return is_new
 
-    def advance(self, now: int) -> tuple[list[Datagram], int]:
-        """What to send, and when to call again. Call it after each batch of inputs too."""
+    def advance(self, now: int) -> list[Datagram]:
+        """What to send. Every datagram that arrived before `now` must have been received."""
         now = self._catch_up(self._clock.read(now))
-        nature, station = self._nature, self._station
+        if now >= self._due_at or now >= self._station.serve_at:
+            self._serve(now)
         out: list[Datagram] = []
-        station.advance(now, out)
-        if self._was_serving != (nature.trigger is not None):
-            self._was_serving = not self._was_serving
-            self._truth.attempted(now, nature.so_far())
-        for outcomes in nature.outcomes:
-            for channel, message in zip(self._device_channels, outcomes, strict=True):
-                channel.send(message)
-        nature.outcomes.clear()
         lead, follower = self._device_channels
+        sends_at = self._station.transmit(now, out)
         lead.transmit(now, out)
         follower.transmit(now, out)
-        # The truth goes first: whatever nature remembers after a kill is then on record.
-        self._truth.flush()
-        if nature.memory.changed or now - self._state.saved_at >= MAX_UNSAVED_NS:
-            self._save()
-        self._due_at = nature.wake_at()
-        wake_at = min(self._due_at, station.wake_at, lead.wake_at, follower.wake_at)
-        return out, NEVER if wake_at >= NEVER else self._clock.host_time(wake_at)
+        self._sends_at = min(sends_at, lead.wake_at, follower.wake_at)
+        if out or self._memory.is_pressing:
+            self._record()
+        return out
+
+    def wake_at(self) -> int:
+        """When `advance` is next due. Ask after each, once its datagrams have left."""
+        if self._has_served:
+            self._has_served = False
+            self._shows_at = self._nature.wake_at(self._station.serve_at)
+            self._due_at = min(self._shows_at, self._station.serve_at)
+        at = min(self._due_at, self._sends_at, self._station.serve_at)
+        self.is_for_herald = at == self._shows_at and self._nature.trigger is not None
+        return NEVER if at >= NEVER else self._clock.host_time(at)
 
     def occupied(self) -> tuple[int, int]:
         """How many qubits hold a half that the station has bound, at the lead and the follower."""
-        pairs, (lead, follower) = self._nature.memory.pairs, self._nature.memory.timers
+        pairs, (lead, follower) = self._memory.pairs, self._memory.timers
         return sum(pairs[at].born > 0 for at in lead), sum(pairs[at].born > 0 for at in follower)
 
     def reconfigure(self, config: StationConfig) -> None:
@@ -146,32 +160,45 @@ class Midpoint:
                 channel.secrets = config.secrets[end]
                 channel.route = channel.route._replace(address=config.addresses[end])
 
-    def close(self) -> None:
-        self._nature.run(self._now)
-        self._truth.closed(self._now)
-        self._truth.flush()
-        self._state.running = False
-        self._save()
+    def close(self, now: int) -> None:
+        self._truth.closed(self._catch_up(self._clock.read(now)))
+        self._state.running, self._memory.changed = False, True
+        self._record()
         self._store.close()
 
     def _catch_up(self, now: int) -> int:
-        """Let whatever is due happen. The link's time never goes back, so this returns it."""
+        """Let the timers run. The link's time never goes back, so this returns it."""
         if now <= self._now:
             return self._now
-        nature, due = self._nature, self._due_at
-        self._truth.late_ns = now - due if now > due else 0
-        if now - due > MAX_CATCH_UP_NS:
-            nature.set_conditions(
-                False, *self._conditions[1:], max(due + MAX_CATCH_UP_NS, self._now)
-            )
-            nature.set_conditions(*self._conditions, now)
-        if now >= due - self._config.calibration.herald_delay_ns:
-            nature.run(now)
-            self._due_at = NEVER
+        if now >= self._memory.next_reset:
+            self._memory.reset_due(now)
+        if now - self._due_at > MAX_CATCH_UP_NS:
+            dark_at = max(self._due_at + MAX_CATCH_UP_NS, self._now)
+            self._nature.set_conditions(False, *self._conditions[1:], dark_at)
+            self._nature.set_conditions(*self._conditions, now)
         self._now = now
         return now
 
-    def _save(self) -> None:
-        self._state.saved_at = self._now
-        self._store.save(self._state)
-        self._nature.memory.changed = False
+    def _serve(self, now: int) -> None:
+        nature = self._nature
+        self._truth.late_ns = max(now - self._shows_at, 0)
+        if now >= self._shows_at or nature.is_awaited():
+            nature.run(now)
+        self._station.serve(now)
+        self._has_served = True
+        if self._was_triggered != (nature.trigger is not None):
+            self._was_triggered = not self._was_triggered
+            self._truth.attempted(now, nature.so_far)
+        for outcomes in nature.outcomes:
+            for channel, message in zip(self._device_channels, outcomes, strict=True):
+                channel.send(message)
+        nature.outcomes.clear()
+
+    def _record(self) -> None:
+        """The truth goes first: whatever nature remembers after a kill is then on record."""
+        self._truth.flush()
+        memory, state = self._memory, self._state
+        if memory.changed or self._now - state.saved_at >= MAX_UNSAVED_NS:
+            state.saved_at = self._now
+            self._store.save(state)
+        memory.changed = memory.is_pressing = False

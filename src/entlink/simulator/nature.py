@@ -5,16 +5,26 @@ next matter. The station is not told: it is only woken, as a detector would wake
 """
 
 import heapq
-from collections.abc import Callable
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from hashlib import sha256
+from itertools import chain
 from random import Random
 
-from entlink.hardware.device import Begin, Operate, Outcomes, Rule, Streams
+from entlink.hardware.device import (
+    MAX_BATCH,
+    MIN_CUTOFF_NS,
+    Begin,
+    Operate,
+    Outcomes,
+    Rule,
+    Streams,
+)
 from entlink.hardware.optics import Batch, Trigger
 from entlink.model.names import measuring_nonce, pair_prefix
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.simulator.measuring import Measuring
 from entlink.simulator.memory import Half, Memory, Pair, Timers
 from entlink.simulator.successes import Successes, settled, settling_ns
@@ -22,10 +32,14 @@ from entlink.simulator.truth import Truth
 
 _FORESEEN = 512
 """A set that is more successes away than this is looked for again after them."""
-_WORTH_SKIPPING = 100
-"""Fewer successes than this are played out, and so count as attempts, even in an idle memory."""
-_DIMMEST = 1e-9
-_RECORD_RESETS_WITHIN_NS = 2 * MS
+_WORTH_SKIPPING = 30
+"""Fewer successes than this are played out, even in an idle memory."""
+_MOST_MEASURED_AT_ONCE = 16 * MAX_BATCH
+"""A process that has fallen further behind finds that the link was dark for the rest."""
+_DIMMEST = 1e-30
+_RATES = 1e-30, 0.1
+"""The least and the most successes a nanosecond that the arithmetic is trusted with."""
+_LABELS = bytes(byte & 3 for byte in range(256))
 
 
 @dataclass(slots=True)
@@ -54,8 +68,10 @@ class Nature:
         self.lit = True
         self.nonce: int | None = None
         self.cutoff_ns = 0
-        self.measuring = False
+        self.counting = False
         self.trigger: Trigger | None = None
+        self.is_stirred = False
+        """Whether the last answer of `wake_at` is void."""
         self.memory = Memory(calibration, pairs, timers, Random(seed_for("memory")), truth)
         self.outcomes: list[tuple[Outcomes, Outcomes]] = []
         """For the devices to push to their nodes."""
@@ -68,69 +84,64 @@ class Nature:
         self._measuring = Measuring(calibration.fidelity, seed_for("batches") - now)
         self._ends = _Orders(), _Orders()
         self._timed: dict[int, int] = {}  # unclaimed pairs' resets by attempt time, oldest first
-        self._attempting = False
-        self._now = now  # everything up to this time has happened
+        self._held: list[int] = []  # the memory's busy qubits, as the successes reckon with them
+        self._is_stale = False  # whether the memory may have changed since
+        self._storing = False
+        self._now = now  # every success up to this time has happened
         self._brightness = 1.0
-        self._noisy: tuple[int, int, float] = (0, 0, 0.0)  # from, until and the new pairs' fidelity
-        self._calibrated = (0.0, 0.0)  # expected successes when the brightness changed: ours, its
+        self._fidelities: list[tuple[int, float | None]] = [(0, None)]  # of new pairs, from when
+        self._expected = (0.0, 0.0)  # before the conditions changed: truly, and as calibrated
         self._rates = self._rates_by_busy_qubits()
 
     # The station's side: see hardware/optics.py.
 
-    def usable(self, now: int) -> list[tuple[int, int]]:
+    def usable(self, trigger: Trigger, now: int) -> list[tuple[int, int]]:
         self.run(now)
-        assert self.trigger is not None
-        _, _, usable_ns, spare_ns = self.trigger
+        self.trigger = _, _, usable_ns, spare_ns = trigger
         oldest, newest, reset_after = now - usable_ns, now - self._delay_ns, now + spare_ns
         return [p for p in self._timed.items() if oldest <= p[0] <= newest and p[1] >= reset_after]
 
     def claim(self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int) -> bytes:
-        heralded = bytes([byte & 3 for byte in self._random.randbytes(len(halves))])
-        names = self._truth.born(halves, prefix, seq, bells, now, self.so_far())
-        pairs = {
-            at: Pair(name, bell, (Half(), Half()))
-            for at, name, bell in zip(halves, names, heralded, strict=True)
-        }
-        since, until, fidelity = self._noisy
-        if halves[0] < until:
-            for at in (at for at in halves if since <= at < until):
-                pairs[at].fidelity = fidelity
-        self.memory.add(pairs, {at: self._timed.pop(at) for at in halves})
+        heralded = self._random.randbytes(len(halves)).translate(_LABELS)
+        since, fidelity = self._fidelities[-1]
+        fidelities = [fidelity] * len(halves)
+        if halves[0] <= since:
+            fidelities = [self._fidelities[self._fidelity_index(at)][1] for at in halves]
+        names = self._truth.born(halves, prefix, seq, bells, fidelities, now)
+        self._truth.attempted(now, self.so_far)
+        pairs = map(Pair, names, heralded, [(Half(), Half()) for _ in halves], fidelities)
+        self._hold(halves, pairs)
         return heralded
 
     def forget(self, now: int) -> bool:
         self.run(now)
-        timed, self._timed = self._timed, {}
-        self.memory.add({at: Pair(0, 0, (Half(), Half())) for at in timed}, timed)
-        return bool(timed)
+        if halves := list(self._timed):
+            self._hold(halves, [Pair(0, 0, (Half(), Half())) for _ in halves])
+        return bool(halves)
 
     def next_batch(self, number: Callable[[int, int], int], now: int) -> Batch | None:
         closed = self._measuring.closed
         if not closed or closed[0].at > now - self._delay_ns:
             return None
-        _, first_at, last_at, stream, (epoch, nonce), readings = heapq.heappop(closed)
-        seq, prefix = (
-            number(nonce, len(readings.bells)),
-            pair_prefix(self._link, epoch, measuring_nonce(nonce)),
-        )
-        seqs = list(range(seq, seq + len(readings.bells)))
-        self._truth.measured(first_at, last_at, prefix, seqs, readings)
-        self._truth.attempted(now, self.so_far())
+        batch = heapq.heappop(closed)
+        first_at, (epoch, nonce), readings = batch.first_at, batch.epoch, batch.readings
+        seq = number(nonce, len(readings.bells))
+        self._truth.measured(batch, pair_prefix(self._link, epoch, measuring_nonce(nonce)), seq)
+        self._truth.attempted(now, self.so_far)
         lead = Outcomes(first_at, readings.bases_a, readings.bits_a)
         self.outcomes.append((lead, Outcomes(first_at, readings.bases_b, readings.bits_b)))
-        return Batch(nonce, stream, first_at, readings.bells, seq)
+        return Batch(nonce, batch.stream, first_at, readings.bells, seq)
 
     def attempts(self, now: int) -> tuple[float, int]:
-        self.run(now)
-        ours, its = self._calibrated
-        expected, made = self.so_far()
-        return its + (expected - ours) / self._brightness, made
+        self.run(now, _WORTH_SKIPPING)
+        successes = self._successes
+        return self._expected[1] + successes.expected(now) / self._brightness, successes.taken
 
     # The devices' side: see hardware/device.py.
 
     def begin(self, end: int, begin: Begin, now: int) -> None:
         self.forget(now)
-        self.memory.begin(end, begin.keep, now + begin.within_ns)
+        self.memory.begin(end, begin.keep, now + max(begin.within_ns, 0))
         orders, epoch = self._ends[end], (begin.epoch, begin.nonce)
         orders.epoch, orders.rule, orders.table = epoch, Rule(), Streams((), [])
         self._measuring.begin(epoch, now)
@@ -150,65 +161,97 @@ class Nature:
         self._choose(now)
 
     def keep(self, end: int, halves: list[int], until: int, now: int) -> None:
-        self.run(now)
-        self.memory.keep(end, halves, max(until, now))
-        self._restart(now)
+        self.memory.keep(end, halves, min(max(until, now), NEVER))
+        self._follow_memory()
 
     def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
-        self.run(now)
         self.memory.release(end, halves, by_application, now)
-        self._restart(now)
+        self._follow_memory()
 
     def discard(self, end: int, before: int, now: int) -> None:
         self.release(end, [at for at in self.memory.unkept[end] if at <= before], False, now)
 
     def operate(self, end: int, command: Operate, now: int) -> list[int | None]:
-        self.run(now)
         for half, pauli in command.corrections.items():
             self.memory.correct(end, half, pauli)
         results = [self.memory.act(end, action, now) for action in command.actions]
-        self._restart(now)
+        self._follow_memory()
         return results
 
     # The simulator's side.
 
     def set_conditions(self, lit: bool, brightness: float, fidelity_loss: float, now: int) -> None:
         """The true success chance and fidelity can depart from the calibration's."""
-        its, _ = self.attempts(now)
-        self._calibrated = self.so_far()[0], its
+        self.run(now)
+        self._successes.restart(now, (), [], 0)
+        self._expected = self.so_far()[0], self.attempts(now)[0]
+        self._successes.spent = 0.0
         self.lit, self._brightness = lit, max(brightness, _DIMMEST)
         self._rates = self._rates_by_busy_qubits()
-        since, until, noisy = self._noisy
-        fidelity = max(self._calibration.fidelity - fidelity_loss, 0.25)
-        if fidelity != (noisy if until == NEVER else self._calibration.fidelity):
-            self._noisy = (now, NEVER, fidelity) if fidelity_loss else (since, now, noisy)
-            self._measuring.set_fidelity(fidelity, now)
+        fidelity = max(self._calibration.fidelity - fidelity_loss, 0.25) if fidelity_loss else None
+        if fidelity != self._fidelities[-1][1]:
+            del self._fidelities[: self._fidelity_index(min(self._timed, default=now))]
+            self._fidelities.append((now, fidelity))
+            self._measuring.set_fidelity(fidelity or self._calibration.fidelity, now)
         self._choose(now)
 
-    def so_far(self) -> tuple[float, int]:
-        return self._successes.expected(self._now), self._successes.taken
+    def is_awaited(self) -> bool:
+        """Whether the coming successes can give the station something to report."""
+        return self.trigger is not None or self._measuring.turns is not None
 
-    def run(self, now: int) -> None:
-        """Let everything happen, up to `now`."""
+    def so_far(self) -> tuple[float, int]:
+        return self._expected[0] + self._successes.expected(self._now), self._successes.taken
+
+    def run(self, now: int, counted: int = 0) -> None:
+        """Let the successes up to `now` happen. Idle time is skipped, after `counted` of them."""
+        if self._is_stale:
+            self._amend()
         if now <= self._now:
             return
-        while (reset_at := self.memory.next_reset) <= now:
-            self._attempt_until(reset_at)
-            self.memory.reset_due(reset_at)
-            self._restart(self._now)
-        self._attempt_until(now)
+        if self._measuring.turns:
+            self._measure_until(now)
+        self._measuring.close_ripe(now)
+        if self._storing:
+            self._store_until(now, counted)
+        timed = self._timed
+        if timed and min(timed.values()) <= now:
+            self._timed = {at: reset for at, reset in timed.items() if reset > now}
+        self._now = now
 
-    def wake_at(self) -> int:
-        """When the station's trigger fires, a batch is ready, or the truth has news."""
-        at = self._measuring.next_close(self._successes, self._rates[0], self._now)
+    def wake_at(self, until: int) -> int:
+        """When the trigger fires or a batch is ready. It looks no further ahead than `until`."""
+        self.is_stirred = False
+        at = self._measuring.next_close(self._successes, until)
         if self.trigger is not None:
-            at = min(at, self._triggered_at(self.trigger))
-        return min(at + self._delay_ns, self.memory.next_reset + _RECORD_RESETS_WITHIN_NS)
+            at = self._triggered_at(self.trigger, at, until)
+        return at + self._delay_ns
 
     def _rates_by_busy_qubits(self) -> list[float]:
-        link = self._calibration
-        rate = link.attempt_hz * min(link.success_prob * self._brightness, 1) / SECOND
+        link, (least, most) = self._calibration, _RATES
+        rate = min(max(link.emitter_rate / SECOND, least), most / link.emitters) * self._brightness
         return [min(link.emitters, free) * rate for free in range(link.qubits, -1, -1)]
+
+    def _fidelity_index(self, attempt: int) -> int:
+        return max(bisect_left(self._fidelities, (attempt,)) - 1, 0)
+
+    def _hold(self, halves: list[int], pairs: Iterable[Pair]) -> None:
+        """Their qubits stay busy for as long as before, so the successes are as foreseen."""
+        resets = dict(zip(halves, map(self._timed.pop, halves), strict=True))
+        self.memory.add(dict(zip(halves, pairs, strict=True)), resets)
+        self._held = self.memory.busy(self._now)
+
+    def _follow_memory(self) -> None:
+        """The memory knows when its qubits were freed, so this can wait if nothing else does."""
+        self._is_stale = True
+        if self.is_awaited():
+            self._amend()
+
+    def _amend(self) -> None:
+        now, self._is_stale = self._now, False
+        earlier, self._held = self._held, self.memory.busy(now)
+        if self._held != earlier[bisect_right(earlier, now) :]:
+            self._successes.amend(now, self._busy(now))
+            self.is_stirred = True
 
     def _choose(self, now: int) -> None:
         """Work out what the two devices' rules make of the next success."""
@@ -222,65 +265,84 @@ class Nature:
         if agreed:
             if may_measure and self.lit:
                 measuring.choose(rule, lead.table)
-            self.cutoff_ns = 0 if measuring.turns else rule.cutoff_ns
-        self.measuring = measuring.turns is not None
-        self._attempting = self.measuring or (agreed and self.lit and self.cutoff_ns > 0)
+            stores = rule.cutoff_ns > 0 and not measuring.turns
+            self.cutoff_ns = min(max(rule.cutoff_ns, MIN_CUTOFF_NS), NEVER) if stores else 0
+        self._storing = agreed and self.lit and self.cutoff_ns > 0
+        # Counting an idle link that is as calibrated could only show that it is.
+        self.counting = measuring.turns is not None or self._brightness != 1
         self._restart(now)
 
     def _restart(self, now: int) -> None:
-        busy = sorted([*self.memory.busy(), *self._timed.values()])
-        del busy[: -self._calibration.qubits]  # A restart may have taken qubits away.
-        self._successes.restart(now, self._rates if self._attempting else (), busy, self.cutoff_ns)
+        self._held, self._is_stale, self.is_stirred = self.memory.busy(now), False, True
+        rates = self._rates if self._storing or self._measuring.turns else ()
+        self._successes.restart(now, rates, self._busy(now), self.cutoff_ns)
 
-    def _attempt_until(self, now: int) -> None:
-        successes, measuring = self._successes, self._measuring
-        while (turns := measuring.turns) and (times := successes.take(now, turns.left)):
+    def _busy(self, now: int) -> list[int]:
+        busy = sorted([*self._held, *filter(now.__lt__, self._timed.values())])
+        return busy[-self._calibration.qubits :]  # A restart may have taken qubits away.
+
+    def _measure_until(self, now: int) -> None:
+        successes, measuring, room = self._successes, self._measuring, _MOST_MEASURED_AT_ONCE
+        while (turns := measuring.turns) and (times := successes.take(now, min(turns.left, room))):
             measuring.deal(turns, times)
+            self._now, room = times[-1], room - len(times)
             if not turns.left:
-                self._now = times[-1]
-                self._choose(times[-1])
-        measuring.close_ripe(now)
-        timed, cutoff_ns = self._timed, self.cutoff_ns
-        if self._attempting and not self.measuring:
-            if self.trigger is None and (rates := self._rates_once_settled(now - self._now)):
-                successes.restart(self._now, (), [], 0)
-                self._timed = {
-                    at: at + cutoff_ns for at in settled(rates, cutoff_ns, self._random, now)
-                }
-                self._now = now
-                self._restart(now)
+                self._choose(self._now)
+        if measuring.turns and not room:
+            successes.restart(self._now, (), [], 0)
+            self._restart(now)
+
+    def _store_until(self, now: int, counted: int) -> None:
+        if self.trigger is None and (now - self._now) * self._rates[0] > _WORTH_SKIPPING:
+            if counted:
+                self._start_timers(self._successes.take(now, counted))
+            self._skip_idle_time(now)
+        self._start_timers(self._successes.take(now))
+
+    def _start_timers(self, times: list[int]) -> None:
+        self._timed.update(zip(times, map(self.cutoff_ns.__add__, times), strict=True))
+
+    def _skip_idle_time(self, until: int) -> None:
+        """Go to the end of the last spell in which the memory was left alone until it settled."""
+        held, cutoff_ns = self._held, self.cutoff_ns
+        earliest = max([self._now, *self._timed.values()])
+        while until - earliest > cutoff_ns:
+            freed = bisect_left(held, until)
+            since = max(held[freed - 1], earliest) if freed else earliest
+            rates = self._rates[len(held) - freed :]
+            if len(rates) > 1 and until - since > settling_ns(rates, cutoff_ns):
+                self._successes.restart(self._now, (), [], 0)
+                self._timed = {}
+                self._start_timers(settled(rates, cutoff_ns, self._random, until))
+                self._restart(until)
                 return
-            for at in successes.take(now):
-                timed[at] = at + cutoff_ns
-        if timed and min(timed.values()) <= now:
-            self._timed = {at: reset for at, reset in timed.items() if reset > now}
-        self._now = max(now, self._now)
+            until = since
 
-    def _rates_once_settled(self, idle_ns: int) -> list[float]:
-        """By the number of timed halves, if the memory has been left alone for long enough."""
-        if idle_ns < 2 * self.cutoff_ns or idle_ns * self._rates[0] < _WORTH_SKIPPING:
-            return []
-        rates = self._rates[len(self.memory.busy()) :]
-        return rates if len(rates) > 1 and idle_ns > settling_ns(rates, self.cutoff_ns) else []
-
-    def _triggered_at(self, trigger: Trigger) -> int:
-        """The attempt whose herald fires it, or a time by which to look again."""
+    def _triggered_at(self, trigger: Trigger, soonest: int, until: int) -> int:
+        """The attempt whose herald fires it, or a time to look again, or `soonest`."""
         count, patience_ns, usable_ns, spare_ns = trigger
-        successes, delay_ns, now = self._successes, self._delay_ns, self._now
-        # Each pair's attempt time, and the last attempt with which it can be bound.
-        known = [(at, min(at + usable_ns, reset - spare_ns)) for at, reset in self._timed.items()]
-        known = [(at, until - delay_ns) for at, until in known if until > now]
-        window_ns = min(usable_ns, self.cutoff_ns - spare_ns) - delay_ns
-        storing, present = self._attempting and not self.measuring, len(known)
-        patient_until = NEVER
-        for last in range(present + count + _FORESEEN):
-            if last >= present:
-                if not (storing and successes.work_out(last + 1 - present, patient_until)):
-                    return patient_until
-                at = successes.times[last - present]
-                known.append((at, at + window_ns))
-            if not last:
-                patient_until = min(known[0][0] + max(patience_ns - delay_ns, 0), NEVER)
-            if last >= count - 1 and known[last][0] <= known[last + 1 - count][1]:
+        delay_ns = self._delay_ns
+        patience_ns = max(patience_ns - delay_ns, 0)
+        last_chances: list[int] = []  # for each pair, the last attempt with which it can be bound
+        for at, reset in chain(self._timed.items(), self._foreseen(count, until)):
+            if at >= soonest:
                 break
-        return min(known[-1][0] if last >= present else known[last][0], patient_until)
+            last_chance = min(at + usable_ns, reset - spare_ns) - delay_ns
+            if last_chance >= at and last_chance + delay_ns >= self._now:
+                insort(last_chances, last_chance)
+                if len(last_chances) >= count and last_chances[-count] >= at:
+                    return at
+                if at + patience_ns <= last_chance:
+                    soonest = min(soonest, at + patience_ns)
+        times = self._successes.times
+        return min(soonest, times[-1]) if len(times) >= _FORESEEN else soonest
+
+    def _foreseen(self, count: int, until: int) -> Iterator[tuple[int, int]]:
+        """The coming stored pairs' attempt and reset times."""
+        successes, known = self._successes, 0
+        while self._storing and known < count + _FORESEEN:
+            successes.work_out(max(known + 4, count - len(self._timed)), until)
+            if not (times := successes.times[known:]):
+                return
+            known += len(times)
+            yield from zip(times, map(self.cutoff_ns.__add__, times), strict=True)

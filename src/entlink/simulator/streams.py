@@ -3,6 +3,8 @@
 from bisect import bisect_right
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from entlink.hardware.device import MAX_BATCH, Stream
 from entlink.model.time import NEVER
 from entlink.simulator.stride import Share, deal, turns_until_any
@@ -36,11 +38,12 @@ class Progress:
         """When the open batch closes by age; NEVER if there is none."""
         return self._times[0] + self.terms.batch_ns if self._times else NEVER
 
-    def revise(self, terms: Stream, now: int) -> None:
-        self.terms = terms
+    def revise(self, terms: Stream, statistics: StreamStatistics, now: int) -> None:
+        self.terms = terms if terms.batch_ns >= 0 else replace(terms, batch_ns=0)
         self.share.set_weight(terms.weight)
-        if self.room <= 0 or self.ripe_at <= now:
+        if self.room <= 0 or self.ripe_at <= now or statistics is not self.statistics:
             self.close(now)
+        self.statistics = statistics
 
     def add(self, times: list[int]) -> None:
         """Take at most `room` successes, closing batches as each would have in its time."""

@@ -8,6 +8,8 @@ import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from heapq import heappop, heappush
+from itertools import islice
+from operator import neg
 from random import Random
 
 from entlink.model.time import NEVER
@@ -16,8 +18,9 @@ MIN_GAP_NS = 2
 """Keeps attempt times distinct, even when read on a clock that runs a little slower."""
 FORGOTTEN = 6
 """A memory has settled once the trace of its start has faded by this many factors of e."""
-MAX_TURNOVERS = 256
-"""It is also taken to have after this many cut-offs, which bounds the work for one question."""
+MAX_PLAYED = 4096
+"""It is also taken to have after about this many successes, which bounds the work for a look."""
+_GAPS_A_DRAW = 32
 
 
 class Successes:
@@ -25,27 +28,40 @@ class Successes:
         self.times: list[int] = []
         """Those that have been worked out, and not yet taken."""
         self.taken = 0
-        self._random = random.random
+        self.spent = 0.0
+        """The successes to be expected of the attempts up to the last one taken, or the restart."""
+        self._draws = map(neg, map(math.log, filter(None, iter(random.random, None))))
         self._gaps: list[float] = []  # one for each of `times`, and perhaps more
         self._rates: Sequence[float] = ()
-        self._busy: list[int] = []  # a heap of when each qubit that holds a half is free again
         self._cutoff_ns = 0
-        self._last = 0  # the last success that was taken, or the last change
-        self._known_until = NEVER
-        self._spent = 0.0
+        # A time, and when each qubit that then holds a half is free again:
+        self._last = 0  # the last success that was taken, or the restart
+        self._busy: list[int] = []  # sorted
+        self._known_until = NEVER  # the last success that was worked out
+        self._busy_then: list[int] = []  # a heap
 
     def restart(self, now: int, rates: Sequence[float], busy: list[int], cutoff_ns: int) -> None:
-        """Everything up to `now` has been taken. `busy` is sorted, and is kept.
+        """Everything up to `now` has been taken. `busy` is sorted, and later than `now`.
 
         `rates` are successes a nanosecond by the number of busy qubits, or empty for no attempts.
         Each success keeps a qubit busy for `cutoff_ns`.
         """
         if self._rates and now > self._last:
-            self._spent = self.expected(now)
+            self.spent = self.expected(now)
             del self._gaps[:1]  # The process has no memory, so a fresh gap can take its place.
-        self._rates, self._busy, self._cutoff_ns = rates, busy, cutoff_ns
-        self._last, self._known_until = now, now if rates else NEVER
-        self.times = []
+        self._rates, self._cutoff_ns, self.times = rates, cutoff_ns, []
+        self._last, self._busy = now, busy
+        self._known_until, self._busy_then = now if rates else NEVER, busy.copy()
+
+    def amend(self, now: int, busy: list[int]) -> None:
+        """The qubits that were busy at `now` are free again at other times than was thought.
+
+        The gaps stay, so the successes do not depend on how late this is called.
+        """
+        count, past = len(self._busy), self._busy[: bisect_right(self._busy, now)]
+        self._busy = [*past, *[now] * (count - len(past) - len(busy)), *busy][-count:]
+        if self._rates:
+            self.times, self._known_until, self._busy_then = [], self._last, self._busy.copy()
 
     def take(self, until: int, limit: int = NEVER) -> list[int]:
         if self._known_until <= until:
@@ -54,36 +70,49 @@ class Successes:
         count = min(bisect_right(times, until), limit)
         taken = times[:count]
         if taken:
-            self._spent += sum(self._gaps[:count])
-            self._last = taken[-1]
+            self.spent += sum(self._gaps[:count])
             self.taken += count
             del times[:count], self._gaps[:count]
+            busy, self._last = self._busy, taken[-1]
+            if self._cutoff_ns:
+                busy += map(self._cutoff_ns.__add__, taken)
+                busy.sort()
+            del busy[: bisect_right(busy, self._last)]
         return taken
 
     def expected(self, now: int) -> float:
         """How many successes the attempts up to `now` give on average. Those have been taken."""
-        if not self.times:
-            return self._spent
-        return self._spent + self._gaps[0] * (now - self._last) / (self.times[0] - self._last)
+        spent, at, rates, count = self.spent, self._last, self._rates, len(self._busy)
+        if not rates:
+            return spent
+        for free_at in self._busy:
+            if free_at >= now:
+                break
+            spent += (free_at - at) * rates[count]
+            at, count = free_at, count - 1
+        return spent + (now - at) * rates[count]
 
     def work_out(self, count: int, until: int) -> bool:
         """Know `count` successes, or else one after `until`. Returns whether there are so many."""
-        times, gaps, busy, rates = self.times, self._gaps, self._busy, self._rates
-        at, cutoff_ns, known = self._known_until, self._cutoff_ns, len(times)
-        while known < count and at <= until:
-            if known == len(gaps):
-                gaps.append(-math.log(1.0 - self._random()))
-            gap = gaps[known]
-            while busy and (busy[0] - at) * rates[len(busy)] <= gap:
-                gap -= (busy[0] - at) * rates[len(busy)] if busy[0] > at else 0
-                at = max(at, heappop(busy))
-            at += int(gap / rates[len(busy)]) or MIN_GAP_NS
-            times.append(at)
-            known += 1
-            if cutoff_ns:
-                heappush(busy, at + cutoff_ns)
+        times, gaps, busy, rates = self.times, self._gaps, self._busy_then, self._rates
+        at, cutoff_ns = self._known_until, self._cutoff_ns
+        while len(times) < count and at <= until:
+            if len(gaps) == len(times):
+                gaps += islice(self._draws, _GAPS_A_DRAW)
+            for gap in gaps[len(times) : count]:
+                rate = rates[len(busy)]
+                while busy and (spent := (busy[0] - at) * rate) <= gap:
+                    if (free_at := heappop(busy)) > at:
+                        at, gap = free_at, gap - spent
+                    rate = rates[len(busy)]
+                at += int(gap / rate) + MIN_GAP_NS
+                times.append(at)
+                if cutoff_ns:
+                    heappush(busy, at + cutoff_ns)
+                if at > until:
+                    break
         self._known_until = at
-        return known >= count
+        return len(times) >= count
 
 
 def settling_ns(rates: Sequence[float], cutoff_ns: int) -> float:
@@ -94,7 +123,7 @@ def settling_ns(rates: Sequence[float], cutoff_ns: int) -> float:
     wait_ns = 1 / rates[-2]
     round_ns = cutoff_ns + wait_ns
     fading = math.log1p((math.tau * wait_ns / round_ns) ** 2) / 2
-    return min(FORGOTTEN * round_ns / max(fading, 1e-9), MAX_TURNOVERS * cutoff_ns)
+    return min(FORGOTTEN * round_ns / max(fading, 1e-9), MAX_PLAYED / len(rates) * cutoff_ns)
 
 
 def settled(rates: Sequence[float], cutoff_ns: int, random: Random, now: int) -> list[int]:

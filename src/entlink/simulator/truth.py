@@ -1,8 +1,8 @@
 """The simulator's own record of what happened, for the audit. The service never reads it."""
 
 import os
-from collections.abc import Callable
-from itertools import count
+from collections.abc import Callable, Iterable
+from itertools import count, repeat
 from pathlib import Path
 
 import msgspec
@@ -11,7 +11,7 @@ from entlink.audit import records
 from entlink.audit.records import TruthRecord, Yield
 from entlink.model.config import StationConfig
 from entlink.simulator.clock import Host, LinkClock
-from entlink.simulator.werner import Readings
+from entlink.simulator.measuring import Closed
 
 WriteTruth = Callable[[list[TruthRecord]], object]
 
@@ -22,42 +22,50 @@ class Truth:
     def __init__(self, config: StationConfig, clock: LinkClock, write: WriteTruth | None) -> None:
         self._link = config.link
         self._ends = config.ends
+        self._fidelity = config.calibration.fidelity
         self._host_time = clock.host_time
         self._write = write
         self._unwritten: list[TruthRecord] = []
+        self._attempted_at = 0
         self.late_ns = 0
         """How late the simulator woke for the events that it is now working through."""
 
     def born(
-        self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int, so_far: Yield
+        self,
+        halves: list[int],
+        prefix: str,
+        seq: int,
+        bells: bytes,
+        fidelities: Iterable[float | None],
+        now: int,
     ) -> list[int]:
         """The station has bound the pairs of these attempt times. Returns their names here."""
         names = list(map(self._host_time, halves))
         if self._write:
-            late_ns = self.late_ns
-            self._unwritten += [
-                records.Born(name, prefix, number, bell, late_ns, now - at)
-                for name, at, number, bell in zip(names, halves, count(seq), bells)
-            ]
-            self.attempted(now, so_far)
+            timing = repeat(self.late_ns), map(now.__sub__, halves)
+            columns = names, repeat(prefix), count(seq), bells, *timing, repeat(None), fidelities
+            self._unwritten += map(records.Born, *columns)
         return names
 
-    def attempted(self, at: int, so_far: Yield) -> None:
-        if self._write:
-            self._unwritten.append(records.Attempted(self._host_time(at), self._link, so_far))
+    def attempted(self, at: int, so_far: Callable[[], Yield]) -> None:
+        if self._write and at != self._attempted_at:
+            self._attempted_at = at
+            self._unwritten.append(records.Attempted(self._host_time(at), self._link, so_far()))
 
     def halves_ended(self, end: int, born: list[int], by_application: bool, now: int) -> None:
         if self._write:
             t, node = self._host_time(now), self._ends[end]
             self._unwritten.append(records.HalvesEnded(t, self._link, node, born, by_application))
 
-    def measured(
-        self, first_at: int, last_at: int, prefix: str, seqs: list[int], readings: Readings
-    ) -> None:
+    def measured(self, batch: Closed, prefix: str, seq: int) -> None:
         if self._write:
-            t, until = self._host_time(first_at), self._host_time(last_at)
+            t, until = self._host_time(batch.first_at), self._host_time(batch.last_at)
+            seqs = list(range(seq, seq + len(batch.readings.bells)))
+            fidelity = None if batch.fidelity == self._fidelity else batch.fidelity
             self._unwritten.append(
-                records.MeasuredBatch(t, until, prefix, seqs, *readings, late_ns=self.late_ns)
+                records.MeasuredBatch(
+                    t, until, prefix, seqs, *batch.readings, self.late_ns, fidelity
+                )
             )
 
     def down(self, since: int, now: int, truth_lost: bool) -> None:

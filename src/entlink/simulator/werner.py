@@ -5,11 +5,13 @@ and along axes a and b the two agree with probability (1 + v·Σ aᵢ·tᵢ·b�
 """
 
 import math
+from functools import lru_cache
 from itertools import accumulate, product
 from random import Random
 from typing import Literal, NamedTuple
 
-from entlink.model.physics import Basis, Bell
+from entlink.model.orders import MAX_BASES
+from entlink.model.physics import Basis, Bell, can_be_drawn
 
 Vector = tuple[float, float, float]
 Frame = tuple[Vector, Vector, Vector]
@@ -62,6 +64,10 @@ def is_axis(basis: Basis) -> bool:
     return math.isfinite(basis.theta) and math.isfinite(basis.phi)
 
 
+def are_usable(bases: tuple[Basis, ...]) -> bool:
+    return 0 < len(bases) <= MAX_BASES and can_be_drawn(bases) and all(map(is_axis, bases))
+
+
 class Readings(NamedTuple):
     """A batch of measured pairs, one byte a pair."""
 
@@ -76,6 +82,7 @@ class StreamStatistics:
     """The joint distribution of a fresh pair's label, bases and bits. One draw picks all five."""
 
     def __init__(self, fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]) -> None:
+        self.fidelity = fidelity
         self.bases = a, b
         self._cases: list[bytes] = []
         weights = []
@@ -92,6 +99,9 @@ class StreamStatistics:
         rows = b"".join(random.choices(self._cases, cum_weights=self._cumulative, k=count))
         width = len(Readings._fields)
         return Readings(*(rows[column::width] for column in range(width)))
+
+
+statistics_of = lru_cache(maxsize=256)(StreamStatistics)
 
 
 def _choices(bases: tuple[Basis, ...]) -> list[tuple[int, Vector, float]]:

@@ -3,37 +3,60 @@
 import math
 
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 
-SIGMAS = 4.5
-"""A count this far from its mean is no luck: one reading in 300,000 errs."""
-PAIRS_A_READING = 60
-WINDOW_PAIRS = 240
-"""Evidence is started afresh after this many expected pairs, so that old luck hides no change."""
+EVIDENCE = 13
+"""The logarithm of the odds that rule an estimate out. Luck gives them once in 10⁷ pairs."""
+EVIDENCE_OF_RECOVERY = 9
+"""Less, as a refusing link attempts less, and a return to the calibration is to be expected."""
+PAIRS_A_READING = 20
+TICK_NS = 100 * MS
+"""Readings fall on these ticks, so that all of a process's links share one wake-up."""
 LOWEST_RATE = 1e-3
+_LOWER = 0.1, 0.5, 0.85
+_FEWEST_TO_REFINE = 80
+
+Counts = tuple[float, int]
+"""The successes that the calibration gives on average, and those that came."""
 
 
 class RateMeter:
-    """Keeps one estimate until the evidence since it last changed rules that out."""
+    """Page's cumulative-sum test, against a few multiples of the present estimate."""
 
     def __init__(self, calibration: Calibration) -> None:
         self.rate = 1.0
         """Over the calibration's, and never above it."""
-        self.due_at = 0
-        full_rate = calibration.emitters * calibration.emitter_rate
-        self._every_ns = max(int(PAIRS_A_READING / full_rate * SECOND), 100 * MS)
-        self._since = (0.0, 0)
+        full_rate = max(calibration.emitters * calibration.emitter_rate / SECOND, 1 / NEVER)
+        self._every_ns = max(round(PAIRS_A_READING / full_rate / TICK_NS), 1) * TICK_NS
+        self._changed: Counts = (0.0, 0)
+        self._refine_after = 0.0
+        self._multiples: tuple[float, ...] = _LOWER
+        self._suspected: dict[int, Counts] = {}  # for each multiple, since when
 
-    def read(self, expected_so_far: float, made_so_far: int, now: int) -> None:
-        self.due_at = now + self._every_ns
-        expected, made = expected_so_far - self._since[0], made_so_far - self._since[1]
-        if expected <= 0:
-            return
-        # The square root of a Poisson count has a deviation of one half.
-        surprise = 2 * (math.sqrt(made + 0.5) - math.sqrt(self.rate * expected + 0.5))
-        if abs(surprise) > SIGMAS or (self.rate < 1 and expected > WINDOW_PAIRS):
-            fits_calibration = made > expected - 2 * math.sqrt(expected)
-            self.rate = 1.0 if fits_calibration else max(made / expected, LOWEST_RATE)
-        elif expected <= WINDOW_PAIRS:
-            return
-        self._since = expected_so_far, made_so_far
+    def next_reading(self, now: int) -> int:
+        return now - now % TICK_NS + self._every_ns
+
+    def read(self, so_far: Counts) -> None:
+        for index, multiple in enumerate(self._multiples):
+            since = self._suspected.get(index, self._changed)
+            expected, made = so_far[0] - since[0], so_far[1] - since[1]
+            evidence = made * math.log(multiple) - (multiple - 1) * self.rate * expected
+            if evidence <= 0:
+                self._suspected[index] = so_far
+            elif evidence > (EVIDENCE_OF_RECOVERY if multiple == 1 / self.rate else EVIDENCE):
+                self._estimate(since, so_far)
+                self._changed, self._refine_after = so_far, max(expected, _FEWEST_TO_REFINE)
+                self._suspected.clear()
+                return
+        # The first estimate was made from few pairs, some of them from before the change.
+        if self.rate < 1 and (expected := so_far[0] - self._changed[0]) > self._refine_after:
+            self._estimate(self._changed, so_far)
+            self._refine_after = 2 * expected
+
+    def _estimate(self, since: Counts, so_far: Counts) -> None:
+        expected, made = so_far[0] - since[0], so_far[1] - since[1] + 0.5
+        if made > max(expected - 2.5 * math.sqrt(abs(expected)), 0.8 * expected):
+            self.rate, self._multiples = 1.0, _LOWER
+        else:
+            self.rate = max(made / expected, LOWEST_RATE)
+            self._multiples = *_LOWER, 1 / self.rate, min(1 / math.sqrt(self.rate), 2)

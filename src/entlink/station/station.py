@@ -2,6 +2,7 @@
 
 from bisect import bisect, insort
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import msgspec
 
@@ -33,6 +34,16 @@ REMEMBERED_GRANTS = 256
 _DECODER = msgspec.msgpack.Decoder(ToStation)
 
 
+@dataclass(slots=True)
+class _Open:
+    """A grant that one end has armed, or both."""
+
+    arm: Arm
+    awaited: int | None
+    """The end that is still to arm it."""
+    bound: int = 0
+
+
 class Station:
     """Ends are numbered, the lead being 0. It keeps nothing on disk.
 
@@ -56,15 +67,16 @@ class Station:
                 config.ends, config.addresses, config.secrets, strict=True
             )
         )
-        self.wake_at = NEVER
-        """When to call `advance`, unless the optics' trigger or a batch comes first."""
+        self.serve_at = 0
+        """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
         self._link = config.link
         self._optics = optics
         self._meter = RateMeter(config.calibration)
+        self._read_meter_at = NEVER
         self._sessions = [0, 0]
-        self._half_armed: dict[int, int] = {}  # by stamp, the end that is still to arm it
-        self._queue: list[tuple[int, int, Arm]] = []  # by rank and stamp
-        self._bound = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, how many positions
+        self._open: dict[int, _Open] = {}  # by stamp
+        self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
+        self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
         self._cutoff_ns = 0
@@ -75,119 +87,137 @@ class Station:
         channel = self.channels[end]
         messages = channel.receive(datagram, now)
         if channel.session != self._sessions[end]:
-            self._begin_session(end)
+            self._begin_session(end, now)
         for message in messages:
             if type(message) is Arm:
                 self._arm(end, message, now)
             else:
-                self._withdraw(end, message)
+                self._withdraw(end, message, now)
 
-    def advance(self, now: int, out: list[Datagram]) -> None:
-        optics, (lead, follower) = self._optics, self.channels
+    def serve(self, now: int) -> None:
+        """Report what the optics have to show."""
+        optics, lead, meter = self._optics, self.channels[LEAD], self._meter
+        if lead.session != self._sessions[LEAD]:  # Sending resets a channel that is far behind.
+            self._begin_session(LEAD, now)
         if optics.cutoff_ns != self._cutoff_ns:
             self._follow_cutoff(now)
-        expires = self._serve(now) if self._queue else NEVER
+        expires = self._serve_queue(now)
         while batch := optics.next_batch(self._number, now):
             lead.send(Measured(*batch))
-        is_watched = self._queue or optics.measuring or self._meter.rate < 1
-        if is_watched and now >= self._meter.due_at:
-            self._meter.read(*optics.attempts(now), now)
+        if is_due := now >= self._read_meter_at:
+            meter.read(optics.attempts(now))
+        if not (self._queue or optics.counting or meter.rate < 1):
+            self._read_meter_at = NEVER
+        elif is_due or self._read_meter_at == NEVER:
+            self._read_meter_at = meter.next_reading(now)
         light = self._light
-        if light is None or light.lit != optics.lit or light.rate != self._meter.rate:
-            self._light = Light(optics.lit, self._meter.rate)
+        if light is None or light.lit != optics.lit or light.rate != meter.rate:
+            self._light = Light(optics.lit, meter.rate)
             lead.send(self._light)
+        self.serve_at = min(expires, self._read_meter_at)
+
+    def transmit(self, now: int, out: list[Datagram]) -> int:
+        """Append the datagrams that are due. Returns when to call again."""
+        lead, follower = self.channels
         if now >= self._nudge_at:
-            self._nudge(now)
+            self._nudge()
         lead.transmit(now, out)
         follower.transmit(now, out)
-        if lead.session != self._sessions[LEAD]:  # Sending resets a channel that is far behind.
-            self._begin_session(LEAD)
-        meter_at = self._meter.due_at if is_watched else NEVER
-        self.wake_at = min(expires, self._nudge_at, meter_at, lead.wake_at, follower.wake_at)
+        return min(self._nudge_at, lead.wake_at, follower.wake_at)
 
-    def _begin_session(self, end: int) -> None:
+    def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
         self._sessions[end] = self.channels[end].session
-        self._half_armed.clear()
-        self._queue.clear()
-        self._optics.trigger = self._light = None
+        for stamp in list(self._open):
+            self._finish(stamp, now)
+        self._light, self.serve_at = None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:
         stamp = arm.grant.stamp
-        if self._half_armed.pop(stamp, None) == end:
-            insort(self._queue, (arm.slot.rank, stamp, arm))
-            self._is_news = True
-            if not self._half_armed:
+        if (grant := self._open.get(stamp)) is None:
+            if stamp not in self._finished:
+                self._open[stamp] = _Open(arm, 1 - end)
+                self._nudge_at = min(self._nudge_at, now + self.channels[1 - end].patience_ns)
+        elif grant.awaited == end and grant.arm == arm:
+            grant.awaited = None
+            insort(self._queue, (arm.slot.rank, stamp))
+            if len(self._queue) == len(self._open):
                 self._nudge_at = NEVER
-        elif stamp not in self._bound:
-            self._half_armed[stamp] = 1 - end
-            self._bound.put(stamp, 0, now)
-            self._nudge_at = min(self._nudge_at, now + self.channels[1 - end].patience_ns)
+            if self._queue[0][1] == stamp:
+                self._is_news, self.serve_at = True, now
+            else:
+                self.channels[LEAD].send(Waiting(), Pace.TWICE)
 
-    def _withdraw(self, end: int, withdraw: Withdraw) -> None:
+    def _withdraw(self, end: int, withdraw: Withdraw, now: int) -> None:
         stamp = withdraw.stamp
-        self._half_armed.pop(stamp, None)
-        self._queue = [entry for entry in self._queue if entry[1] != stamp]
-        self._optics.trigger = None
+        if stamp in self._open:
+            self._finish(stamp, now)
+            self.serve_at = now
         if withdraw.asks_count:
-            self.channels[end].send(Counted(stamp, self._bound.get(stamp)))
+            self.channels[end].send(Counted(stamp, self._finished.get(stamp)))
+
+    def _finish(self, stamp: int, now: int) -> None:
+        grant = self._open.pop(stamp)
+        if grant.awaited is None:
+            self._queue.remove((grant.arm.slot.rank, stamp))
+        self._finished.put(stamp, grant.bound, now)
 
     def _number(self, nonce: int, count: int) -> int:
         before = self._numbered[1] if self._numbered[0] == nonce else 0
         self._numbered = nonce, before + count
         return before + 1
 
-    def _nudge(self, now: int) -> None:
+    def _nudge(self) -> None:
         """An end's arm is late. If it was lost, it comes with the answer."""
         self._nudge_at = NEVER
-        for end in set(self._half_armed.values()):
-            self.channels[end].probe()
+        for grant in self._open.values():
+            if grant.awaited is not None:
+                self.channels[grant.awaited].probe()
 
-    def _serve(self, now: int) -> int:
+    def _serve_queue(self, now: int) -> int:
         """Bind what can be bound. Returns when the first grant in line expires."""
         optics, queue = self._optics, self._queue
         while queue:
-            _, stamp, arm = queue[0]
-            grant, recipe = arm.grant, arm.slot.recipe
-            done = self._bound.get(stamp)
-            if done is None or done == len(grant.bells) or now >= arm.slot.expires:
-                del queue[0]
+            first = self._open[queue[0][1]]
+            grant, slot = first.arm.grant, first.arm.slot
+            wanted, recipe = len(grant.bells) - first.bound, slot.recipe
+            if not wanted or now >= slot.expires:
+                self._finish(grant.stamp, now)
                 continue
             if grant.nonce != optics.nonce:
                 optics.trigger = None
-                return arm.slot.expires
-            wanted = len(grant.bells) - done
-            optics.trigger = trigger = Trigger(
-                min(recipe.batch, wanted),
-                recipe.patience_ns,
+                return slot.expires
+            trigger = Trigger(
+                max(min(recipe.batch, wanted), 1),
+                recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
                 recipe.life_ns - recipe.margin_ns,
                 recipe.margin_ns + recipe.grace_ns,
             )
-            usable = optics.usable(now)
-            if len(usable) >= trigger.pairs or (
-                usable and now - usable[0][0] >= recipe.patience_ns
+            usable = optics.usable(trigger, now)
+            if usable and (
+                len(usable) >= trigger.pairs or now - usable[0][0] >= trigger.patience_ns
             ):
-                first = min(bisect(usable, (now - recipe.fresh_ns,)), max(len(usable) - wanted, 0))
-                chosen = usable[first : first + wanted]
-                self._bind(arm, done, chosen, len(usable) - first - len(chosen), now)
+                stale = min(bisect(usable, (now - recipe.fresh_ns,)), max(len(usable) - wanted, 0))
+                chosen = usable[stale : stale + wanted]
+                self._bind(first, chosen, len(usable) - stale - len(chosen), now)
                 continue
             if self._is_news:
                 self._is_news = False
                 self.channels[LEAD].send(Waiting(), Pace.TWICE)
-            return arm.slot.expires
+            return slot.expires
         optics.trigger = None
         return NEVER
 
-    def _bind(
-        self, arm: Arm, done: int, pairs: list[tuple[int, int]], spare: int, now: int
-    ) -> None:
-        grant, recipe = arm.grant, arm.slot.recipe
-        halves = [attempt for attempt, _ in pairs]
-        attempt, reset = pairs[0]
-        limit = min(attempt + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
+    def _bind(self, first: _Open, pairs: list[tuple[int, int]], spare: int, now: int) -> None:
+        grant, recipe, done = first.arm.grant, first.arm.slot.recipe, first.bound
+        attempts, resets = zip(*pairs, strict=True)
+        halves = list(attempts)
+        limit = min(
+            halves[0] + recipe.life_ns, min(resets) - recipe.grace_ns, now + HANDOVER_LIMIT_NS
+        )
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
-        self._bound.put(grant.stamp, done + len(halves), now)
+        first.bound += len(halves)
         self._is_news = False
         herald = Herald(grant.stamp, halves, bells, now, limit, spare)
         for channel in self.channels:

@@ -10,6 +10,7 @@ from entlink.audit import records
 from entlink.audit.records import HistoryRecord
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
+from entlink.simulator.midpoint import Conditions
 from entlink.storage.interface import DiskError
 from entlink.storage.memory import Snapshot
 from entlink.virtual.application import ApplicationProcess
@@ -183,8 +184,11 @@ class Injector:
         """`skew` needs nothing: a node is given no wall clock."""
         match fault.action, victim:
             case "dark", StationProcess():
-                victim.darken(1)
-                return partial(victim.darken, -1)
+                return victim.impair(Conditions(lit=False))
+            case "dim", StationProcess():
+                return victim.impair(Conditions(brightness=fault.value))
+            case "noisy", StationProcess():
+                return victim.impair(Conditions(fidelity_loss=fault.value))
             case "slew", NodeProcess():
                 there = [a for a in self._applications.values() if a.credential.node == victim.name]
                 for process in (victim, *there):

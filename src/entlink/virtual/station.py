@@ -1,5 +1,8 @@
 """One link's shipped station and simulator in a virtual process."""
 
+import math
+from collections import deque
+from collections.abc import Callable
 from random import Random
 
 from entlink.audit.records import TruthRecord
@@ -40,7 +43,10 @@ class StationProcess(Process):
         self._wall_clock_ns = WALL_CLOCK_NS
         self._drift_ppb = self.clock.drift_ppb
         self.clock = TRUE_CLOCK
-        self._darkness = 0
+        self._impairments: list[Conditions] = []
+        self._unread: deque[tuple[int, list[bytes] | Conditions]] = deque()
+        self._is_due = False
+        self._due_at = 0
 
     def lose_power(self, wall_clock_error_ns: int) -> None:
         """Follows a kill: the machine starts its monotonic clock anew."""
@@ -48,25 +54,32 @@ class StationProcess(Process):
         self._drift_ppb = self.new_clock().drift_ppb
         self._wall_clock_ns = WALL_CLOCK_NS + wall_clock_error_ns
 
-    def darken(self, change: int) -> None:
-        """The fibre is dark while the changes add up to more than 0."""
-        self._darkness += change
-        self.post(self._tell_light)
+    def impair(self, conditions: Conditions) -> Callable[[], None]:
+        """The hardware departs from its calibration, on top of other faults. Returns the cure."""
+
+        def cure() -> None:
+            self._impairments.remove(conditions)
+            self._arrive(self._conditions())
+
+        self._impairments.append(conditions)
+        self._arrive(self._conditions())
+        return cure
 
     def occupied(self) -> tuple[int, int]:
         """How many qubits hold a half at each end. The simulator is lazy, so this wakes it."""
+        self._is_due = True
         self.nudge()
         return self.midpoint.occupied()
 
     def close(self) -> None:
         """Stop cleanly and for good."""
         if self.alive:
-            self.midpoint.advance(self.loop.now)
-            self.midpoint.close()
+            self._read()
+            self.midpoint.close(self.loop.now)
         self.kill()
 
     def datagrams_arrived(self, datagrams: list[bytes]) -> None:
-        self.post(self._read_datagrams, datagrams)
+        self._arrive(datagrams)
 
     def _boot(self) -> None:
         now = self.loop.now
@@ -79,22 +92,43 @@ class StationProcess(Process):
             now=now,
             write_truth=self._truth.extend,
         )
-        if self._darkness:
-            self._tell_light()
+        self.midpoint.set_conditions(self._conditions(), now)
+        self._is_due = True
 
     def _die(self) -> None:
         del self.midpoint
+        self._unread.clear()
 
-    def _tell_light(self) -> None:
-        self.midpoint.set_conditions(Conditions(not self._darkness), self.loop.now)
+    def _conditions(self) -> Conditions:
+        faults = self._impairments
+        return Conditions(
+            all(fault.lit for fault in faults),
+            math.prod(fault.brightness for fault in faults),
+            sum(fault.fidelity_loss for fault in faults),
+        )
 
-    def _read_datagrams(self, datagrams: list[bytes]) -> None:
-        for data in datagrams:
-            self.midpoint.datagram_received(data, self.loop.now)
+    def _arrive(self, news: list[bytes] | Conditions) -> None:
+        if self.alive:
+            self._unread.append((self.loop.now, news))
+            self.post(self._read)
+
+    def _read(self) -> None:
+        """Everything takes effect as of its arrival, however late the process is."""
+        while self._unread:
+            arrived_at, news = self._unread.popleft()
+            if isinstance(news, Conditions):
+                self._is_due |= self.midpoint.set_conditions(news, arrived_at)
+                continue
+            for data in news:
+                self._is_due |= self.midpoint.datagram_received(data, self.loop.now, arrived_at)
 
     def _act(self) -> Turn:
-        datagrams, wake_at = self.midpoint.advance(self.loop.now)
-        if datagrams:
-            yield Step.DECIDED
-            yield from self._send(self._network, None, datagrams)
-        self._sleep_until(wake_at)
+        self._read()
+        if self._is_due or self.loop.now >= self._due_at:
+            self._is_due = False
+            datagrams = self.midpoint.advance(self.loop.now)
+            self._due_at = self.midpoint.wake_at()
+            if datagrams:
+                yield Step.DECIDED
+                yield from self._send(self._network, None, datagrams)
+        self._sleep_until(self._due_at)

@@ -9,7 +9,7 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 from bisect import bisect_left
 from dataclasses import dataclass
 
-from entlink.hardware.device import Begin, Discard, Keep, Rule, Streams
+from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Keep, Rule, Streams
 from entlink.link.hardware.channels import Hardware
 from entlink.link.order import Order
 from entlink.model.physics import Basis
@@ -55,6 +55,7 @@ class Grants:
         self.generation = self._hardware.generation
         self._table, self._rule, self._warm_ns = _NO_TABLE, Rule(), 0
         self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
+        self._retune()
 
     def end_epoch(self) -> None:
         self.generation = 0
@@ -127,8 +128,9 @@ class Grants:
             slot = self.queue[stamp].slot
             first = bisect_left(table.ranks, rank)
             rule = Rule(slot.recipe.cutoff_ns, first, slot.toll, stamp if slot.toll else 0)
-        else:
-            rule = Rule(self._warm_ns, len(table.ranks), NEVER if table.streams else 0)
+        else:  # An idle link attempts too, or its station could not see the rate change.
+            cutoff_ns = self._warm_ns or MIN_CUTOFF_NS
+            rule = Rule(cutoff_ns, len(table.ranks), NEVER if table.streams else 0)
         if rule != self._rule and self.generation:
             self._rule = rule
             self._hardware.device.send(rule, _TWICE)

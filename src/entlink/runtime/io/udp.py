@@ -3,15 +3,15 @@
 import select
 import socket
 import struct
-import time
 from collections.abc import Callable
 
 from entlink.model.config import Address
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import NEVER, SECOND, US
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.impairment import Impairment
 from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.stamps import read_clocks, time_of
 from entlink.runtime.linux import now_ns
 from entlink.wire.datagram import Datagram
 
@@ -19,8 +19,6 @@ BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
 MAX_DATAGRAM_BYTES = 2048
 MAX_DATAGRAMS_PER_TURN = 128
-MAX_WAITED_NS = MS
-"""The kernel stamps arrivals with the wall clock, which may jump. This bounds the harm."""
 
 _READS = range(MAX_DATAGRAMS_PER_TURN)
 _SO_TIMESTAMP = 29
@@ -35,7 +33,6 @@ class UdpPort:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         bind(self._socket, address)
-        self._read: Callable[[int], bytes] = self._socket.recv
         self._receive = receive
         readiness = select.poll()
         readiness.register(self._socket, select.POLLIN)
@@ -57,7 +54,7 @@ class UdpPort:
                 pass  # A full buffer or a missing route is loss, which channels repair.
 
     def _drain(self, _events: int) -> None:
-        read, previous = self._read, None
+        read, previous = self._socket.recv, None
         for _ in _READS:
             try:
                 data = read(MAX_DATAGRAM_BYTES)
@@ -71,21 +68,42 @@ class UdpPort:
 
 
 class StampedUdpPort(UdpPort):
-    """Also knows how long each datagram lay in the socket while the process woke."""
+    """Read only when its owner says, and with each datagram's time of arrival."""
 
-    def __init__(self, loop: Loop, address: Address, receive: Callable[[bytes, int], None]) -> None:
-        super().__init__(loop, address, receive)
+    def __init__(
+        self, loop: Loop, address: Address, receive: Callable[[bytes, int, int], None]
+    ) -> None:
+        """`receive` takes a datagram, the time, and when the datagram arrived."""
+        super().__init__(loop, address, lambda _data, _now: None)
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
-        self._read = self._read_stamped
-        self.waited_ns = 0
-        """For the datagram that is being received; 0 if it seems to be over `MAX_WAITED_NS`."""
+        self._receive_stamped = receive
+        self._empty = read_clocks()  # All that waits in the socket arrived after these readings.
 
-    def _read_stamped(self, size: int) -> bytes:
-        data, ((_, _, stamp),), _, _ = self._socket.recvmsg(size, _STAMP_SPACE)
-        seconds, microseconds = _TIMEVAL.unpack(stamp)
-        waited_ns = time.time_ns() - seconds * SECOND - microseconds * US
-        self.waited_ns = waited_ns if 0 <= waited_ns <= MAX_WAITED_NS else 0
-        return data
+    def read_all(self) -> int:
+        """Returns a time up to which every datagram has been received: now, except in a flood."""
+        began = now = now_ns()
+        clocks, previous, count = self._empty, None, 0
+        while self._poll(0):
+            try:
+                data, ((_, _, stamp),), _, _ = self._socket.recvmsg(
+                    MAX_DATAGRAM_BYTES, _STAMP_SPACE
+                )
+            except BlockingIOError:
+                break
+            count += 1
+            if data != previous or count > MAX_DATAGRAMS_PER_TURN:  # Most come twice in a row.
+                previous, clocks = data, read_clocks()
+                seconds, microseconds = _TIMEVAL.unpack(stamp)
+                arrived_at = time_of(seconds * SECOND + microseconds * US, self._empty, clocks)
+                self._receive_stamped(data, clocks.now, arrived_at)
+                if count > MAX_DATAGRAMS_PER_TURN and arrived_at > began:
+                    return arrived_at
+                now = now_ns()
+        self._empty = clocks
+        return now
+
+    def _drain(self, _events: int) -> None:
+        """Waking the loop is enough."""
 
 
 def bind(listener: socket.socket, address: Address) -> None:

@@ -29,14 +29,21 @@ MAX_ALARMS_PER_LINK = 8
 """An alarm that was moved stays in the heap until it is due, or until there are this many."""
 
 
+def conditions_of(faults: Timeline, link: str, now: int) -> Conditions:
+    lit = not faults.is_dark(link, now)
+    return Conditions(lit, faults.rate_factor(link, now), faults.fidelity_loss(link, now))
+
+
 class _Link:
-    __slots__ = ("config", "midpoint", "name", "wake_at")
+    __slots__ = ("alarm_at", "config", "midpoint", "name", "wake_at")
 
     def __init__(self, config: StationConfig, midpoint: Midpoint) -> None:
         self.name = config.link
         self.config = config
         self.midpoint = midpoint
         self.wake_at = NEVER
+        self.alarm_at = NEVER
+        """For a herald, earlier by the head start."""
 
 
 class StationHost:
@@ -60,26 +67,21 @@ class StationHost:
         self._configure(configs)
 
     def turn(self) -> int:
-        now = now_ns()
-        if now >= self._faults.changes_at:
-            self._update_conditions(now)
-        for link in self._stirred:
-            now = now_ns()
-            datagrams, wake_at = link.midpoint.advance(now)
-            self._send(link, datagrams, wake_at, now)
-        self._stirred.clear()
-        alarms, horizon = self._alarms, now + self._head_start.ns
-        while alarms and alarms[0][0] <= horizon:
+        port, stirred, alarms = self._port, self._stirred, self._alarms
+        now = self._hear()
+        for count, link in enumerate(list(stirred)):
+            if count:
+                now = self._hear()
+            del stirred[link]
+            self._send(link, link.midpoint.advance(now), now)
+        while alarms and alarms[0][0] <= now:
             at, name = heapq.heappop(alarms)
             link = self._links[name]
-            if link.wake_at == at:
-                # The link may run ahead of time, so nothing is sent or read until that has come.
-                datagrams, wake_at = link.midpoint.advance(max(at, now_ns()))
-                self._send(link, datagrams, wake_at, self._head_start.wait_for(at))
-        udp = self.udp
-        if udp.wake_at <= now:
-            udp.send([], now)
-        return min(self._next_alarm() - self._head_start.ns, udp.wake_at, self._faults.changes_at)
+            if link.alarm_at == at:
+                self._ring(link)
+        if port.wake_at <= now:
+            port.send([], now)
+        return now if stirred else min(self._next_alarm(), port.wake_at, self._faults.changes_at)
 
     def reload(self) -> None:
         endpoint, configs = self._read_files()
@@ -88,8 +90,9 @@ class StationHost:
         self._configure(configs)
 
     def follow(self, timeline: Timeline) -> None:
+        now = self._hear()
         self._faults = timeline
-        self._update_conditions(now_ns())
+        self._update_conditions(now)
 
     def unready_links(self) -> list[str]:
         return []  # Only the nodes can tell.
@@ -99,18 +102,36 @@ class StationHost:
         if self._truth:
             self._truth.close()
 
-    def _receive(self, data: bytes, now: int) -> None:
-        if link := self._by_channel.get(data[CHANNEL_ID]):
-            link.midpoint.datagram_received(data, now, self._port.waited_ns)
+    def _hear(self) -> int:
+        """The time to which a link may advance, as it must not pass a command in the socket."""
+        now = self._port.read_all()
+        self._follow_faults(now)
+        return now
+
+    def _receive(self, data: bytes, now: int, arrived_at: int) -> None:
+        self._follow_faults(arrived_at)
+        link = self._by_channel.get(data[CHANNEL_ID])
+        if link and link.midpoint.datagram_received(data, now, arrived_at):
             self._stirred[link] = None
 
-    def _send(self, link: _Link, datagrams: list[Datagram], wake_at: int, now: int) -> None:
+    def _ring(self, link: _Link) -> None:
+        now, at, is_early = self._hear(), link.wake_at, link.midpoint.is_for_herald
+        link.alarm_at = NEVER
+        self._stirred.pop(link, None)
+        datagrams = link.midpoint.advance(max(at, now))
+        # The link may have run ahead of time, so nothing is sent or read until that has come.
+        self._send(link, datagrams, self._head_start.wait_for(at) if is_early else now)
+
+    def _send(self, link: _Link, datagrams: list[Datagram], now: int) -> None:
         if datagrams:
             self.udp.send(datagrams, now)
-        if wake_at != link.wake_at:
-            link.wake_at = wake_at
-            if wake_at < NEVER:
-                heapq.heappush(self._alarms, (wake_at, link.name))
+        link.wake_at = at = link.midpoint.wake_at()
+        if link.midpoint.is_for_herald:
+            at -= self._head_start.ns
+        if at != link.alarm_at:
+            link.alarm_at = at
+            if at < NEVER:
+                heapq.heappush(self._alarms, (at, link.name))
 
     def _next_alarm(self) -> int:
         if len(self._alarms) > MAX_ALARMS_PER_LINK * len(self._links):
@@ -118,19 +139,23 @@ class StationHost:
         alarms = self._alarms
         while alarms:
             at, name = alarms[0]
-            if self._links[name].wake_at == at:
+            if self._links[name].alarm_at == at:
                 return at
             heapq.heappop(alarms)
         return NEVER
 
     def _rebuild_alarms(self) -> None:
-        self._alarms = sorted((link.wake_at, name) for name, link in self._links.items())
+        self._alarms = sorted((link.alarm_at, name) for name, link in self._links.items())
+
+    def _follow_faults(self, now: int) -> None:
+        """Each change takes effect at its own time, however late the process is."""
+        while now >= self._faults.changes_at:
+            self._update_conditions(self._faults.changes_at)
 
     def _update_conditions(self, now: int) -> None:
         self._faults.active(now)
         for link in self._links.values():
-            lit = not self._faults.is_dark(link.name, now)
-            if link.midpoint.set_conditions(Conditions(lit), now):
+            if link.midpoint.set_conditions(conditions_of(self._faults, link.name, now), now):
                 self._stirred[link] = None
 
     def _read_files(self) -> tuple[Endpoint, dict[str, StationConfig]]:
@@ -141,10 +166,11 @@ class StationHost:
         return endpoint, {config.link: config for config in configs}
 
     def _configure(self, configs: dict[str, StationConfig]) -> None:
+        now = self._hear()
         for name, link in list(self._links.items()):
             config = configs.get(name)
             if config is None or config.calibration != link.config.calibration:
-                self._close(link)
+                self._close(link, now)
             elif config != link.config:
                 link.config = config
                 link.midpoint.reconfigure(config)
@@ -153,7 +179,7 @@ class StationHost:
         for name, config in configs.items():
             if name not in self._links:
                 self._open(config)
-        self._update_conditions(now_ns())
+        self._update_conditions(now)
 
     def _open(self, config: StationConfig) -> None:
         try:
@@ -173,8 +199,8 @@ class StationHost:
         self._by_channel.update(dict.fromkeys(midpoint.channel_ids, link))
         self._stirred[link] = None
 
-    def _close(self, link: _Link) -> None:
-        link.midpoint.close()
+    def _close(self, link: _Link, now: int) -> None:
+        link.midpoint.close(now)
         del self._links[link.name]
         self._stirred.pop(link, None)
         for channel in link.midpoint.channel_ids:

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from entlink.station.rota import Share, deal, turns_until_any
+from entlink.simulator.stride import Share, deal, turns_until_any
 
 
 def shares_of(weights):
