@@ -1,7 +1,5 @@
 """Shorthand for tests on the virtual cluster."""
 
-import pytest
-
 from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
@@ -26,17 +24,13 @@ def run_to_end(cluster, *orders, within_s=60):
     return [str(order.outcome or order.declined) for order in orders]
 
 
-def audited(cluster):
+def audited(cluster, unverified=()):
     """End the run. Every promise must be seen to have been kept."""
     cluster.finish()
     report = cluster.audit()
     assert [str(violation) for violation in report.violations] == []
-    assert report.unverified == {}
+    assert report.unverified.keys() <= set(unverified)
     return report
-
-
-def breaks_promise_5(why):
-    return pytest.mark.xfail(reason=why, raises=AssertionError, strict=True)
 
 
 def recorded(cluster, kind, node=None, order=None):

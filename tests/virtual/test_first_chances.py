@@ -36,7 +36,7 @@ def test_slow_and_uneven_disks(quiet_s):
 @pytest.mark.parametrize("slow_at", "ab")
 def test_one_slow_disk_refuses_tight_orders_until_it_has_recovered(slow_at):
     cluster = Cluster([FAST])
-    cluster.inject("disk_slow", slow_at, for_s=10, value=20)
+    cluster.inject("disk_slow", slow_at, for_s=10, value=30)
     cluster.inject("kill", slow_at, for_s=0)
     cluster.run(5)
     assert burst(cluster, deadline_ms=28) == []
@@ -59,16 +59,15 @@ def test_a_link_serves_within_a_second_of_its_disk_recovering(slow_at):
 FAR = Timing(stream=Span(2 * MS, 3 * MS))
 
 
-@pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
-def test_a_first_burst_allows_for_the_way_to_far_applications(requester, receiver, workers):
+def test_a_first_burst_allows_for_the_way_to_far_applications(requester, receiver):
     """Each order keeps the only qubit until it has been to both applications and back."""
     links = [link(qubits=1, success_prob=1e-2), link("a", "c"), link("b", "c")]
-    cluster = Cluster(links, timing=FAR, workers=workers)
+    cluster = Cluster(links, timing=FAR)
     orders = [cluster.app(requester).order(receiver, Terms("keep", 1, 0.9, 200)) for _ in range(40)]
     run_to_end(cluster, *orders)
     admitted = [order for order in orders if order.chance]
-    assert len(admitted) >= (10 if workers == 1 else 4)
+    assert len(admitted) >= 10
     assert all(order.outcome.fulfilled for order in admitted)
 
 

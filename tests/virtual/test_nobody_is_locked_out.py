@@ -5,7 +5,6 @@ import pytest
 from entlink.audit.check import audit_folder
 from entlink.virtual.replay import replay
 from tests.support import cases
-from tests.support.virtual import breaks_promise_5
 
 
 @pytest.fixture
@@ -16,7 +15,7 @@ def play(tmp_path):
         replay(scenario, tmp_path, seed=1, drain_s=2)
         report = audit_folder(tmp_path, scenario)
         if others := [str(each) for each in report.violations if each.promise != 5]:
-            pytest.fail("\n".join(others))  # which no mark expects
+            pytest.fail("\n".join(others))
         assert [str(violation) for violation in report.violations] == []
         kinds = {order.kind: [] for order in scenario.orders}
         for order in report.orders:
@@ -34,20 +33,17 @@ def still_running(orders):
     return sum(order.reason == "cancelled" for order in orders)
 
 
-@breaks_promise_5("one application can take every place in the queue")
 def test_a_queue_of_small_key_orders_leaves_places_for_others(play):
     kinds = play(cases.queue_slots())
     assert fulfilled_share(kinds["modest"] + kinds["single"]) >= 0.95
 
 
-@breaks_promise_5("a newcomer's key orders cannot use the reserve")
 def test_a_long_booking_leaves_a_quarter_of_the_link(play):
     kinds = play(cases.long_booking())
     assert still_running(kinds["booker"]) == 1
     assert still_running(kinds["modestkey"]) >= 8
 
 
-@breaks_promise_5("the first application on a link can hold every qubit")
 def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):
     kinds = play(cases.first_hoarder())
     (hoard,) = kinds["hoard"]
@@ -55,14 +51,12 @@ def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):
     assert fulfilled_share(kinds["modest"]) >= 0.9
 
 
-@breaks_promise_5("a light holder is refused for its share on an idle link")
 def test_a_light_holder_is_served_beside_tight_orders(play):
     kinds = play(cases.light_holder())
     assert fulfilled_share(kinds["holder"]) >= 0.95
     assert fulfilled_share(kinds["sense"]) >= 0.85
 
 
-@breaks_promise_5("a set of over 256 pairs is admitted, and always fails")
 def test_a_large_set_is_served_or_refused_for_a_limit(play):
     kinds = play(cases.large_set())
     assert fulfilled_share(kinds["set256"]) >= 0.9

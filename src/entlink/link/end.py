@@ -105,7 +105,7 @@ class End:
             freed=self._on_freed,
             overdue=self.peer.probe,
         )
-        self.herald_delays = Samples()
+        self.herald_delays = Samples(in_spells=True)
         """From the binding until this end reads the herald, with what its clock leaves unsure."""
         self.deaf_until = 0
         """It ignores its peer until then, as catching up at once would fail in the same way."""

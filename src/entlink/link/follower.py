@@ -81,7 +81,7 @@ class Follower:
             [app] if app else [*told, *(n for n, lag in lags.items() if lag.taking.slow_ns > MS)]
         )
         news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
-        timing = load.syncs.delay.usual_ns, load.reported_ns(now), end.herald_delays.delay
+        timing = load.syncs.delay.slow_ns, load.reported_ns(now), end.herald_delays.delay
         if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news

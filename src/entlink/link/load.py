@@ -21,7 +21,7 @@ class Load:
     """
 
     def __init__(self) -> None:
-        self.syncs = Samples()
+        self.syncs = Samples(in_spells=True)
         self._mean_ns = 0.0
         self._at = 0
         self._paid_until = Recent[str, int](_REMEMBERED_FLOWS)

@@ -1,6 +1,7 @@
 """Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 from entlink.model.time import NEVER, SECOND, US
@@ -10,19 +11,20 @@ MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
-_WEIGHT = 1 / 12
-_WOBBLE = math.log(STEP) * 1.5
-_MOST_SURPRISE = 1.5
-_SLOW_PER_ABOVE = 1.28 * math.sqrt(2 * math.pi)
-"""Of a normal law, the ninth decile over the mean excess."""
-_FIRST_ABOVE = 0.15
+_MOST_SAMPLES, _FEWEST_SAMPLES = 32, 12
+_FAR = 6
 
 
 class Delay(NamedTuple):
     usual_ns: int = 0
-    """The median."""
+    """The mean, with the slowest counted as `slow_ns`."""
     slow_ns: int = 0
     """About one in ten takes longer."""
+
+    @property
+    def spread_ns(self) -> int:
+        """About a standard deviation."""
+        return max(self.slow_ns - self.usual_ns, 0) * 2 // 3
 
 
 class Lag(NamedTuple):
@@ -30,8 +32,8 @@ class Lag(NamedTuple):
 
     taking: Delay = Delay(200 * US, 300 * US)
     """From when its node sends it stored pairs, until it has them."""
-    overstay_ns: int = 0
-    """How much longer than its terms say it then keeps their qubits, on average."""
+    overstay: Delay = Delay(400 * US, 600 * US)
+    """From the same time until its node has their qubits back, less the hold that it ordered."""
 
 
 def coarse(ns: float) -> int:
@@ -40,30 +42,39 @@ def coarse(ns: float) -> int:
 
 
 class Samples:
-    """Follows a delay on a log scale, where one pause counts for little: its level, and how far
-    above that it usually goes."""
+    """The latest of some delay. The worst is passed over, so one pause counts for nothing."""
 
-    __slots__ = ("_above", "_level", "_told", "at", "delay")
+    __slots__ = ("_in_spells", "_recent", "_times", "at", "delay")
 
-    def __init__(self) -> None:
+    def __init__(self, *known: int, in_spells: bool = False) -> None:
+        """If it is slow `in_spells`, two quick samples in a row end one."""
         self.delay = Delay()
         self.at = -NEVER
-        self._level, self._above = 0.0, _FIRST_ABOVE
-        self._told = -math.inf, -math.inf
+        self._in_spells = in_spells
+        self._recent = deque(known, _MOST_SAMPLES)
+        self._times = deque([-NEVER] * len(known), _MOST_SAMPLES)
 
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
-        value = math.log(max(ns, US))
-        if self._level:
-            surprise = min(value - self._level, _MOST_SURPRISE)
-            self._level += surprise * min(max((now - self.at) / MEMORY_NS, _WEIGHT), 0.5)
-            self._above += (max(surprise, 0) - self._above) * _WEIGHT / 2
-        else:
-            self._level = value
-        self.at = now
-        usual, slow = self._level, self._level + _SLOW_PER_ABOVE * self._above
-        if abs(usual - self._told[0]) < _WOBBLE and abs(slow - self._told[1]) < _WOBBLE:
+        recent, times, (old_usual, old_slow) = self._recent, self._times, self.delay
+        if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_slow:
+            return False  # It is the same pause.
+        is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
+        while len(recent) > (1 if is_over else _FEWEST_SAMPLES) and (
+            is_over or now - times[0] > MEMORY_NS
+        ):
+            recent.popleft()
+            times.popleft()
+        recent.append(ns)
+        times.append(now)
+        self.at, count = now, len(recent)
+        ordered = sorted(recent)[: count - 1 - count // 24 or 1]
+        slow = ordered[-1]
+        usual = (sum(ordered) + slow * (count - len(ordered))) / count
+        if (
+            0.7 * old_usual <= usual <= 1.25 * old_usual
+            and 0.6 * old_slow <= slow <= 1.3 * old_slow
+        ):
             return False
-        self._told = usual, slow
-        self.delay = Delay(coarse(math.exp(usual)), coarse(math.exp(slow)))
+        self.delay = Delay(coarse(usual), coarse(slow))
         return True

@@ -5,7 +5,7 @@ Hand-overs show it. Before the first, and when its orders are refused for being 
 
 from dataclasses import dataclass, field
 
-from entlink.model.delays import ONE_WAY, Delay, Lag, Samples
+from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import Connection
 
@@ -14,18 +14,21 @@ _CREDIBLE_NS = 20 * MS
 """One ping alone is believed only up to this."""
 _UNREAD_NS = 100 * MS
 """A connection that keeps a ping for longer is not far but idle, and does not count."""
-_FIRST_PAUSE_NS, _LONGEST_PAUSE_NS = 100 * MS, 10 * SECOND
+_FIRST_PAUSE_NS, _LONGEST_DISTRUST_NS = 100 * MS, 1700 * MS
 _LAST_OPENING_PAUSE_NS = 2 * SECOND
 _LEAST_NS = 100 * US
+_MISSED_BY = 3
+"""A missed hand-over shows only that it would have taken longer than it had."""
 
 
 @dataclass(slots=True)
 class _Application:
-    taking: Samples = field(default_factory=Samples)
-    overstay: Samples = field(default_factory=Samples)
+    taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
+    overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     retime_at: int = 0
-    pause_ns: int = _FIRST_PAUSE_NS
-    """It doubles with each missed hand-over, so that quick pings do not hide a slow reader."""
+    missing_since: int = NEVER
+    """Quick pings must not hide a slow reader, so they wait for half as long as it has been so."""
+    last_ns: int = 0
 
 
 @dataclass(slots=True)
@@ -41,7 +44,7 @@ class Lags:
         """`connections` are by application, then by client."""
         self.by_app: dict[str, Lag] = {}
         self.has_news = False
-        """Whether pings have shown something that every lead should hear. The node clears it."""
+        """Whether every lead should hear of a change at once. The node clears it."""
         self.wake_at = NEVER
         self._connections = connections
         self._apps: dict[str, _Application] = {}
@@ -56,20 +59,22 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _Application())
-        state.pause_ns = _FIRST_PAUSE_NS if in_time else min(2 * state.pause_ns, _LONGEST_PAUSE_NS)
-        if state.taking.add(max(after_ns, _LEAST_NS), now):
+        state.missing_since = NEVER if in_time else min(state.missing_since, now)
+        if not in_time:
+            state.retime_at = now + min((now - state.missing_since) // 2, _LONGEST_DISTRUST_NS)
+        state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
+        if state.taking.add(state.last_ns, now):
             self._publish(app, state)
+            self.has_news |= not in_time
 
     def freed(self, app: str, late_ns: int, now: int) -> None:
         """`late_ns` is from the herald and the hold that was ordered."""
-        if state := self._apps.get(app):
-            overstay_ns = max(late_ns - state.taking.delay.usual_ns, 2 * _LEAST_NS)
-            if state.overstay.add(overstay_ns, now):
-                self._publish(app, state)
+        if (state := self._apps.get(app)) and state.overstay.add(max(late_ns, _LEAST_NS), now):
+            self._publish(app, state)
 
     def retime(self, app: str, now: int) -> None:
         if (state := self._apps.get(app)) and now >= state.retime_at:
-            state.retime_at = now + state.pause_ns
+            state.retime_at = now + _FIRST_PAUSE_NS
             for connection in self._connections.get(app, {}).values():
                 self._pinging[connection] = _Pinging(
                     now, pause_ns=_LAST_OPENING_PAUSE_NS, last_ns=NEVER
@@ -104,13 +109,15 @@ class Lags:
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
             taking_ns = int(ONE_WAY * round_trip_ns)
-            if 3 * taking_ns < state.taking.delay.usual_ns:
-                state.taking, state.overstay = Samples(), Samples()
+            if 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
+                # It starts afresh, but one more slow hand-over will be the second.
+                state.taking = Samples(max(state.last_ns, taking_ns))
+                state.overstay = Samples()
+                state.overstay.delay = Delay(coarse(round_trip_ns), coarse(3 * round_trip_ns))
             state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
             self.has_news |= self.by_app[app] != before
 
     def _publish(self, app: str, state: _Application) -> None:
-        usual_ns, slow_ns = state.overstay.delay
-        self.by_app[app] = Lag(Delay(*state.taking.delay), (2 * usual_ns + slow_ns) // 3)
+        self.by_app[app] = Lag(state.taking.delay, state.overstay.delay)

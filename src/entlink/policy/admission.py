@@ -182,7 +182,7 @@ class Admission(Schedule):
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         entry, changes = self._place(job, plan, flow, keep, now)
         chance = (1 - entry.risk) * (1 - plan.miss)
-        if min(chance, 1 - LEAST_RISK) < min(confidence, 1 - LEAST_RISK) or entry.risk == 1:
+        if min(chance, 1 - LEAST_RISK) < min(confidence, 1 - LEAST_RISK):
             return Judgement(min(chance, 1 - LEAST_RISK), Cause.QUEUE, entry)
 
         # Later orders with nearer deadlines may go first, for as long as they stay within this.

@@ -16,7 +16,8 @@ class Delays(NamedTuple):
     """From binding a pair until a node reads its herald."""
     taking: Delay = Delay()
     """From there until its application has it."""
-    overstay_ns: int = 0
+    overstay: Delay = Delay()
+    """From there until its qubit is released, less the hold."""
     peer_ns: int = 0
     """A round trip between the ends."""
     sync_ns: int = 0

@@ -59,6 +59,8 @@ class Plan:
     grant: int = 0
     regrant_ns: int = 0
     delay_ns: int = 0
+    unevenness: float = 0.0
+    """The variance that its qubits' releases add to the link's time."""
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -72,31 +74,36 @@ class Plan:
             return measured_work(self.source, pairs, holds)
         if self.is_set:
             usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
-            return set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
-        work = one_by_one_work(self.source, pairs, self.kept_ns + recipe.patience_ns * 0.6, holds)
+            work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
+        else:
+            batch_ns = (recipe.batch - 1) / self.source.rate_beside(recipe.batch // 2)
+            kept_ns = self.kept_ns + min(recipe.patience_ns, batch_ns) * 0.6
+            work = one_by_one_work(self.source, pairs, kept_ns, holds)
         mean, variance, third = work.time
         mean += (pairs - 1) // self.grant * self.regrant_ns
-        return work._replace(time=(mean, variance, third))
+        return work._replace(time=(mean, variance + self.unevenness, third))
 
 
 class HandOver:
-    """The time from binding until both applications have a pair: a power law through two points."""
+    """The time from binding until both applications have a pair. Its tail is exponential."""
 
     def __init__(self, delays: Delays) -> None:
         herald, taking = delays.herald, delays.taking
-        self.usual_ns = max(herald.usual_ns + taking.usual_ns, 2)
-        slow_ns = max(herald.slow_ns + taking.usual_ns, herald.usual_ns + taking.slow_ns)
-        self.slow_ns = max(slow_ns, 3 * self.usual_ns // 2)
-        self._power = min(max(math.log(5) / math.log(self.slow_ns / self.usual_ns), 2), 4)
+        self.usual_ns = usual_ns = max(herald.usual_ns + taking.usual_ns, 1)
+        self._scale_ns = max(math.hypot(herald.spread_ns, taking.spread_ns) * 1.2, usual_ns / 4)
+        self.slow_ns = usual_ns + int(1.25 * self._scale_ns)
 
     def later_than(self, ns: float) -> float:
-        return min(_EITHER * math.pow(self.slow_ns / max(ns, 1), self._power), 1.0)
+        return math.exp(min((self.slow_ns - ns) / self._scale_ns + math.log(_EITHER), 0))
 
     def exceeded_by(self, chance: float) -> float:
-        return self.slow_ns * math.pow(_EITHER / chance, 1 / self._power)
+        return self.slow_ns + self._scale_ns * math.log(_EITHER / chance)
 
     def mean_excess(self, ns: float) -> float:
-        return max(self.later_than(ns) * ns / (self._power - 1), self.usual_ns - ns)
+        return max(self.later_than(ns) * self._scale_ns, self.usual_ns - ns)
+
+    def with_excess(self, ns: float) -> float:
+        return self.exceeded_by(ns / self._scale_ns)
 
 
 def worth_at(load: float) -> int:
@@ -108,7 +115,8 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     """The link must be able to make such pairs, and to hold such a set."""
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
-    opening_ns = delays.sync_ns + delays.peer_ns // 2 + delays.herald.usual_ns
+    # Its sync may have to wait for the one before.
+    opening_ns = 2 * delays.sync_ns + delays.peer_ns // 2 + delays.herald.usual_ns
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
         closing_ns += 4 * delays.sync_ns + 2 * delays.peer_ns
@@ -117,14 +125,25 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
     life_ns = _life_to_use(link, source, terms, at_once, hand_over)
-    slowing, near_end = _cost_of_margin(source, at_once, life_ns)
-    margin_ns = coarse(hand_over.exceeded_by(max(slowing / near_end / worth, 1e-9)))
-    margin_ns = min(margin_ns, life_ns // 2, HANDOVER_LIMIT_NS)
+    # A qubit waits for the slower end, and the means themselves are unsure.
+    spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
+    kept_ns = terms.hold_ns + delays.overstay.usual_ns + 2 * delays.herald.usual_ns + spread_ns
+    mean_ns, slowing, near_end = _cost_of_margin(source, at_once, life_ns)
+    slowing /= mean_ns + kept_ns * at_once / link.qubits
+    margin_ns = hand_over.exceeded_by(max(slowing / near_end, 1 / at_once) / worth)
+    if worth > BARE:
+        margin_ns = max(
+            margin_ns, hand_over.with_excess(max(1 - terms.confidence, 0.001) / 4 / near_end)
+        )
+    if worth == EASY:  # Now and then a process stalls for far longer.
+        margin_ns = max(margin_ns, life_ns / 16)
+    margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), life_ns // 2, HANDOVER_LIMIT_NS)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
+    batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = max(delays.grace_ns, life_ns // 32)
-    recipe = Recipe(life_ns, margin_ns, grace_ns, terms.pairs, patience_ns, fresh_ns)
+    recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
@@ -134,12 +153,13 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
         recipe,
         is_set,
         min(miss + late * (1 if is_set else terms.pairs), 1.0),
-        hand_over.usual_ns + terms.hold_ns + delays.overstay_ns + delays.herald.usual_ns,
+        kept_ns,
         opening_ns,
         closing_ns,
         terms.pairs if is_set else grant,
         opening_ns + closing_ns + min(terms.hold_ns, _ACK_RIDES_NS),
         link.herald_delay_ns,
+        spread_ns**2 * terms.pairs / link.qubits,
     )
 
 
@@ -153,13 +173,17 @@ def _life_to_use(
 
 
 @lru_cache(maxsize=256)
-def _cost_of_margin(source: Emitters, pairs: int, life_ns: int) -> tuple[float, float]:
-    """For each nanosecond: by what part it slows a set, and how many sets' oldest pairs are in it.
+def _cost_of_margin(source: Emitters, pairs: int, life_ns: int) -> tuple[float, float, float]:
+    """A set's mean time. Then, for each nanosecond of margin: how much longer the set takes, and
+    the chance that its oldest pair would be in there.
 
-    In a set that was hard to gather, the oldest of k is near its end k times as often as one is.
+    Of a set that was hard to gather, the oldest of k is near its end k times as often as one is.
+    In a warm memory it is so whenever the margin decides whether a set is ready.
     """
-    step_ns = max(life_ns // 16, 1)
+    step_ns, ever = max(life_ns // 16, 1), math.inf
     full, short = (gathering(source, 0, pairs, life_ns - cut, life_ns) for cut in (0, step_ns))
-    near_end = (pairs - 0.6) * max(short.risk(life_ns - step_ns), 1e-9) / life_ns
-    slowing = math.log(short.left()[0] / full.left()[0]) / step_ns
-    return max(slowing, near_end / pairs), near_end
+    cold = (pairs - 1) * short.risk(life_ns - step_ns) / life_ns
+    warm = (short.risk(0, 0, ever) - full.risk(0, 0, ever)) / step_ns
+    slower_ns = max(short.left(0, idle)[0] - full.left(0, idle)[0] for idle in (0, ever))
+    near_end = max(cold, warm, 1e-9 / life_ns)
+    return full.left()[0], slower_ns / step_ns, near_end

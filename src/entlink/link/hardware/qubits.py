@@ -29,8 +29,8 @@ _TWICE = Pace.TWICE
 _NO_HALF = -1
 _LAST_REQUEST_NS = 2 * MS
 """For a request that an application makes at the very end of its hold."""
-_OVERDUE_NS = 5 * MS
-"""Longer than a hand-over and a release usually add to a hold."""
+_OVERDUE_NS = MS
+"""With that, longer than a hand-over and a release usually add to a hold."""
 _MAX_PENDING_OPERATIONS = 32
 """The device remembers the results of at least this many, whatever their size."""
 _REMEMBERED_OPERATIONS = 1024

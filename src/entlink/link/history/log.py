@@ -103,12 +103,12 @@ class Log:
             _logger.warning("the disk works again")
         self.trouble = None
         self.syncs += 1
-        usual_ns = self._times.delay.usual_ns
+        slow_ns = self._times.delay.slow_ns
         self._times.add(took_ns, now)
-        if self._times.delay.usual_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > usual_ns:
+        if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             self._sync_at = min(self._sync_at, now + max(_RETIME_NS, 4 * took_ns))
-        is_slow = max(usual_ns, self._times.delay.usual_ns) > _SLOW_SYNC_NS // 4
-        return is_slow and self._times.delay.usual_ns != usual_ns
+        is_slow = max(slow_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS // 4
+        return is_slow and self._times.delay.slow_ns != slow_ns
 
     def keep_house(self, now: int) -> None:
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS

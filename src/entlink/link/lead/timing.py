@@ -37,26 +37,31 @@ class Timings:
     def delays(self, ticket: Ticket, now: int) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
+        device_ns = end.hardware.device.usual_rtt_ns
         if max(peer_ns, station_ns) > _SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + _RETIME_EVERY_NS)
         queueing_ns = max(load.reported_ns(now), self.follower_queueing_ns(now))
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:
-            heralds = Delay(coarse(ONE_WAY * station_ns)), Delay(queueing_ns, 3 * queueing_ns)
+            trip_ns = max(station_ns, device_ns)
+            heralds = (
+                Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)),
+                Delay(queueing_ns, 3 * queueing_ns),
+            )
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
         # A `Keep` must reach the device in this time. Each change of it costs the warm memory.
-        device_ns = max(end.hardware.device.usual_rtt_ns, _LEAST_GRACE_NS)
+        device_ns = max(device_ns, _LEAST_GRACE_NS)
         if not self._grace_ns / 3 < device_ns <= 1.5 * self._grace_ns:
             self._grace_ns = device_ns
         return Delays(
             herald,
             taking,
-            max(own.overstay_ns, far.overstay_ns),
+            Delay(*map(max, own.overstay, far.overstay)),
             coarse(peer_ns),
-            max(load.syncs.delay.usual_ns, follower.sync_ns),
+            max(load.syncs.delay.slow_ns, follower.sync_ns),
             queueing_ns,
             self._grace_ns,
         )
