@@ -61,7 +61,7 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError("--retention applies only to real processes")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
-        timing = timing_of(Outputs(args.delays)) if args.delays else Timing()
+        timing = timing_of(Outputs(args.delays)) if args.delays else Timing(local_devices=True)
         outputs.begin(scenario, args.folder)
         if args.virtual:
             usage = _replay_virtually(scenario, outputs, settings, args.parts, timing)

@@ -7,6 +7,8 @@ from entlink.model.physics import Calibration
 
 Address = tuple[str, int]
 
+DEFAULT_RESERVE = 0.25
+
 
 class LinkEnd(Struct, frozen=True):
     """A link as one of its nodes sees it."""
@@ -19,6 +21,8 @@ class LinkEnd(Struct, frozen=True):
     """Shared with the peer. The first is used and all are accepted, so that they can rotate."""
     station_secrets: tuple[bytes, ...]
     """Shared with the station, and with this end's device."""
+    device_is_local: bool = False
+    """On the node's own machine, a device has a command as soon as it has been sent."""
 
 
 class Application(Struct, frozen=True):
@@ -35,7 +39,7 @@ class NodeConfig(Struct, frozen=True):
     policy: str = "entlink"
     retention_s: float = 3600
     """How long a finished order can be looked up and safely retried."""
-    reserve: float = 0.25
+    reserve: float = DEFAULT_RESERVE
     """The part of a link's time, qubits and queue that long bookings and holds leave free."""
     max_clients: int = 3072
     """Connections of all applications together."""

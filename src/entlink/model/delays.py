@@ -12,7 +12,7 @@ MEMORY_NS = 3 * SECOND // 2
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _MOST_SAMPLES, _FEWEST_SAMPLES = 32, 12
-_FAR = 6
+_FAR = 4
 
 
 class Delay(NamedTuple):
@@ -32,7 +32,7 @@ class Lag(NamedTuple):
 
     taking: Delay = Delay(200 * US, 300 * US)
     """From when its node sends it stored pairs, until it has them."""
-    overstay: Delay = Delay(400 * US, 600 * US)
+    overstay: Delay = Delay(400 * US, 3000 * US)
     """From the same time until its node has their qubits back, less the hold that it ordered."""
 
 
@@ -57,7 +57,7 @@ class Samples:
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
         recent, times, (old_usual, old_slow) = self._recent, self._times, self.delay
-        if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_slow:
+        if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_usual > 0:
             return False  # It is the same pause.
         is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
         while len(recent) > (1 if is_over else _FEWEST_SAMPLES) and (
@@ -68,7 +68,8 @@ class Samples:
         recent.append(ns)
         times.append(now)
         self.at, count = now, len(recent)
-        ordered = sorted(recent)[: count - 1 - count // 24 or 1]
+        passed_over = (count > (3 if self._in_spells else 1)) + count // 24
+        ordered = sorted(recent)[: count - passed_over]
         slow = ordered[-1]
         usual = (sum(ordered) + slow * (count - len(ordered))) / count
         if (

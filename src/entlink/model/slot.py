@@ -23,10 +23,16 @@ class Recipe(Struct, frozen=True, array_like=True):
     """or once one is this old."""
     fresh_ns: int
     """With pairs to spare, those past this age are passed over. Otherwise the oldest go first."""
+    keeps_warm: bool = True
+    """Whether the memory then goes on filling, for the next order."""
 
     @property
     def cutoff_ns(self) -> int:
         return self.life_ns + self.grace_ns
+
+    @property
+    def idle_cutoff_ns(self) -> int:
+        return self.cutoff_ns * self.keeps_warm
 
 
 class Slot(Struct, frozen=True, array_like=True):

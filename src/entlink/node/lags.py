@@ -112,12 +112,16 @@ class Lags:
             if 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
-                state.overstay = Samples()
-                state.overstay.delay = Delay(coarse(round_trip_ns), coarse(3 * round_trip_ns))
+            if taking_ns < state.overstay.delay.slow_ns or state.overstay.at < 0:
+                # No ping shows how long it keeps qubits, so that wears off by halves.
+                slow_ns = max(state.overstay.delay.slow_ns // 2, 3 * round_trip_ns)
+                state.overstay = Samples(slow_ns)
+                state.overstay.delay = Delay(coarse(round_trip_ns), coarse(slow_ns))
             state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
             self.has_news |= self.by_app[app] != before
 
     def _publish(self, app: str, state: _Application) -> None:
-        self.by_app[app] = Lag(state.taking.delay, state.overstay.delay)
+        overstay = state.overstay.delay if state.overstay.delay.slow_ns else Lag().overstay
+        self.by_app[app] = Lag(state.taking.delay, overstay)

@@ -66,7 +66,7 @@ class Link:
 
     def freed(self, hold: Hold, now: int) -> None:
         order = hold.order
-        if hold.sent_to and not order.cursor.lost:
+        if hold.sent_to:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
 
     def report(self, order: Order, now: int) -> None:

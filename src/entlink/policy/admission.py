@@ -79,7 +79,7 @@ class Admission(Schedule):
         if self._puts_off(job, flow, judgement, now):
             return None
         if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
-            self.queue.warm_for(recipe.cutoff_ns, now)
+            self.queue.warm_for(recipe.idle_cutoff_ns, now)
         return self._answer(job, flow, judgement, now)
 
     def restore(self, job: Job, now: int) -> None:

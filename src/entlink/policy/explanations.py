@@ -11,7 +11,7 @@ from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import quantile, risk
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import BARE, Plan, plan_for
+from entlink.policy.plans import BARE, TIGHT, Plan, plan_for
 from entlink.policy.schedule import Schedule
 
 Trial = Callable[[Job], float | None]
@@ -95,16 +95,16 @@ def refusal(
 
 def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Of a chance that is too low."""
-    terms, delays, plan = job.terms, job.delays, schedule.plan(job, BARE)
-    confidence = min(terms.confidence, _MOST_CONFIDENT)
-    is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
-    if alone(plan, terms, is_warm=True) >= confidence:
-        return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
+    terms, delays = job.terms, job.delays
 
     def would_do(rate: float, delays: Delays) -> bool:
-        plan = plan_for(schedule.link, rate, terms, delays, BARE)
-        return alone(plan, terms, is_warm=True) >= confidence
+        plans = (plan_for(schedule.link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
+        confidence = min(terms.confidence, _MOST_CONFIDENT)
+        return any(alone(plan, terms, is_warm=True) >= confidence for plan in plans)
 
+    if would_do(schedule.rate, delays):
+        is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
+        return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays):
         return Cause.DIM
     if delays.sync_ns > delays.queueing_ns and would_do(schedule.rate, delays._replace(sync_ns=0)):

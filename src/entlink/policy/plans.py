@@ -142,8 +142,11 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
-    grace_ns = max(delays.grace_ns, life_ns // 32)
-    recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns)
+    grace_ns = delays.grace_ns
+    # In a small memory, stale pairs can be more in the way than fresh ones are of use.
+    filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
+    keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
+    recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))

@@ -79,7 +79,7 @@ class Schedule:
         if entry.toll_rate and job.remaining < job.terms.pairs:
             toll = round(entry.toll_rate * plan.alone.time[0] * count / plan.pairs)
             self.bookings.paid(toll)
-        self.queue.cutoff_ns = plan.recipe.cutoff_ns
+        self.queue.cutoff_ns = plan.recipe.idle_cutoff_ns
         return count, Slot(entry.rank, entry.expires, plan.recipe, toll)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:

@@ -198,6 +198,8 @@ class Cluster:
             network.bind(as_written(endpoint), station)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
+            is_local = self._timing.local_devices
+            own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
             node = NodeProcess(own, network, checkpoint_bytes, *common, self._rng(name))
             self.nodes[name] = node
             network.bind(as_written(entry), node)

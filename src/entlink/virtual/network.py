@@ -30,6 +30,7 @@ class _Path:
 
     socket: Socket
     fibre_ns: int
+    is_instant: bool
     last_arrival: int = 0
 
 
@@ -100,13 +101,16 @@ class Network:
             last_route, burst = route, [data]
             path = self._paths.get(route) or self._find_path(route)
             arrival = self._loop.now + path.fibre_ns + self._timing.datagram.draw(self._rng)
+            if path.is_instant:
+                arrival = self._loop.now
             path.last_arrival = arrival = max(arrival, path.last_arrival)
             self._loop.call_at(arrival, path.socket.datagrams_arrived, burst)
 
     def _find_path(self, route: Route) -> _Path:
         share_of_link = len(route.nodes) / 2 if route.classical else 0
         fibre_ns = round(self._km[route.link] * share_of_link * self._timing.fibre_ns_per_km)
-        path = self._paths[route] = _Path(self._sockets[route.address], fibre_ns)
+        is_instant = self._timing.local_devices and not route.classical
+        path = self._paths[route] = _Path(self._sockets[route.address], fibre_ns, is_instant)
         return path
 
     def _survives(self, fault: Fault, datagram: Datagram) -> bool:

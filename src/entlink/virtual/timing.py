@@ -37,6 +37,8 @@ class Timing(Struct, frozen=True):
     redial: Span = Span(20 * MS, 100 * MS)
     max_drift_ppm: float = 0
     """Above 0, each clock gets a drift up to this and an arbitrary origin, anew at each reboot."""
+    local_devices: bool = False
+    """Whether commands reach the devices at once, as on one machine, and not as datagrams do."""
     steady_clients: bool = True
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
 
@@ -51,4 +53,4 @@ def as_measured(handover_p50_ms: float, handover_p99_ms: float, answer_p50_ms: f
     hop_ns = handover_p50_ms * MS / 2 / math.exp(tail**2 / 4 + 0.4 * tail)
     sync_ns = max(answer_p50_ms * MS - 4.5 * hop_ns * math.exp(tail**2 / 2), 200 * US)
     hop, sync = (Span(int(ns), int(ns), tail) for ns in (hop_ns, sync_ns))
-    return Timing(datagram=hop, stream=hop, sync=sync)
+    return Timing(datagram=hop, stream=hop, sync=sync, local_devices=True)

@@ -104,6 +104,7 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
     sync_ns: int = 0
     queueing_ns: int = 0
     heralds: Delay = Delay()
+    grace_ns: int = 0
     lags: dict[str, Lag] = {}
     """Of the applications whose lag has changed."""
 

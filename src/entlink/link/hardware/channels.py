@@ -6,12 +6,13 @@ from msgspec import msgpack
 
 from entlink.hardware.device import FromDevice
 from entlink.model.config import LinkEnd
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER, US
 from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 from entlink.wire.station_messages import FromStation
 
+_LOCAL_GRACE_NS = 100 * US
 _FROM_STATION = msgpack.Decoder(FromStation)
 _FROM_DEVICE = msgpack.Decoder(FromDevice)
 
@@ -29,7 +30,8 @@ class Hardware:
             decoder=_FROM_STATION,
             random_bytes=random_bytes,
             clock=self.clock,
-            keepalive_ns=KEEPALIVE_NS if node < end.peer else NEVER,
+            # The follower only keeps its clock from drifting, which would shorten its deadlines.
+            keepalive_ns=KEEPALIVE_NS * (1 if node < end.peer else 2),
         )
         self.device = Channel(
             device_channel_name(link, node),
@@ -41,8 +43,14 @@ class Hardware:
             clock=self.clock,
             keepalive_ns=NEVER,
         )
+        self._is_local = end.device_is_local
         self.generation = 0
         """Grows whenever either channel starts afresh; 0 while one is not ready."""
+
+    @property
+    def grace_ns(self) -> int:
+        """The longest that a command can take to reach the device."""
+        return _LOCAL_GRACE_NS if self._is_local else MS + self.device.usual_rtt_ns
 
     def update_generation(self) -> None:
         for channel in (self.station, self.device):

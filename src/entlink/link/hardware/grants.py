@@ -69,7 +69,7 @@ class Grants:
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.witnessed_from = min(order.witnessed_from, grant.position)
         self.queue[grant.stamp] = _Queued(order, grant, slot)
-        self.warm(slot.recipe.cutoff_ns)
+        self.warm(slot.recipe.idle_cutoff_ns)
 
     def warm(self, cutoff_ns: int) -> None:
         self._warm_ns = cutoff_ns

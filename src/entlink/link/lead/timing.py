@@ -11,7 +11,6 @@ from entlink.wire.records import Ticket
 
 _QUICK = Lag()
 _SLOW_ROUND_TRIP_NS = 4 * MS
-_LEAST_GRACE_NS = MS // 2
 _RETIME_EVERY_NS = SECOND // 4
 
 
@@ -52,10 +51,9 @@ class Timings:
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
-        # A `Keep` must reach the device in this time. Each change of it costs the warm memory.
-        device_ns = max(device_ns, _LEAST_GRACE_NS)
-        if not self._grace_ns / 3 < device_ns <= 1.5 * self._grace_ns:
-            self._grace_ns = device_ns
+        grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
+        if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
+            self._grace_ns = 5 * grace_ns // 4
         return Delays(
             herald,
             taking,

@@ -64,13 +64,15 @@ def node_config(
             locate(network.stations[entry.station]),
             _required(name, keyring.shared, peer_key(link)),
             _required(name, keyring.shared, station_key(link, name)),
+            network.stations[entry.station].host == network.nodes[name].host,
         )
         links.append(end)
     applications = {
         app: Application(_required(name, keyring.token_digests, app), entry.weight, entry.operator)
         for app, entry in network.node(name).applications.items()
     }
-    return NodeConfig(name, tuple(links), applications, network.policy, network.retention_s)
+    settings = network.policy, network.retention_s, network.reserve
+    return NodeConfig(name, tuple(links), applications, *settings)
 
 
 def station_configs(

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.policy import policies
@@ -44,6 +45,7 @@ class NetworkSettings(files.Versioned, kw_only=True):
     policy: str
     retention_s: Annotated[float, Meta(gt=0)]
     stations: dict[str, Endpoint]
+    reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
 
 
 class Network(NetworkSettings, kw_only=True):

@@ -45,6 +45,7 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
     network = Network(
         policy=whole.policy,
         retention_s=whole.retention_s,
+        reserve=whole.reserve,
         stations=whole.stations,
         nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
         links=links,

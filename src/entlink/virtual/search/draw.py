@@ -243,4 +243,5 @@ def _draw_timing(rng: Random) -> Timing:
         process_start=rng.choice((usual.process_start, Span(0, MS))),
         redial=rng.choice((usual.redial, Span(MS, 10 * MS))),
         max_drift_ppm=rng.choice((0, MAX_DRIFT_PPM, MAX_DRIFT_PPM, MAX_DRIFT_PPM)),
+        local_devices=Random(str(rng.getstate())).random() < 0.5,
     )
