@@ -116,7 +116,7 @@ def test_a_split_has_each_link_once_and_leaves_hubs_and_small_networks_whole():
 
 
 def test_a_part_that_dies_ends_the_replay_and_the_other_parts(tmp_path, monkeypatch):
-    def die_or_hang(*_, only):
+    def die_or_hang(*_, only, timing):
         if only[0].name == "a:b":
             os.kill(os.getpid(), signal.SIGKILL)
         signal.pause()
