@@ -186,9 +186,9 @@ def overstate_the_bound(patch):
 
 
 def discard_a_bound_half(patch):
-    def hold(original, qubits, order, grant, herald, now):
+    def hold(original, qubits, order, grant, end, herald, now):
         qubits._device.send(Release(herald.halves[:1], by_application=False))
-        return original(qubits, order, grant, herald, now)
+        return original(qubits, order, grant, end, herald, now)
 
     wrap(patch, Qubits, "hold", hold)
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from entlink.audit import records
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
@@ -185,3 +185,61 @@ def test_a_key_order_that_outlives_an_epoch_soon_gets_pairs_again(cluster):
     cluster.inject("rekey", "b", for_s=0)
     cluster.run(0.6)
     assert delivered(cluster, "a", order)
+
+
+ONE_QUBIT = link(qubits=1, success_prob=1e-2, decay_ms=1e9)
+HURRIED = Terms("keep", 1, 0.9, 30)
+
+
+@VICTIMS
+def test_a_new_epoch_does_not_wait_for_a_warm_memorys_halves_to_time_out(victim):
+    cluster = Cluster([ONE_QUBIT])
+    assert run_to_end(cluster, cluster.app("a").order("b", HURRIED)) == ["fulfilled"]
+    cluster.run(0.1)
+    cluster.inject("rekey", victim, for_s=0)
+    cluster.run(0.01)
+    assert run_to_end(cluster, cluster.app("a").order("b", HURRIED)) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("slow", ["a", "b", "ab"])
+def test_a_herald_that_crosses_a_cancel_does_not_keep_its_qubit(requester, receiver, slow):
+    cluster = Cluster([ONE_QUBIT])
+    order = acknowledged(cluster, requester, receiver, HURRIED)
+    send = cluster.network.send
+
+    def with_late_heralds(node, datagrams):
+        late = [d for d in datagrams if not node and d[0].classical and d[0].nodes[0] in slow]
+        send(node, [datagram for datagram in datagrams if datagram not in late])
+        cluster.loop.call_in(2 * MS, send, node, late)
+
+    cluster.network.send = with_late_heralds
+    cluster.run_until(lambda: any(isinstance(truth, records.Born) for truth in cluster.truth))
+    cluster.app(requester).cancel(order)
+    cluster.run(0.01)
+    assert str(order.outcome) == "failed: cancelled"
+    assert not any(delivered(cluster, node) for node in slow)
+    assert occupied(cluster) == (0, 0)
+    cluster.network.send = send
+    assert run_to_end(cluster, cluster.app("a").order("b", HURRIED)) == ["fulfilled"]
+    audited(cluster)
+
+
+@VICTIMS
+@pytest.mark.parametrize("asked", [PATIENT, key(5, 20_000)], ids=["stored", "measured"])
+def test_an_epoch_waits_until_the_station_has_each_ends_session_too(cluster, victim, asked):
+    """The handshake's last knock is lost, so for a while only the node has the new session."""
+    (end,) = (each.end for each in cluster.nodes[victim].node._links)
+    station, send = end.hardware.station, cluster.network.send
+    order = acknowledged(cluster, "a", "b", asked)
+    cluster.inject("dark", "a:b", for_s=0.02)
+
+    def deafened(node, datagrams):
+        is_lost = station.session == 2 and cluster.now_s < 0.3
+        send(node, [each for each in datagrams if not (is_lost and each[0] == station.route)])
+
+    cluster.network.send = deafened
+    cluster.inject("rekey", victim, for_s=0)
+    assert run_to_end(cluster, order, within_s=2) == ["fulfilled"]
+    audited(cluster)

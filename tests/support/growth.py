@@ -29,7 +29,8 @@ CAPPED = {
     "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "Device._operations": "a simulated device's last 256 results",
-    "Station._bound": "a station's last 256 grants",
+    "Station._finished": "a station's last 256 grants",
+    "Grants.withdrawn": "an end's last 128 fenced grants",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
 }
 """Tables that are bounded by their length alone."""

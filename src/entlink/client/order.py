@@ -317,7 +317,7 @@ class Order(Struct, eq=False):
         for positions, run in self.voids.add(runs):
             self._out.events.append(events.PairsVoided(now, self, positions, run))
         if self.void and self.holding and self._keeps:
-            self.end("failed", Reason.HANDOVER_MISSED, now)
+            self._miss(now)
 
     def _expect_more(self, more: bool, now: int) -> None:
         if self.more_may_follow:
@@ -400,7 +400,7 @@ class Order(Struct, eq=False):
             self._out.events.append(events.PairsReady(now, self))
             self._send_ack(acknowledged, now)
             if self.holding and self._keeps:
-                self.end("failed", Reason.HANDOVER_MISSED, now)
+                self._miss(now)
 
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream
@@ -437,6 +437,10 @@ class Order(Struct, eq=False):
         self.holding = True
         self._deadline = self._known_deadline = deadline
         self.fail_at = deadline - margin_ns
+
+    def _miss(self, now: int) -> None:
+        """A cancel stops the two ends at different moments, and so can cost a pair itself."""
+        self.end("failed", Reason.CANCELLED if self.cancelling else Reason.HANDOVER_MISSED, now)
 
     def _time_out(self, now: int) -> None:
         reason = Reason.DEADLINE if self._out.welcomed else Reason.NODE_UNREACHABLE

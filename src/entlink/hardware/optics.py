@@ -38,6 +38,8 @@ class Optics(Protocol):
     """The epoch that both ends attempt for."""
     cutoff_ns: int
     """How long they keep a new half: 0 while they store none, and unchanged while they disagree."""
+    abandoned: list[int]
+    """The pairs that were unclaimed when their epoch ended. The station takes them."""
     counting: bool
     """Whether `attempts` is to be read even while no grant waits. Real optics always say so."""
     trigger: Trigger | None

@@ -119,6 +119,7 @@ class End:
         self._handlers: dict[type, Handler] = {
             station.Herald: self._on_herald,
             station.Dropped: lambda dropped, _: self.grants.dropped(dropped.before),
+            station.Abandoned: lambda abandoned, _: self.grants.abandoned(abandoned.halves),
             station.Counted: self.fences.counted,
             device.Done: self.qubits.done,
             device.Outcomes: self._on_outcomes,
@@ -151,7 +152,7 @@ class End:
         alarms = self.alarms
         if alarms and min(alarms.values()) <= now:
             alarms.ring(now)
-        if self._sessions != (to_peer.session, to_station.session, to_device.session):
+        if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
         if self._silent or to_station.silent_since < now or to_device.silent_since < now:
             self._follow_silence(now)
@@ -185,15 +186,15 @@ class End:
         old_peer, old_station, old_device = self._sessions
         self.hardware.update_generation()
         to_peer, to_station, to_device = self.channels
-        self._sessions = to_peer.session, to_station.session, to_device.session
+        self._sessions = to_peer.session, to_station.agreed, to_device.agreed
         self.grants.end_epoch()
         if old_peer != to_peer.session:
             self.replica.restart(now)
             self.watch.forget_sync()
             self.role.new_session()
-        if old_station != to_station.session:
+        if old_station != to_station.agreed:
             self.fences.ask_station()
-        if old_device != to_device.session:
+        if old_device != to_device.agreed:
             self.qubits.repeat_commands()
             for order in self.readout.begin(None):
                 self.changed(order, now)
@@ -236,6 +237,11 @@ class End:
         if fenced := self.fences.fence(order):
             self.role.tell(fenced, now)
 
+    def closed(self, order: Order, ceiling: int, now: int) -> None:
+        """Neither end hands over a pair from the ceiling on, so those need not wait for T."""
+        if order.fenced and (withdrawn := self.grants.withdrawn.get(order.fenced.stamp)):
+            self.qubits.closed(withdrawn, ceiling, now)
+
     def measure(self, table: peer.Table) -> None:
         orders = map(self.book.open.get, table.names)
         self.grants.measure(table, [order.bases if order else () for order in orders])
@@ -251,7 +257,7 @@ class End:
     def _on_herald(self, herald: station.Herald, now: int) -> None:
         if bound := self.grants.heralded(herald):
             order, grant = bound
-            hold = self.qubits.hold(order, grant, herald, now)
+            hold = self.qubits.hold(order, grant, order.heralded, herald, now)
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
                 self.qubits.reclaim(hold, now)
@@ -260,6 +266,8 @@ class End:
             delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
             self.herald_delays.add(delay_ns, now)
             self.role.heralded(order, hold, now)
+        else:
+            self.qubits.spare(self.grants.withdrawn.get(herald.stamp), herald, now)
 
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):

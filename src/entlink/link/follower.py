@@ -23,7 +23,7 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.Closed, records.Ended, records.Held, records.Retimed
+        decisions = records.Ended, records.Held, records.Retimed
         return {
             peer.Serve: self._on_serve,
             peer.Answer: lambda answer, now: end.applications.answered(
@@ -35,6 +35,7 @@ class Follower:
             peer.Warm: lambda warm, _: end.grants.warm(warm.cutoff_ns),
             records.Known: self._on_known,
             records.Committed: self._on_committed,
+            records.Closed: self._on_closed,
             records.Epoch: self._on_epoch,
             **dict.fromkeys(decisions, self._on_decision),
         }
@@ -98,6 +99,10 @@ class Follower:
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):
             self._end.readout.committed(order, committed.commit)
+
+    def _on_closed(self, closed: records.Closed, now: int) -> None:
+        if order := self._end.replica.receive(closed):
+            self._end.closed(order, closed.ceiling, now)
 
     def _on_decision(self, fact: records.Fact, now: int) -> None:
         order = self._end.replica.receive(fact)

@@ -68,6 +68,7 @@ class Nature:
         self.lit = True
         self.nonce: int | None = None
         self.cutoff_ns = 0
+        self.abandoned: list[int] = []
         self.counting = False
         self.trigger: Trigger | None = None
         self.is_stirred = False
@@ -140,6 +141,8 @@ class Nature:
     # The devices' side: see hardware/device.py.
 
     def begin(self, end: int, begin: Begin, now: int) -> None:
+        self.run(now)
+        self.abandoned += self._timed
         self.forget(now)
         self.memory.begin(end, begin.keep, now + max(begin.within_ns, 0))
         orders, epoch = self._ends[end], (begin.epoch, begin.nonce)

@@ -16,6 +16,7 @@ from entlink.station.rate_meter import RateMeter
 from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import (
+    Abandoned,
     Arm,
     Counted,
     Dropped,
@@ -99,6 +100,10 @@ class Station:
         optics, lead, meter = self._optics, self.channels[LEAD], self._meter
         if lead.session != self._sessions[LEAD]:  # Sending resets a channel that is far behind.
             self._begin_session(LEAD, now)
+        if halves := optics.abandoned:  # An end cannot tell them from those of a missed herald.
+            optics.abandoned = []
+            for channel in self.channels:
+                channel.send(Abandoned(halves))
         if optics.cutoff_ns != self._cutoff_ns:
             self._follow_cutoff(now)
         expires = self._serve_queue(now)

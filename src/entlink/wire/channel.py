@@ -92,6 +92,8 @@ class Channel(SealedStream):
         self._complaints: set[type] = set()
         self.session = 0
         """0 while there is none; otherwise a number that grows with each new session."""
+        self.agreed = 0
+        """The same, but 0 until the other end is known to be in that session too."""
         self.clock_name = 0
         """What the other end called its clock when the session began."""
 
@@ -130,6 +132,8 @@ class Channel(SealedStream):
             self._enter(agreement, now)
         elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
             self.probe()  # What was sent before the listener had the keys is lost.
+        if self._handshake.wake_at == NEVER:
+            self.agreed = self.session
 
     def _failed(self, error: BaseException) -> None:
         if isinstance(error, msgspec.DecodeError):
@@ -164,7 +168,7 @@ class Channel(SealedStream):
 
     def _leave(self) -> None:
         self._end()
-        self.session = 0
+        self.session = self.agreed = 0
         self._complaints.clear()
 
     def _tick_phase_ns(self) -> int:

@@ -45,6 +45,12 @@ class Dropped(Struct, frozen=True, array_like=True, tag=5):
     before: int
 
 
+class Abandoned(Struct, frozen=True, array_like=True, tag=9):
+    """To both ends: an epoch has ended, and these halves of it were never bound."""
+
+    halves: list[int]
+
+
 class Counted(Struct, frozen=True, array_like=True, tag=6):
     """How many pairs a withdrawn grant was bound. None if this run of the station cannot say."""
 
@@ -71,4 +77,4 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
 
 
 ToStation = Arm | Withdraw
-FromStation = Herald | Waiting | Dropped | Counted | Measured | Light
+FromStation = Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light

@@ -48,7 +48,7 @@ class Hardware:
         for channel in (self.station, self.device):
             if channel.session and channel.clock_name != self.clock.name:
                 channel.reset()  # a late datagram would bring a reading of the earlier clock
-        station, device = self.station.session, self.device.session
+        station, device = self.station.agreed, self.device.agreed
         self.generation = station + device if station and device and self.clock.known else 0
 
     def is_silent(self, now: int) -> bool:

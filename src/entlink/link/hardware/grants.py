@@ -9,10 +9,11 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 from bisect import bisect_left
 from dataclasses import dataclass
 
-from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Keep, Rule, Streams
+from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, Streams
 from entlink.link.hardware.channels import Hardware
 from entlink.link.order import Order
 from entlink.model.physics import Basis
+from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.time import NEVER
 from entlink.wire.channel import Pace
@@ -22,6 +23,7 @@ from entlink.wire.station_messages import Arm, Herald, Withdraw
 
 _TWICE = Pace.TWICE
 _NO_TABLE = Table([], (), [])
+_REMEMBERED_FENCES = 128
 
 
 @dataclass(slots=True)
@@ -32,10 +34,21 @@ class _Queued:
     armed: bool = False
 
 
+@dataclass(slots=True)
+class Withdrawn:
+    """A fenced grant, of which heralds may still be on their way."""
+
+    order: Order
+    grant: Grant
+    heralded: int
+    ceiling: int = NEVER
+
+
 class Grants:
     def __init__(self, hardware: Hardware) -> None:
         self.queue: dict[int, _Queued] = {}
         """By stamp."""
+        self.withdrawn = Recent[int, Withdrawn](_REMEMBERED_FENCES)
         self.generation = 0
         """The hardware's when the device began the epoch; 0 once either is over."""
         self._hardware = hardware
@@ -87,7 +100,6 @@ class Grants:
         """Whose pairs these are. None if this end has fenced the grant; the other may not have."""
         queued = self.queue.get(herald.stamp)
         if queued is None:
-            self._hardware.device.send(Keep(herald.halves, herald.limit), _TWICE)
             return None
         order, grant = queued.order, queued.grant
         order.heralded += len(herald.halves)
@@ -105,9 +117,13 @@ class Grants:
                 del self.queue[stamp]
                 if queued.armed:
                     self._hardware.station.send(Withdraw(stamp))
+                    self.withdrawn.put(stamp, Withdrawn(order, queued.grant, order.heralded), 0)
                 self._retune()
                 return True
         return False
+
+    def abandoned(self, halves: list[int]) -> None:
+        self._hardware.device.send(Release(halves, by_application=False), _TWICE)
 
     def dropped(self, before: int) -> None:
         """In another session this end may have missed a herald, and so not kept its halves."""

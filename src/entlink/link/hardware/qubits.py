@@ -13,6 +13,7 @@ from msgspec import msgpack
 from entlink.hardware.device import Done, Keep, Measure, Operate, Release, Rotate
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.grants import Withdrawn
 from entlink.link.order import Order
 from entlink.model.names import pair_prefix
 from entlink.model.orders import MAX_HOLD_MS
@@ -107,11 +108,10 @@ class Qubits:
     def held(self) -> list[int]:
         return [hold.halves[pair] for pair, hold in self.by_pair.items()]
 
-    def hold(self, order: Order, grant: Grant, herald: Herald, now: int) -> Hold:
+    def hold(self, order: Order, grant: Grant, end: int, herald: Herald, now: int) -> Hold:
         """The device hears of this before the application does, and so before T."""
         hold_ns = int(order.record.ticket.terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
         self._device.send(Keep(herald.halves, herald.limit + hold_ns), _TWICE)
-        end = order.heralded
         position = end - len(herald.halves)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         numbered = enumerate(herald.halves, grant.seq + position - grant.position)
@@ -121,6 +121,22 @@ class Qubits:
         self.by_pair |= dict.fromkeys(halves, hold)
         self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
         return hold
+
+    def spare(self, withdrawn: Withdrawn | None, herald: Herald, now: int) -> None:
+        """This end has fenced the grant, but the other may yet hand these pairs over."""
+        if withdrawn is None:
+            self._device.send(Keep(herald.halves, herald.limit), _TWICE)
+            return
+        withdrawn.heralded += len(herald.halves)
+        hold = self.hold(withdrawn.order, withdrawn.grant, withdrawn.heralded, herald, now)
+        hold.hold_ns, hold.waived_here = 0, True
+        hold.waived_there = hold.position >= withdrawn.ceiling
+        self.reclaim(hold, now)
+
+    def closed(self, withdrawn: Withdrawn, ceiling: int, now: int) -> None:
+        withdrawn.ceiling = ceiling
+        for hold in self._review(withdrawn.order, now):
+            hold.waived_there |= hold.position >= ceiling
 
     def repeat_commands(self) -> None:
         """The device has a new session, and may have missed the end of the old one."""

@@ -186,6 +186,7 @@ class Lead:
             fences = [fence for fence in (here, there) if fence.is_final] or [here, there]
             ceiling = max(fence.position for fence in fences)
             in_doubt = all(fence.in_doubt or fence.position < ceiling for fence in fences)
+            self._end.closed(order, ceiling, now)
             self._decide(records.Closed(order.name, self._epochs.stamp(), ceiling, in_doubt))
 
     def _expire(self, order: Order, now: int) -> None:
