@@ -110,6 +110,8 @@ class Admissions:
                 )
             elif has_room or job.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
+            if job not in self._waiting and origin_of(job.flow) == end.config.peer:
+                end.peer.probe()  # The follower no longer repeats its request, if this is lost.
         self._watch_the_waiting()
 
     def _watch_the_waiting(self) -> None:
