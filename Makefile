@@ -27,7 +27,8 @@ sanitize: $(VENV)/.installed-dev
 	CFLAGS='-fsanitize=address,undefined -fno-sanitize-recover=all' \
 		$(BIN)/python native/build.py $(NATIVE:src/%=build/sanitized/%)
 	LD_PRELOAD=$$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
-		PYTHONPATH=build/sanitized $(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 tests/wire
+		PYTHONPATH=build/sanitized $(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 \
+		tests/wire tests/runtime/test_udp.py tests/runtime/test_listener.py
 
 format: $(VENV)/.installed-dev
 	$(BIN)/ruff check --fix-only .

@@ -42,12 +42,6 @@ static PyObject *apply_cipher(PyObject *cipher, const uint8_t *header, PyObject 
     return done;
 }
 
-/* Takes over the result of a call, and says whether there was one. */
-static bool succeeded(PyObject *result) {
-    Py_XDECREF(result);
-    return result != NULL;
-}
-
 /* The subclass says what the exception means, or raises it again. */
 static PyObject *fail_to_receive(Channel *self) {
     PyObject *type, *error, *traceback;

@@ -2,6 +2,8 @@
 
 #include "module.h"
 
+#include <time.h>
+
 #include "session.h"
 
 PyTypeObject *bounds_type;
@@ -19,10 +21,33 @@ bool read_time(PyObject *number, Ns *time) {
     return *time != -1 || !PyErr_Occurred();
 }
 
+bool succeeded(PyObject *result) {
+    Py_XDECREF(result);
+    return result != NULL;
+}
+
 void free_object(void *object) {
     PyTypeObject *type = Py_TYPE((PyObject *)object);
     ((freefunc)PyType_GetSlot(type, Py_tp_free))(object);
     Py_DECREF((PyObject *)type);
+}
+
+static Ns reading(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return time.tv_sec * SECOND + time.tv_nsec;
+}
+
+/* The clock of entlink/clock.py, which stays in Python so that clients need no native code. */
+Ns now_ns(void) {
+    static Ns suspended_ns = -NEVER;
+    Ns boottime = reading(CLOCK_BOOTTIME);
+    suspended_ns = most(suspended_ns, boottime - reading(CLOCK_MONOTONIC));
+    return reading(CLOCK_MONOTONIC_RAW) + suspended_ns;
+}
+
+static PyObject *now_ns_function(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    return PyLong_FromLongLong(now_ns());
 }
 
 /* The type is never freed. */
@@ -40,13 +65,19 @@ static bool add_number(PyObject *module, const char *name, int64_t value) {
 
 #define ADD_NUMBER(name) add_number(module, #name, name)
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "entlink._native", .m_size = -1};
+static PyMethodDef functions[] = {METHOD("now_ns", now_ns_function, METH_NOARGS), {0}};
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, .m_name = "entlink._native", .m_size = -1, .m_methods = functions,
+};
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (bounds_type = add_type(module, &bounds_spec)) &&
-        add_type(module, &channel_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
-        ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(WINDOW_DATAGRAMS))
+        add_type(module, &channel_spec) && add_type(module, &poller_spec) &&
+        add_type(module, &port_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
+        ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
+        ADD_NUMBER(WINDOW_DATAGRAMS))
         return module;
     Py_XDECREF(module);
     return NULL;

@@ -12,12 +12,15 @@
 
 #include "bounds.h"
 
+/* What a port reads before the rest of the process has its turn. */
+#define MAX_DATAGRAMS_PER_TURN 128
+
 typedef struct {
     PyObject_HEAD
     Bounds bounds;
 } BoundsObject;
 
-extern PyType_Spec bounds_spec, channel_spec;
+extern PyType_Spec bounds_spec, channel_spec, poller_spec, port_spec;
 extern PyTypeObject *bounds_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
@@ -29,6 +32,9 @@ static inline PyObject *none(void) { return Py_NewRef(Py_None); }
 /* These return false with an exception set. */
 bool expect(Py_ssize_t count, Py_ssize_t wanted);
 bool read_time(PyObject *number, Ns *time);
+bool succeeded(PyObject *result); /* of a call: it takes that over */
+
+Ns now_ns(void);
 
 /* The last step of a type's `tp_dealloc`. */
 void free_object(void *object);

@@ -1,14 +1,17 @@
 """The project's clock and its timers, and what was saved on the clock of earlier releases."""
 
+import subprocess
+import sys
 import time
 
 import msgspec
 import pytest
 
 import entlink
-from entlink import Client, libc, now_ns
+from entlink import Client, _native, now_ns
 from entlink.clock import MAX_OVERSLEEP_NS, sleep_ns
 from entlink.model.time import MS, SECOND, US
+from entlink.runtime.io import loop as loop_module
 from entlink.runtime.io.loop import Loop
 from entlink.simulator.clock import Host, LinkClock
 from tests.support.clocks import Machine, boot_id, former_cursor_clock
@@ -25,7 +28,21 @@ def test_the_clock_ignores_a_slew_and_counts_a_suspension(monkeypatch, slewed_ns
     assert HOUR <= now_ns() - before < 3 * HOUR // 2
 
 
-def test_the_clock_never_goes_back():
+@pytest.mark.parametrize("suspended_s", [0, 3600])
+def test_the_service_reads_the_same_clock_as_clients(suspended_s):
+    """In a time namespace of its own, a process seems to have been suspended."""
+    inside = ["unshare", "--map-root-user", "--time", f"--boottime={suspended_s}", "--fork"]
+    if suspended_s and subprocess.call([*inside, "true"]):
+        pytest.skip("time namespaces are not available")
+    code = "from entlink import _native as n, now_ns; print(now_ns(), n.now_ns(), now_ns())"
+    command = [*(inside if suspended_s else ()), sys.executable, "-c", code]
+    before, native, after = map(int, subprocess.check_output(command).split())
+    assert before - MS < native < after + MS
+    assert native > now_ns() + (suspended_s - 60) * SECOND
+
+
+@pytest.mark.parametrize("now_ns", [now_ns, _native.now_ns])
+def test_the_clock_never_goes_back(now_ns):
     readings = [now_ns() for _ in range(100_000)]
     assert readings == sorted(readings)
 
@@ -43,7 +60,7 @@ def test_a_few_sleeps_on_a_slewed_timer_end_on_time(rate):
 
 
 def test_the_loop_sleeps_on_when_its_timer_rings_early(monkeypatch):
-    monkeypatch.setattr(libc, "sleep_ns", lambda left_ns: left_ns // 2)
+    monkeypatch.setattr(loop_module, "sleep_ns", lambda left_ns: left_ns // 2)
     loop, until = Loop(), now_ns() + 30 * MS
     loop.wait(until)
     assert now_ns() >= until

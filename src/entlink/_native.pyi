@@ -7,10 +7,14 @@ import msgspec
 
 KEEPALIVE_NS: Final[int]
 MAX_BACKLOG_BYTES: Final[int]
+MAX_DATAGRAMS_PER_TURN: Final[int]
 MAX_RETRY_NS: Final[int]
 WINDOW_DATAGRAMS: Final[int]
 
 _Cipher = Callable[[bytes, bytes, bytes], bytes]
+
+def now_ns() -> int:
+    """Reads the same clock as `entlink.clock.now_ns`, in a fraction of the time."""
 
 class ClockBounds:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.
@@ -128,3 +132,33 @@ class SealedStream:
         /,
     ) -> None: ...
     def _end(self) -> None: ...
+
+class Poller:
+    turns: Final[int]
+    """How often `wait` has been called."""
+
+    def __init__(
+        self,
+        epoll: int,
+        timer: int,
+        handlers: dict[int, Callable[[int], None]],
+        sleep_ns: Callable[[int], int],
+        /,
+    ) -> None:
+        """`timer` is a timerfd that the epoll watches. `handlers` are by descriptor."""
+
+    def wait(self, until: int, /) -> None:
+        """Sleep until that time or until something is ready, and run the handlers."""
+
+class BatchPort:
+    """It drops a copy that it reads right after its original."""
+
+    def __init__(self, fd: int, receive: Callable[[bytes, int], None], /) -> None: ...
+    def _drain(self, events: int, /) -> None:
+        """Pass a turn's worth of datagrams to `receive`, each with the time."""
+
+    def _read_stamped(self) -> list[tuple[bytes, int]]:
+        """A few datagrams, each with the wall time of its arrival. Empty if the socket is."""
+
+    def _send_all(self, datagrams: list[Any], /) -> None:
+        """Each is a route and its bytes. One that cannot be sent is lost."""

@@ -8,10 +8,13 @@ import pytest
 
 from entlink.model.time import MS, SECOND, US
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.stamps import Clocks, time_of
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
+from entlink.wire.datagram import Route
+from entlink.wire.header import MAX_DATAGRAM_BYTES
 
 pytestmark = pytest.mark.usefixtures("closed_sockets")
 
@@ -73,3 +76,33 @@ def test_the_time_of_arrival_is_right_when_the_wall_clock_is_slewed_or_jumps(
 @pytest.mark.parametrize(("stamp", "expected"), [(0, 100), (10**19, 200)])
 def test_a_senseless_stamp_gives_a_time_between_the_readings(stamp, expected):
     assert time_of(stamp, Clocks(100, 0, 10**18), Clocks(200, 100, 10**18 + 100)) == expected
+
+
+@pytest.mark.parametrize("host", [LOOPBACK, "::1"])
+def test_a_batch_goes_out_in_order_past_a_datagram_that_cannot_be_sent(host):
+    try:
+        address, received = (host, next(free_ports(host))), []
+    except NetworkError:
+        pytest.skip(f"this machine has no {host}")
+    route, payloads = Route(address, "a:b", ("a", "b"), True), [b"%d" % n for n in range(150)]
+    with contextlib.closing(Loop()) as loop:
+        port = UdpPort(loop, address, lambda data, _now: received.append(data))
+        port.send([(route, data) for data in (*payloads[:3], bytes(70_000), *payloads[3:])], 0)
+        loop.wait(now_ns() + 30 * SECOND)
+        assert received == payloads[:128]  # which leaves the rest of the process its turn
+        loop.wait(now_ns() + 30 * SECOND)
+        assert received == payloads
+        for wrong in (("localhost", address[1]), (host, 1 << 16)):
+            with pytest.raises(ValueError, match="numeric"):
+                port.send([(route._replace(address=wrong), b"")], 0)
+
+
+def test_an_oversized_datagram_is_cut_short_and_a_receivers_error_is_raised():
+    address, sizes = (LOOPBACK, next(free_ports(LOOPBACK))), []
+    with contextlib.closing(Loop()) as loop, socket.socket(type=socket.SOCK_DGRAM) as sender:
+        UdpPort(loop, address, lambda data, _now: sizes.append(len(data)) or 1 / len(data))
+        for data in (bytes(60_000), b""):
+            sender.sendto(data, address)
+        with pytest.raises(ZeroDivisionError):
+            loop.wait(now_ns() + 30 * SECOND)
+    assert MAX_DATAGRAM_BYTES < sizes[0] < 2 * MAX_DATAGRAM_BYTES

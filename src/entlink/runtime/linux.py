@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from entlink.clock import now_ns as now_ns
+from entlink._native import now_ns as now_ns
 from entlink.libc import checked, libc
 from entlink.model.time import SECOND
 

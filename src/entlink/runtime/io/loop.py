@@ -10,27 +10,21 @@ import signal
 from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
-from entlink.clock import now_ns
+from entlink._native import Poller
+from entlink.clock import sleep_ns
 from entlink.libc import TimerFd
-from entlink.model.time import NEVER
-
-MAX_EVENTS = 64
-"""Handled in one turn. The kernel serves the rest first in the next."""
 
 Handler = Callable[[int], None]
 """Takes the epoll events that are ready."""
 
 
-class Loop:
+class Loop(Poller):
     def __init__(self) -> None:
-        self.turns = 0
         self._epoll = select.epoll()
         self._handlers: dict[int, Handler] = {}
-        self._timer = TimerFd()
-        self._timer_at = NEVER
-        self._only_timer = [(self._timer.fd, EPOLLIN)]
-        # Edge-triggered, which saves reading it.
-        self.watch(self._timer.fd, self._timer_fired, EPOLLIN | EPOLLET)
+        self._timer = TimerFd().fd
+        self._epoll.register(self._timer, EPOLLIN | EPOLLET)  # which saves reading it
+        super().__init__(self._epoll.fileno(), self._timer, self._handlers, sleep_ns)
 
     def watch(self, fd: int, handler: Handler, events: int = EPOLLIN) -> None:
         self._epoll.register(fd, events)
@@ -53,24 +47,6 @@ class Loop:
             signal.signal(number, lambda *_: None)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, signals)
 
-    def wait(self, until: int) -> None:
-        """Sleep until that time or until something is ready, and run the handlers."""
-        if until != self._timer_at:
-            self._timer_at = until
-            self._timer.set(until)
-        self.turns += 1
-        ready = self._epoll.poll(None, MAX_EVENTS)
-        while ready == self._only_timer and now_ns() < until:
-            self._timer.set(until)
-            ready = self._epoll.poll(None, MAX_EVENTS)
-        handlers = self._handlers
-        for fd, events in ready:
-            if handler := handlers.get(fd):
-                handler(events)
-
     def close(self) -> None:
         self._epoll.close()
-        os.close(self._timer.fd)
-
-    def _timer_fired(self, _events: int) -> None:
-        self._timer_at = NEVER
+        os.close(self._timer)

@@ -7,8 +7,8 @@ difference shows a jump, and its ratio to `now_ns` the slew.
 import time
 from typing import NamedTuple
 
-from entlink.clock import now_ns
 from entlink.model.time import US
+from entlink.runtime.linux import now_ns
 
 _TOGETHER_NS = 50 * US
 _TRIES = range(5)

@@ -1,12 +1,11 @@
 """A part's one UDP socket."""
 
-import select
 import socket
-import struct
 from collections.abc import Callable
 
+from entlink._native import MAX_DATAGRAMS_PER_TURN, BatchPort
 from entlink.model.config import Address
-from entlink.model.time import NEVER, SECOND, US
+from entlink.model.time import NEVER
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.impairment import Impairment
@@ -17,26 +16,17 @@ from entlink.wire.datagram import Datagram
 
 BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
-MAX_DATAGRAM_BYTES = 2048
-MAX_DATAGRAMS_PER_TURN = 128
 
-_READS = range(MAX_DATAGRAMS_PER_TURN)
 _SO_TIMESTAMP = 29
-_TIMEVAL = struct.Struct("2l")
-_STAMP_SPACE = socket.CMSG_SPACE(_TIMEVAL.size)
 
 
-class UdpPort:
+class UdpPort(BatchPort):
     def __init__(self, loop: Loop, address: Address, receive: Callable[[bytes, int], None]) -> None:
         self._socket = socket.socket(family_of(address[0]), socket.SOCK_DGRAM)
-        self._socket.setblocking(False)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         bind(self._socket, address)
-        self._receive = receive
-        readiness = select.poll()
-        readiness.register(self._socket, select.POLLIN)
-        self._poll = readiness.poll
+        super().__init__(self._socket.fileno(), receive)
         self.impairment: Impairment | None = None
         self.wake_at = NEVER
         """When to call `send`, if only with nothing, for the sake of delayed datagrams."""
@@ -46,25 +36,7 @@ class UdpPort:
         if impairment := self.impairment:
             datagrams = impairment.apply(datagrams, now)
             self.wake_at = impairment.wake_at
-        sendto = self._socket.sendto
-        for route, data in datagrams:
-            try:  # noqa: SIM105 (contextlib.suppress is slow)
-                sendto(data, route.address)
-            except OSError:
-                pass  # A full buffer or a missing route is loss, which channels repair.
-
-    def _drain(self, _events: int) -> None:
-        read, previous = self._socket.recv, None
-        for _ in _READS:
-            try:
-                data = read(MAX_DATAGRAM_BYTES)
-            except BlockingIOError:
-                return
-            if data != previous:  # Most datagrams come twice in a row.
-                previous = data
-                self._receive(data, now_ns())
-            if not self._poll(0):  # An exception would cost three times as much.
-                return
+        self._send_all(datagrams)
 
 
 class StampedUdpPort(UdpPort):
@@ -82,23 +54,16 @@ class StampedUdpPort(UdpPort):
     def read_all(self) -> int:
         """Returns a time up to which every datagram has been received: now, except in a flood."""
         began = now = now_ns()
-        clocks, previous, count = self._empty, None, 0
-        while self._poll(0):
-            try:
-                data, ((_, _, stamp),), _, _ = self._socket.recvmsg(
-                    MAX_DATAGRAM_BYTES, _STAMP_SPACE
-                )
-            except BlockingIOError:
-                break
-            count += 1
-            if data != previous or count > MAX_DATAGRAMS_PER_TURN:  # Most come twice in a row.
-                previous, clocks = data, read_clocks()
-                seconds, microseconds = _TIMEVAL.unpack(stamp)
-                arrived_at = time_of(seconds * SECOND + microseconds * US, self._empty, clocks)
+        clocks, count = self._empty, 0
+        while batch := self._read_stamped():
+            clocks = read_clocks()
+            for data, stamp in batch:
+                arrived_at = time_of(stamp, self._empty, clocks)
                 self._receive_stamped(data, clocks.now, arrived_at)
-                if count > MAX_DATAGRAMS_PER_TURN and arrived_at > began:
-                    return arrived_at
-                now = now_ns()
+            count += len(batch)
+            if count > MAX_DATAGRAMS_PER_TURN and arrived_at > began:
+                return arrived_at
+            now = now_ns()
         self._empty = clocks
         return now
 

@@ -112,7 +112,7 @@ class _Part:
             self._obey(host)
             while not signals:
                 wake_at = turn()
-                if linux.now_ns() >= collect_at:
+                if wake_at > collect_at:
                     heap.give_back()
                     collect_at = linux.now_ns() + GC_EVERY_NS
                 wait(wake_at)

@@ -1,0 +1,123 @@
+/* Sleeping on an epoll until a time, and running the handlers of what is ready. */
+
+#include "module.h"
+
+#include <errno.h>
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
+/* Handled in one turn. The kernel serves the rest first in the next. */
+#define MAX_EVENTS 64
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *handlers, *sleep_ns;
+    int epoll, timer;
+    Ns timer_at; /* NEVER once it has rung */
+    long long turns;
+} Poller;
+
+/* Returns whether it could. Nothing is set if `until` has come, which `is_due` says. */
+static bool set_timer(Poller *self, Ns until, bool *is_due) {
+    struct itimerspec timer = {0}; /* which disarms it */
+    if (until < NEVER) {
+        Ns left_ns = minus(until, now_ns()), sleep_ns;
+        if ((*is_due = left_ns <= 0)) return true;
+        PyObject *left = PyLong_FromLongLong(left_ns);
+        PyObject *asked = left ? PyObject_CallFunctionObjArgs(self->sleep_ns, left, NULL) : NULL;
+        bool ok = asked && read_time(asked, &sleep_ns);
+        Py_XDECREF(asked);
+        Py_XDECREF(left);
+        if (!ok) return false;
+        sleep_ns = most(sleep_ns, 1);
+        timer.it_value = (struct timespec){sleep_ns / SECOND, sleep_ns % SECOND};
+    }
+    self->timer_at = until;
+    return timerfd_settime(self->timer, 0, &timer, NULL) == 0 || PyErr_SetFromErrno(PyExc_OSError);
+}
+
+/* Returns how many events there are, besides the timer's, or -1 with an exception set. */
+static int sleep_once(Poller *self, int timeout_ms, struct epoll_event *events) {
+    int ready, kept = 0;
+    Py_BEGIN_ALLOW_THREADS
+    ready = epoll_wait(self->epoll, events, MAX_EVENTS, timeout_ms);
+    Py_END_ALLOW_THREADS
+    if (ready < 0 && errno == EINTR) return PyErr_CheckSignals();
+    if (ready < 0) return PyErr_SetFromErrno(PyExc_OSError), -1;
+    for (int i = 0; i < ready; i++) {
+        if (events[i].data.fd == self->timer) self->timer_at = NEVER;
+        else events[kept++] = events[i];
+    }
+    return kept;
+}
+
+static bool dispatch(Poller *self, struct epoll_event event) {
+    PyObject *fd = PyLong_FromLong(event.data.fd), *flags = PyLong_FromUnsignedLong(event.events);
+    PyObject *handler = fd && flags ? PyDict_GetItemWithError(self->handlers, fd) : NULL;
+    Py_XINCREF(handler); /* There is none if an earlier handler has removed it. */
+    bool ok = handler ? succeeded(PyObject_CallFunctionObjArgs(handler, flags, NULL))
+                      : !PyErr_Occurred();
+    Py_XDECREF(handler);
+    Py_XDECREF(flags);
+    Py_XDECREF(fd);
+    return ok;
+}
+
+static PyObject *wait_until(Poller *self, PyObject *argument) {
+    struct epoll_event events[MAX_EVENTS];
+    Ns until;
+    if (!read_time(argument, &until)) return NULL;
+    if (!self->handlers) return PyErr_Format(PyExc_ValueError, "the poller has no epoll");
+    self->turns++;
+    int ready;
+    bool is_due = false;
+    do { /* again if the timer rings early */
+        if (until != self->timer_at && !set_timer(self, until, &is_due)) return NULL;
+        if ((ready = sleep_once(self, is_due ? 0 : -1, events)) < 0) return NULL;
+    } while (!ready && now_ns() < until);
+    for (int i = 0; i < ready; i++)
+        if (!dispatch(self, events[i])) return NULL;
+    return none();
+}
+
+static int init(Poller *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
+    PyObject *handlers, *sleep_ns;
+    if (self->handlers) return PyErr_Format(PyExc_ValueError, "a poller is made once"), -1;
+    if (!PyArg_ParseTuple(args, "iiO!O", &self->epoll, &self->timer, &PyDict_Type, &handlers,
+                          &sleep_ns))
+        return -1;
+    self->handlers = Py_NewRef(handlers);
+    self->sleep_ns = Py_NewRef(sleep_ns);
+    self->timer_at = NEVER;
+    return 0;
+}
+
+/* A cycle through the handlers is broken where their dictionary is cleared. */
+static int traverse(Poller *self, visitproc visit, void *arg) {
+    Py_VISIT(Py_TYPE((PyObject *)self));
+    Py_VISIT(self->handlers);
+    return 0;
+}
+
+static void dealloc(Poller *self) {
+    PyObject_GC_UnTrack(self);
+    Py_XDECREF(self->handlers);
+    Py_XDECREF(self->sleep_ns);
+    free_object(self);
+}
+
+static PyMethodDef methods[] = {METHOD("wait", wait_until, METH_O), {0}};
+
+static PyMemberDef members[] = {
+    {"turns", T_LONGLONG, offsetof(Poller, turns), READONLY, NULL},
+    {0},
+};
+
+static PyType_Slot slots[] = {
+    {Py_tp_init, init},       {Py_tp_dealloc, dealloc}, {Py_tp_traverse, traverse},
+    {Py_tp_methods, methods}, {Py_tp_members, members}, {0},
+};
+
+PyType_Spec poller_spec = {
+    "entlink._native.Poller", sizeof(Poller), 0, Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC, slots,
+};

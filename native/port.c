@@ -1,0 +1,198 @@
+/* Reading and writing a UDP socket in batches. It never blocks, and so keeps the GIL. */
+
+#include "module.h"
+
+#include <arpa/inet.h>
+#include <errno.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+
+#define BATCH 16
+/* More than any channel sends. The kernel cuts a longer datagram short, which spoils its seal. */
+#define MAX_DATAGRAM_BYTES 1536
+
+typedef union {
+    struct sockaddr_in v4;
+    struct sockaddr_in6 v6;
+} Address;
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *receive;
+    int fd;
+} Port;
+
+typedef struct {
+    struct mmsghdr messages[BATCH];
+    struct iovec vectors[BATCH];
+    _Alignas(struct cmsghdr) char controls[BATCH][CMSG_SPACE(sizeof(struct timeval))];
+    char data[BATCH][MAX_DATAGRAM_BYTES];
+} Batch;
+
+static bool is_open(Port *self) {
+    return self->receive || PyErr_Format(PyExc_ValueError, "the port has no socket");
+}
+
+/* Returns how many datagrams there were, or -1 with an exception set. */
+static int read_batch(Port *self, Batch *batch) {
+    if (!is_open(self)) return -1;
+    for (int i = 0; i < BATCH; i++) {
+        batch->vectors[i] = (struct iovec){batch->data[i], MAX_DATAGRAM_BYTES};
+        batch->messages[i].msg_hdr = (struct msghdr){
+            .msg_iov = &batch->vectors[i],
+            .msg_iovlen = 1,
+            .msg_control = batch->controls[i],
+            .msg_controllen = sizeof batch->controls[i],
+        };
+    }
+    int count = recvmmsg(self->fd, batch->messages, BATCH, MSG_DONTWAIT, NULL);
+    if (count >= 0 || errno == EAGAIN) return (int)most(count, 0);
+    return PyErr_SetFromErrno(PyExc_OSError), -1;
+}
+
+/* Most datagrams come twice in a row. */
+static bool is_copy(const Batch *batch, int i) {
+    size_t size = batch->messages[i].msg_len;
+    return i && size == batch->messages[i - 1].msg_len &&
+           !memcmp(batch->data[i], batch->data[i - 1], size);
+}
+
+static Ns stamp_of(Batch *batch, int i) {
+    struct cmsghdr *control = CMSG_FIRSTHDR(&batch->messages[i].msg_hdr);
+    struct timeval stamp;
+    if (!control || control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMP)
+        return NEVER;
+    memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+    return stamp.tv_sec * SECOND + stamp.tv_usec * INT64_C(1000);
+}
+
+/* A datagram and a time. */
+static PyObject *with_time(const Batch *batch, int i, Ns time) {
+    Py_ssize_t size = (Py_ssize_t)batch->messages[i].msg_len;
+    PyObject *data = PyBytes_FromStringAndSize(batch->data[i], size);
+    PyObject *number = data ? PyLong_FromLongLong(time) : NULL;
+    PyObject *pair = number ? PyTuple_Pack(2, data, number) : NULL;
+    Py_XDECREF(number);
+    Py_XDECREF(data);
+    return pair;
+}
+
+static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
+    Batch batch;
+    for (int total = 0, count = BATCH; count == BATCH && total < MAX_DATAGRAMS_PER_TURN;) {
+        if ((count = read_batch(self, &batch)) < 0) return NULL;
+        total += count;
+        for (int i = 0; i < count; i++) {
+            if (is_copy(&batch, i)) continue;
+            PyObject *args = with_time(&batch, i, now_ns());
+            bool ok = args && succeeded(PyObject_Call(self->receive, args, NULL));
+            Py_XDECREF(args);
+            if (!ok) return NULL;
+        }
+    }
+    return none();
+}
+
+static PyObject *read_stamped(Port *self, PyObject *Py_UNUSED(nothing)) {
+    Batch batch;
+    int count = read_batch(self, &batch);
+    PyObject *list = count < 0 ? NULL : PyList_New(0);
+    for (int i = 0; list && i < count; i++) {
+        if (is_copy(&batch, i)) continue;
+        PyObject *pair = with_time(&batch, i, stamp_of(&batch, i));
+        if (!pair || PyList_Append(list, pair) < 0) Py_CLEAR(list);
+        Py_XDECREF(pair);
+    }
+    return list;
+}
+
+/* From a route, whose first field is a numeric host and a port. Returns its size, or 0 on error. */
+static socklen_t read_address(PyObject *route, Address *address) {
+    PyObject *pair = PyTuple_GetItem(route, 0), *name = pair ? PyTuple_GetItem(pair, 0) : NULL;
+    PyObject *number = name ? PyTuple_GetItem(pair, 1) : NULL;
+    const char *host = number ? PyUnicode_AsUTF8AndSize(name, NULL) : NULL;
+    long port = host ? PyLong_AsLong(number) : -1;
+    *address = (Address){.v6 = {.sin6_family = AF_INET6, .sin6_port = htons((uint16_t)port)}};
+    if (port >= 0 && port <= UINT16_MAX) {
+        if (inet_pton(AF_INET, host, &address->v4.sin_addr) == 1) {
+            address->v4.sin_family = AF_INET;
+            return sizeof address->v4;
+        }
+        if (inet_pton(AF_INET6, host, &address->v6.sin6_addr) == 1) return sizeof address->v6;
+    }
+    if (!PyErr_Occurred()) PyErr_Format(PyExc_ValueError, "%R is not a numeric address", pair);
+    return 0;
+}
+
+/* A full buffer or a missing route is loss, which channels repair. */
+static void send_batch(int fd, struct mmsghdr *messages, int count) {
+    for (int at = 0; at < count;)
+        at += (int)most(sendmmsg(fd, messages + at, (unsigned)(count - at), MSG_DONTWAIT), 1);
+}
+
+/* It calls no Python code, so the list and its bytes stay as they are. */
+static PyObject *send_all(Port *self, PyObject *datagrams) {
+    struct mmsghdr messages[BATCH];
+    struct iovec vectors[BATCH];
+    Address addresses[BATCH];
+    Py_ssize_t total = PyList_Size(datagrams);
+    int count = 0;
+    if (!is_open(self)) return NULL;
+    for (Py_ssize_t i = 0; i < total; i++) {
+        PyObject *pair = PyList_GetItem(datagrams, i), *route = PyTuple_GetItem(pair, 0);
+        PyObject *bytes = route ? PyTuple_GetItem(pair, 1) : NULL;
+        char *data;
+        Py_ssize_t size;
+        if (!bytes || PyBytes_AsStringAndSize(bytes, &data, &size) < 0) return NULL;
+        vectors[count] = (struct iovec){data, (size_t)size};
+        messages[count].msg_hdr = (struct msghdr){
+            .msg_name = &addresses[count],
+            .msg_namelen = read_address(route, &addresses[count]),
+            .msg_iov = &vectors[count],
+            .msg_iovlen = 1,
+        };
+        if (!messages[count].msg_hdr.msg_namelen) return NULL;
+        if (++count == BATCH || i == total - 1) {
+            send_batch(self->fd, messages, count);
+            count = 0;
+        }
+    }
+    return total < 0 ? NULL : none();
+}
+
+static int init(Port *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
+    PyObject *receive;
+    if (self->receive) return PyErr_Format(PyExc_ValueError, "a port is made once"), -1;
+    if (!PyArg_ParseTuple(args, "iO", &self->fd, &receive)) return -1;
+    self->receive = Py_NewRef(receive);
+    return 0;
+}
+
+/* A cycle through `receive` is broken at the Python object that it belongs to. */
+static int traverse(Port *self, visitproc visit, void *arg) {
+    Py_VISIT(Py_TYPE((PyObject *)self));
+    Py_VISIT(self->receive);
+    return 0;
+}
+
+static void dealloc(Port *self) {
+    PyObject_GC_UnTrack(self);
+    Py_XDECREF(self->receive);
+    free_object(self);
+}
+
+static PyMethodDef methods[] = {
+    METHOD("_drain", drain, METH_O),
+    METHOD("_read_stamped", read_stamped, METH_NOARGS),
+    METHOD("_send_all", send_all, METH_O),
+    {0},
+};
+
+static PyType_Slot slots[] = {
+    {Py_tp_init, init},       {Py_tp_dealloc, dealloc}, {Py_tp_traverse, traverse},
+    {Py_tp_methods, methods}, {0},
+};
+
+PyType_Spec port_spec = {
+    "entlink._native.BatchPort", sizeof(Port), 0, Py_TPFLAGS_BASETYPE | Py_TPFLAGS_HAVE_GC, slots,
+};
