@@ -58,7 +58,9 @@ class Samples:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
         recent, times, (old_usual, old_slow) = self._recent, self._times, self.delay
         if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_usual > 0:
-            return False  # It is the same pause.
+            recent[-1] = max(ns, recent[-1])  # It is the same pause.
+            self.at = min(now, times[-1] + ns)
+            return False
         is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
         while len(recent) > (1 if is_over else _FEWEST_SAMPLES) and (
             is_over or now - times[0] > MEMORY_NS

@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
+from entlink.model.delays import Delay
 from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
@@ -107,7 +108,8 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays):
         return Cause.DIM
-    if delays.sync_ns > delays.queueing_ns and would_do(schedule.rate, delays._replace(sync_ns=0)):
+    no_disk = delays._replace(sync=Delay())
+    if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk):
         return Cause.DISK
     return Cause.CPU if delays.queueing_ns else Cause.DELAY
 

@@ -20,7 +20,7 @@ class Delays(NamedTuple):
     """From there until its qubit is released, less the hold."""
     peer_ns: int = 0
     """A round trip between the ends."""
-    sync_ns: int = 0
+    sync: Delay = Delay()
     queueing_ns: int = 0
     """How late the nodes' processes run, if at all."""
     grace_ns: int = 0

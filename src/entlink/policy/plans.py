@@ -116,10 +116,10 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
     # Its sync may have to wait for the one before.
-    opening_ns = 2 * delays.sync_ns + delays.peer_ns // 2 + delays.herald.usual_ns
+    opening_ns = sum(delays.sync) + delays.peer_ns // 2 + delays.herald.usual_ns
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
-        closing_ns += 4 * delays.sync_ns + 2 * delays.peer_ns
+        closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns
         return Plan(source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns)
 
     is_set = terms.together or terms.pairs == 1

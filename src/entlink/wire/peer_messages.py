@@ -101,7 +101,7 @@ class Condition(Struct, frozen=True, array_like=True, tag=46):
 class Timing(Struct, frozen=True, array_like=True, tag=47):
     """The follower's delays, whenever they change."""
 
-    sync_ns: int = 0
+    sync: Delay = Delay()
     queueing_ns: int = 0
     heralds: Delay = Delay()
     grace_ns: int = 0

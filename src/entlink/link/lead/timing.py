@@ -59,7 +59,7 @@ class Timings:
             taking,
             Delay(*map(max, own.overstay, far.overstay)),
             coarse(peer_ns),
-            max(load.syncs.delay.slow_ns, follower.sync_ns),
+            Delay(*map(max, load.syncs.delay, follower.sync)),
             queueing_ns,
             self._grace_ns,
         )
