@@ -7,6 +7,7 @@ turn, two seconds apart as on a link of the metro. What an idle link costs is ta
 """
 
 import sys
+from functools import cache
 from pathlib import Path
 
 from entlink.model.orders import Terms
@@ -25,6 +26,7 @@ KINDS = {
 ORDERS, GAP_S = 40, 2.0
 
 
+@cache
 def measure(terms):
     cluster = Cluster([LINK])
 
@@ -39,18 +41,31 @@ def measure(terms):
     return cost_of(cluster, lambda: place(ORDERS))
 
 
+def counts(cost):
+    simulator = sum(n for code, n in cost.by_function.items() if "/simulator/" in code.co_filename)
+    return {
+        "service": cost.bytecodes - simulator,
+        "simulator": simulator,
+        "node turns": cost.node_turns,
+        "station turns": cost.station_turns,
+        "syncs": cost.syncs,
+        "datagrams": cost.datagrams,
+    }
+
+
+def each_order(terms):
+    idle = counts(measure(None))
+    return {name: (count - idle[name]) / ORDERS for name, count in counts(measure(terms)).items()}
+
+
 def main():
     idle = measure(None)
-    counts = "bytecodes", "node_turns", "station_turns", "syncs", "datagrams"
-    print(f"{'':12}", *(f"{name:>14}" for name in counts))
-    print(f"{'idle second':12}", *(f"{getattr(idle, n) / ORDERS / GAP_S:14.1f}" for n in counts))
+    print(f"{'':12}", *(f"{name:>14}" for name in counts(idle)))
+    print(f"{'idle second':12}", *(f"{n / ORDERS / GAP_S:14.1f}" for n in counts(idle).values()))
     for kind in sys.argv[1:] or KINDS:
-        cost = measure(KINDS[kind])
-        each = [(getattr(cost, name) - getattr(idle, name)) / ORDERS for name in counts]
-        print(f"{kind:12}", *(f"{count:14.1f}" for count in each))
-        for code, count in (cost.by_function - idle.by_function).most_common(
-            120 * len(sys.argv[1:])
-        ):
+        print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(KINDS[kind]).values()))
+        functions = measure(KINDS[kind]).by_function - idle.by_function
+        for code, count in functions.most_common(120 if sys.argv[1:] else 0):
             print(f"{count / ORDERS:8.0f} {Path(code.co_filename).stem}: {code.co_qualname}")
 
 

@@ -5,6 +5,7 @@
 3. If its flow has had more than its share, an order of those that have had less still fits.
 """
 
+import math
 from typing import NamedTuple
 
 from entlink.model.orders import Cause, Quote
@@ -17,7 +18,7 @@ from entlink.policy.interface import Delays, Job
 from entlink.policy.plans import BARE, EASY, TIGHT, Plan, plan_for, worth_at
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
-from entlink.policy.service import measured_work
+from entlink.policy.service import Holds, measured_work
 from entlink.policy.shares import Flow, Room, Shares, allowed
 
 PLACES = 128
@@ -30,6 +31,7 @@ LEAST_RISK = 0.001
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
+_DRY_ODDS = 10
 
 
 class Judgement(NamedTuple):
@@ -188,6 +190,7 @@ class Admission(Schedule):
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
+        wanted += (1 - confidence) / 4 * bool(is_passed and room)
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance -= entry.allowance
         if self._takes_the_reserve(entry, keep, now):
@@ -252,22 +255,28 @@ class Admission(Schedule):
         if not queue.entries and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
-            return all(self._fits(flow, room.part, now) for flow in room.examples)
+            holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
+            return all(self._fits(flow, holds, now) for flow in room.examples)
 
-    def _fits(self, flow: Flow, part: float, now: int) -> bool:
-        """Modest orders come in bunches, the larger the more of the link they ask for.
+    def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
+        """Whether the flow's order would get in now, and also later, beside these `holds`.
 
-        Room for them costs the less, the sooner another order would come to fill it.
+        Where the link is unlikely to run dry for it, there is to be room for two.
         """
         last, plan = flow.job, self.plan(flow.job, TIGHT)
-        bunch_ns = plan.alone.time[0] * part / (1 - min(part, 0.9))
-        bunch_ns *= max(self._shares.load - 1, 0)
+        odds = math.pow(min(self._shares.load, _DRY_ODDS), len(self.queue.entries))
+        bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
         if self._is_booking(example, now):
             return True
+        limit = deadline - now - plan.closing_ns
+        work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
+        if work and risk(*work.time, limit) > 1 - last.terms.confidence:
+            return False
         example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
         entry = self._forecast(example, plan, flow, deadline, now)
+        entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
         if self.queue.passing(entry, 0.0, NEVER, now) is None:
             entry = self._forecast(example, plan, flow, self.queue.entries[-1].rank, now)
         return entry.risk <= 1 - last.terms.confidence

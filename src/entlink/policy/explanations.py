@@ -98,18 +98,21 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Of a chance that is too low."""
     terms, delays = job.terms, job.delays
 
-    def would_do(rate: float, delays: Delays) -> bool:
+    is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
+
+    def would_do(rate: float, delays: Delays, is_warm: bool) -> bool:
         plans = (plan_for(schedule.link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
         confidence = min(terms.confidence, _MOST_CONFIDENT)
-        return any(alone(plan, terms, is_warm=True) >= confidence for plan in plans)
+        return any(alone(plan, terms, is_warm=is_warm) >= confidence for plan in plans)
 
-    if would_do(schedule.rate, delays):
-        is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
+    # An empty memory is to blame only where the hardware needs a warm one.
+    is_warm = not (is_idle and would_do(1.0, _NO_DELAYS, False))
+    if would_do(schedule.rate, delays, is_warm):
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
-    if schedule.rate < 1 and would_do(1.0, delays):
+    if schedule.rate < 1 and would_do(1.0, delays, is_warm):
         return Cause.DIM
     no_disk = delays._replace(sync=Delay())
-    if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk):
+    if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk, is_warm):
         return Cause.DISK
     return Cause.CPU if delays.queueing_ns else Cause.DELAY
 

@@ -1,0 +1,183 @@
+"""The policy by itself, on a clock that the test moves."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.model.delays import Delay
+from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.time import MS, SECOND, US
+from entlink.policy import policies
+from entlink.policy.admission import PLACES, Admission
+from entlink.policy.interface import Delays, Job
+from tests.support.virtual import SENSING, link
+
+NOW = 100 * SECOND
+HOUR_MS = 3_600_000
+HOP = Delay(200 * US, 300 * US)
+QUICK = Delays(HOP, HOP, HOP, 400 * US, HOP, 0, 100 * US)
+GOOD = link(success_prob=1e-4)
+SERIAL = link(emitters=1, success_prob=1e-4)
+
+
+def policy_for(hardware=GOOD, reserve=0.25):
+    policy = Admission(hardware.calibration, reserve)
+    policy.begin(1, NOW)
+    return policy
+
+
+def job(terms, flow="a/app", now=NOW, delays=QUICK):
+    deadline = now + terms.deadline_ns - terms.verdict_margin_ns
+    return Job(flow, 1.0, terms, deadline, terms.pairs, delays)
+
+
+def key(pairs, deadline_ms):
+    return Terms("measure", pairs, 0.9, deadline_ms)
+
+
+@pytest.mark.parametrize(
+    ("hardware", "together", "low", "high"),
+    [
+        (SERIAL, False, 0.0003, 0.002),
+        (SERIAL, True, 0, 0.0001),
+        (link(qubits=8, success_prob=1e-4), True, 0, 0.08),
+        (link(success_prob=1e-4, decay_ms=345), True, 0.88, 0.95),
+        (link(success_prob=1e-4, decay_ms=517), True, 0.985, 0.997),
+        (GOOD, False, 0.998, 1),
+    ],
+)
+def test_an_idle_link_quotes_the_chance_that_its_physics_gives(hardware, together, low, high):
+    terms = replace(SENSING, together=together, confidence=0)
+    assert low <= policy_for(hardware).quote(job(terms), NOW).chance <= high
+
+
+@pytest.mark.parametrize(
+    ("hardware", "terms", "reason"),
+    [
+        (SERIAL, SENSING, Reason.HOPELESS),
+        (link(qubits=4), SENSING, Reason.TOO_FEW_QUBITS),
+        (GOOD, replace(SENSING, min_fidelity=0.99), Reason.FIDELITY_UNREACHABLE),
+        (link(qubits=4, decay_ms=20), replace(SENSING, deadline_ms=10), Reason.TOO_FEW_QUBITS),
+        (GOOD, Terms("keep", 20, 0.5, 5000, together=True, hold_ms=60_000), Reason.OVER_SHARE),
+    ],
+)
+def test_an_order_that_can_never_work_gets_offers_that_do(hardware, terms, reason):
+    quote = policy_for(hardware).admit(job(terms), NOW)
+    assert (quote.reason, quote.retry_after_ms) == (reason, None)
+    assert quote.counter_offers
+    for offer in quote.counter_offers:
+        assert policy_for(hardware).admit(job(offer.terms), NOW).reason is None
+
+
+@pytest.mark.parametrize("minutes", [60, 90])
+def test_a_key_order_that_is_too_tight_is_offered_about_the_time_that_it_needs(minutes):
+    quote = policy_for(SERIAL).admit(job(key(50_000, minutes * 60_000)), NOW)
+    assert quote.reason and quote.retry_after_ms is None
+    later = [offer.terms for offer in quote.counter_offers if offer.terms.pairs == 50_000]
+    assert [110 < terms.deadline_ms / 60_000 <= 120 for terms in later] == [True]
+
+
+def test_a_busy_link_refuses_with_a_time_to_retry_and_an_offer_that_it_would_admit():
+    policy = policy_for()
+    while (quote := policy.admit(job(SENSING), NOW)).reason is None:
+        pass
+    assert quote.cause is Cause.QUEUE
+    assert 50 < quote.retry_after_ms < 300
+    (offer,) = quote.counter_offers
+    assert policy.admit(job(offer.terms), NOW).reason is None
+
+
+@pytest.mark.parametrize(
+    ("delays", "rate", "cause"),
+    [
+        (QUICK, 0.05, Cause.DIM),
+        (QUICK._replace(sync=Delay(90 * MS, 90 * MS)), 1, Cause.DISK),
+        (QUICK._replace(taking=Delay(90 * MS, 90 * MS)), 1, Cause.DELAY),
+        (QUICK._replace(herald=Delay(90 * MS, 90 * MS), queueing_ns=90 * MS), 1, Cause.CPU),
+    ],
+)
+def test_a_refusal_names_its_cause_and_ends_with_it(delays, rate, cause):
+    policy = policy_for()
+    policy.set_rate(rate)
+    quote = policy.admit(job(SENSING, delays=delays), NOW)
+    assert (quote.reason, quote.cause) == (Reason.OVERLOADED, cause)
+    policy.set_rate(1)
+    assert policy.admit(job(SENSING), NOW).reason is None
+
+
+def test_an_urgent_order_passes_one_that_can_afford_it_and_no_other():
+    for deadline_ms, passes in ((3000, True), (1190, False)):
+        policy, long = policy_for(), job(key(200, deadline_ms))
+        assert policy.admit(long, NOW).reason is None
+        urgent = job(SENSING, "b/other")
+        quote = policy.admit(urgent, NOW)
+        assert (quote is not None and quote.reason is None and urgent.rank < long.rank) == passes
+
+
+@pytest.mark.parametrize("reserve", [0.1, 0.25, 0.5])
+def test_bookings_leave_the_reserve_to_newcomers(reserve):
+    policy, percent = policy_for(reserve=reserve), key(7200, HOUR_MS)
+
+    def booked(flow):
+        return sum(policy.admit(job(percent, flow), NOW).reason is None for _ in range(60))
+
+    first = booked("a/first") + booked("a/first")
+    assert 100 * (1 - reserve) - 6 <= first <= 100 * (1 - reserve)
+    assert booked("a/second") >= 100 * reserve * (1 - reserve) - 2
+    assert booked("a/third") >= 1
+
+
+def test_the_queue_is_bounded():
+    policy, terms = policy_for(), key(1, HOUR_MS)
+    quotes = [policy.admit(job(terms, f"a/app{n}"), NOW) for n in range(2 * PLACES)]
+    assert 0.95 * PLACES <= sum(quote.reason is None for quote in quotes) <= PLACES
+    assert quotes[-1].reason is Reason.TOO_MANY_ORDERS
+
+
+def test_an_unknown_policy_is_named_with_the_choices():
+    with pytest.raises(ValueError, match=r"'best'.*entlink, short-queue"):
+        policies.create("best", GOOD.calibration, 0.25)
+
+
+def any_terms(rng):
+    mode, deadline_ms = rng.choice(("keep", "keep", "measure")), 6 * 10 ** rng.uniform(0, 7)
+    together, hold_ms = rng.random() < 0.5, rng.choice((0, 5, 500, 60_000))
+    stored = (together, hold_ms) if mode == "keep" else (False, 0)
+    pairs, confidence = int(10 ** rng.uniform(0, rng.choice((1, 9)))), rng.choice((0, 0.95, 1))
+    return Terms(mode, pairs, rng.choice((0, 0.5, 0.9, 0.979)), deadline_ms, *stored, confidence)
+
+
+def any_link(rng):
+    qubits = rng.choice((1, 2, 20, 400))
+    success, decay_ms = 10 ** rng.uniform(-7, 0), 10 ** rng.uniform(0, 6)
+    return link(
+        qubits=qubits, emitters=rng.randint(1, qubits), success_prob=success, decay_ms=decay_ms
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_any_orders_on_any_link_get_sound_answers_which_a_quote_does_not_change(seed):
+    rng, now, admitted = Random(seed), NOW, []
+    hardware = any_link(rng)
+    plain, quoted = policy_for(hardware), policy_for(hardware)
+    for _ in range(30):
+        now += int(10 ** rng.uniform(3, 9))
+        terms, flow = any_terms(rng), rng.choice(("a/one", "b/two"))
+        quoted.quote(job(any_terms(rng), flow, now), now)
+        jobs = job(terms, flow, now), job(terms, flow, now)
+        quote, same = plain.admit(jobs[0], now), quoted.admit(jobs[1], now)
+        assert (quote and quote.reason) == (same and same.reason)
+        if quote is None or (admitted and rng.random() < 0.3):
+            gone = jobs if quote is None else admitted.pop(0)
+            plain.remove(gone[0], now)
+            quoted.remove(gone[1], now)
+        if quote:
+            assert 0 <= quote.chance <= 1
+            assert all(
+                offer.chance >= min(terms.confidence, 0.999) - 0.002
+                for offer in quote.counter_offers
+            )
+        if quote and quote.reason is None:
+            assert quote.chance >= min(terms.confidence, 0.999)
+            admitted.append(jobs)

@@ -1,0 +1,26 @@
+"""What each kind of order may cost. benchmarks/order_cost.py shows where it goes."""
+
+import sys
+
+import pytest
+
+from benchmarks.order_cost import KINDS, each_order
+
+BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
+    "set": (30_000, 8_000, 22, 2.1),
+    "one by one": (34_000, 11_000, 26, 2.1),
+    "single": (28_000, 7_000, 22, 2.1),
+    "measured": (47_000, 22_000, 52, 6.5),
+    "refused": (3_300, 100, 2, 0),
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_order_keeps_to_its_budget(kind):
+    service, simulator, wake_ups, syncs = BUDGETS[kind]
+    cost = each_order(KINDS[kind])
+    assert cost["node turns"] + cost["station turns"] <= wake_ups
+    assert cost["syncs"] <= syncs
+    slack = 1 if sys.version_info < (3, 12) else 1.15  # Each version has its own bytecodes.
+    assert 0 < cost["service"] <= service * slack
+    assert cost["simulator"] <= simulator * slack
