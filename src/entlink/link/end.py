@@ -8,7 +8,6 @@ from msgspec import msgpack
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
-from entlink.link.hardware.exchange import Exchange
 from entlink.link.hardware.fences import Fences
 from entlink.link.hardware.grants import Grants
 from entlink.link.hardware.qubits import Hold, Qubits
@@ -106,14 +105,6 @@ class End:
             freed=self._on_freed,
             overdue=self.peer.probe,
         )
-        self.exchange = Exchange(
-            self.replica,
-            self.peer,
-            self.qubits,
-            self.alarms,
-            agreed=self._on_agreed,
-            declined=self._on_declined,
-        )
         self.herald_delays = Samples()
         """From the binding until this end reads the herald, with what its clock leaves unsure."""
         self.deaf_until = 0
@@ -132,7 +123,6 @@ class End:
             device.Done: self.qubits.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
-            peer.Heard: self.exchange.heard_there,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
             **dict.fromkeys((records.Accepted, records.Filed), self._on_news),
@@ -153,7 +143,6 @@ class End:
     def synced(self, now: int) -> None:
         """This end's disk has what it had when the replica began the sync."""
         self.replica.end_sync()
-        self.exchange.end_sync()
         self._take_safe_facts(now)
 
     def transmit(self, first: list[Datagram], then: list[Datagram], now: int) -> int:
@@ -220,15 +209,12 @@ class End:
     def opened(self, order: Order, slot: Slot | None, now: int) -> None:
         """The lead has admitted an order, or has given it another grant."""
         if slot:
-            self.exchange.forget(order, now)
             self.grants.enqueue(order, slot)
         if order.record.revision == order.record.opened:
             deadlines.note(order, self.clock, now)
             self.applications.admitted(order, now)
         if slot and not (order.attended and self.grants.generation):
             self.fence(order, now)
-        elif slot and (grant := order.record.grant) and self.grants.arm(grant.stamp):
-            self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
 
     def attend(self, order: Order, present: bool, now: int) -> None:
         """No pairs are made for an application that is not there to get them."""
@@ -266,29 +252,14 @@ class End:
         if bound := self.grants.heralded(herald):
             order, grant = bound
             hold = self.qubits.hold(order, grant, herald, now)
+            self.applications.heralded(order, hold, now)
+            if not hold.sent_to:
+                self.qubits.reclaim(hold, now)
+            self.watch.heralded(order, now)
             self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
             delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
             self.herald_delays.add(delay_ns, now)
             self.role.heralded(order, hold, now)
-            self.exchange.heralded(hold, self.host.load.syncs.delay.usual_ns, now)
-
-    def _on_agreed(self, hold: Hold, now: int) -> None:
-        order = hold.order
-        order.agreed = hold.end
-        self.qubits.restart_hold(hold, now)
-        self.applications.heralded(order, hold, now)
-        if hold.halves and not hold.sent_to:
-            self.qubits.reclaim(hold, now)
-        if hold.end == order.heralded:
-            self.watch.heralded(order, now)
-
-    def _on_declined(self, hold: Hold, now: int) -> None:
-        order = hold.order
-        if order.record.grant == hold.grant:
-            order.heralded = hold.position
-            self.grants.fence(order)
-            order.fenced = peer.Fenced(order.name, hold.grant.stamp, hold.position)
-            self.role.tell(order.fenced, now)
 
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):
@@ -347,7 +318,7 @@ class End:
         self.role.new_condition(now)
 
     def _take_safe_facts(self, now: int) -> None:
-        for _, fact in self.replica.newly_safe():
+        for stamp, fact in self.replica.newly_safe():
             if isinstance(fact, records.Epoch):
                 self._begin_epoch(fact, now)
                 continue
@@ -355,7 +326,8 @@ class End:
                 self.applications.recorded(fact)
             if order := self.book.open.get(fact.name):
                 self.changed(order, now)
-        self.exchange.tell(now)
+            if slot := self.grants.arm(stamp):
+                self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
         if self.epoch_is_due:
             self.role.new_condition(now)
 

@@ -17,7 +17,7 @@ class Follower:
     def __init__(self, end: End) -> None:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
-        self._timing = (0, 0, Delay(), Delay())
+        self._timing = (0, 0, Delay())
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
 
@@ -81,8 +81,7 @@ class Follower:
             [app] if app else [*told, *(n for n, lag in lags.items() if lag.taking.slow_ns > MS)]
         )
         news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
-        delays = end.herald_delays.delay, end.exchange.delays.delay
-        timing = load.syncs.delay.usual_ns, load.reported_ns(now), *delays
+        timing = load.syncs.delay.usual_ns, load.reported_ns(now), end.herald_delays.delay
         if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from entlink.model.orders import Lost, Reason
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
-from entlink.wire.peer_messages import Fenced, Heard
+from entlink.wire.peer_messages import Fenced
 from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
 
 
@@ -31,9 +31,6 @@ class Order:
     # Its pairs
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
-    agreed: int = 0
-    """Both ends have synced the heralds before this position, and said so."""
-    heard_there: Heard | None = None
     margin_ns: int = 0
     """How long a hand-over of its present grant may take."""
     witnessed_from: int = NEVER

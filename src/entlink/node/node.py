@@ -13,7 +13,7 @@ from entlink.link.host import Host
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.requests import Requests
@@ -64,13 +64,7 @@ class Node:
     @property
     def is_handing_over(self) -> bool:
         """Whether a herald or a release may come at any moment, so that it should not block."""
-        ends = [link.end for link in self._links]
-        is_quick = self._host.load.syncs.delay.usual_ns < MS
-        if is_quick and any(end.exchange.syncing for end in ends):
-            return False  # The hand-over waits for this sync, which a thread would only slow.
-        return any(
-            end.grants.has_safe(end.replica.safe_stamp) or end.qubits.by_pair for end in ends
-        )
+        return any(link.end.grants.is_armed or link.end.qubits.by_pair for link in self._links)
 
     def datagram_received(self, data: bytes, now: int) -> None:
         if found := self._links.by_channel.get(data[CHANNEL_ID]):
@@ -171,7 +165,6 @@ class Node:
         self._syncing = [link for name in log.links if (link := self._links.get(name))]
         for link in self._syncing:
             link.end.replica.begin_sync()
-            link.end.exchange.begin_sync()
         output.sync = log.begin_sync(now)
         return NEVER
 

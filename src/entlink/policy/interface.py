@@ -15,7 +15,7 @@ class Delays(NamedTuple):
     herald: Delay = Delay()
     """From binding a pair until a node reads its herald."""
     taking: Delay = Delay()
-    """From when a node may hand it over, until its application has it."""
+    """From there until its application has it."""
     overstay_ns: int = 0
     peer_ns: int = 0
     """A round trip between the ends."""
@@ -24,8 +24,6 @@ class Delays(NamedTuple):
     """How late the nodes' processes run, if at all."""
     grace_ns: int = 0
     """For `Recipe`."""
-    agreed: Delay = Delay()
-    """From binding a pair until both ends have synced its herald, and this one knows it."""
 
 
 @dataclass(slots=True, eq=False)

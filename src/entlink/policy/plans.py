@@ -8,7 +8,7 @@ import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from entlink.model.delays import Delay, coarse
+from entlink.model.delays import coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Recipe
@@ -83,7 +83,7 @@ class HandOver:
     """The time from binding until both applications have a pair: a power law through two points."""
 
     def __init__(self, delays: Delays) -> None:
-        herald, taking = Delay(*map(max, delays.herald, delays.agreed)), delays.taking
+        herald, taking = delays.herald, delays.taking
         self.usual_ns = max(herald.usual_ns + taking.usual_ns, 2)
         slow_ns = max(herald.slow_ns + taking.usual_ns, herald.usual_ns + taking.slow_ns)
         self.slow_ns = max(slow_ns, 3 * self.usual_ns // 2)
@@ -114,7 +114,6 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
         closing_ns += 4 * delays.sync_ns + 2 * delays.peer_ns
         return Plan(source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns)
 
-    opening_ns -= delays.sync_ns  # A grant is armed while the disks sync.
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
     life_ns = _life_to_use(link, source, terms, at_once, hand_over)

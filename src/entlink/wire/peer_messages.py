@@ -40,14 +40,6 @@ class Synced(Struct, frozen=True, array_like=True, tag=33):
     received: int
 
 
-class Heard(Struct, frozen=True, array_like=True, tag=34):
-    """The sender's disk has the grant's heralds up to this position, so they may be handed over."""
-
-    name: str
-    stamp: int
-    position: int
-
-
 # To the lead
 
 
@@ -79,7 +71,7 @@ class Attendance(Struct, frozen=True, array_like=True, tag=43):
 
 
 class Fenced(Struct, frozen=True, array_like=True, tag=44):
-    """The sender will never say `Heard` past this position, so neither end hands over from here."""
+    """The sender will hand over nothing more of a grant, and has handed over nothing from here."""
 
     name: str
     stamp: int
@@ -112,7 +104,6 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
     sync_ns: int = 0
     queueing_ns: int = 0
     heralds: Delay = Delay()
-    agreed: Delay = Delay()
     lags: dict[str, Lag] = {}
     """Of the applications whose lag has changed."""
 
@@ -160,4 +151,4 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
 
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing
 FromLead = Answer | Serve | Fence | Table | Retime | Warm
-PeerMessage = Fact | Summary | Backlog | Merged | Synced | Heard | Notice | FromLead
+PeerMessage = Fact | Summary | Backlog | Merged | Synced | Notice | FromLead

@@ -258,15 +258,5 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The last few lineages that this end has had, or has merged."""
 
 
-class Heralded(Struct, frozen=True, array_like=True, tag=22):
-    """What this end was heralded. Its sync also takes the grant, which is what a restart reads."""
-
-    name: str
-    stamp: int
-    position: int
-    halves: list[int]
-    bells: bytes
-
-
-Entry = Fact | Forgotten | Outcomes | Marks | Heralded
+Entry = Fact | Forgotten | Outcomes | Marks
 """What a node's log holds, each with the name of its link."""

@@ -2,8 +2,8 @@
 
     queued -> armed -> heralded in full, or fenced
 
-A grant is armed at once, while the disks sync, as `Exchange` holds its pairs back until both have
-it. An end serves only the grants that it has seen made, in the session that made them.
+A grant is on both disks before it is armed, with its pairs' IDs and labels. So an end hands over on
+the herald alone. It serves only the grants that it has seen made, in the session that made them.
 """
 
 from bisect import bisect_left
@@ -46,8 +46,9 @@ class Grants:
     def __contains__(self, order: Order) -> bool:
         return any(queued.order is order for queued in self.queue.values())
 
-    def has_safe(self, safe_stamp: int) -> bool:
-        return bool(self.queue) and next(iter(self.queue)) <= safe_stamp
+    @property
+    def is_armed(self) -> bool:
+        return bool(self.queue) and next(iter(self.queue.values())).armed
 
     def begin(self, epoch: Epoch, held: list[int]) -> None:
         """Both ends have fenced all earlier grants, so their T is at most the limit away."""
@@ -66,7 +67,6 @@ class Grants:
         grant = order.record.grant
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
-        order.agreed = grant.position
         order.witnessed_from = min(order.witnessed_from, grant.position)
         self.queue[grant.stamp] = _Queued(order, grant, slot)
         self.warm(slot.recipe.cutoff_ns)
@@ -76,7 +76,7 @@ class Grants:
         self._retune()
 
     def arm(self, stamp: int) -> Slot | None:
-        """Call once for each grant. Returns its slot, unless it has been fenced."""
+        """Call once, when the decision with this stamp is safe. Returns its slot if it has one."""
         if (queued := self.queue.get(stamp)) is None:
             return None
         queued.armed = True

@@ -122,17 +122,6 @@ class Qubits:
         self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
         return hold
 
-    def restart_hold(self, hold: Hold, now: int) -> None:
-        """Its pairs are handed over only now."""
-        hold.since = now
-        if hold.halves:
-            self._alarms[self.reclaim, hold] = now + hold.hold_ns + _OVERDUE_NS
-
-    def discard(self, hold: Hold, now: int) -> None:
-        """Neither end will hand these over."""
-        if hold.halves:
-            self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
-
     def repeat_commands(self) -> None:
         """The device has a new session, and may have missed the end of the old one."""
         for hold in dict.fromkeys(self.by_pair.values()):

@@ -175,7 +175,7 @@ class Lead:
         return grant.stamp in self._end.grants.queue or order.heralded == grant.end
 
     def _close(self, order: Order, grant: records.Grant, now: int) -> None:
-        """Once both ends have fenced it, no pair beyond the nearer one can be handed over."""
+        """Once both ends have fenced it, no pair beyond the further one can be handed over."""
         self._admissions.remove(order, now)
         here, there = self._end.fences.fence(order), order.fenced_there
         if there is None or there.stamp != grant.stamp:
@@ -183,7 +183,9 @@ class Lead:
                 order.asked_to_fence = grant.stamp
                 self._end.peer.send(peer.Fence(order.name))
         elif here:
-            ceiling, in_doubt = min(here.position, there.position), here.in_doubt and there.in_doubt
+            fences = [fence for fence in (here, there) if fence.is_final] or [here, there]
+            ceiling = max(fence.position for fence in fences)
+            in_doubt = all(fence.in_doubt or fence.position < ceiling for fence in fences)
             self._decide(records.Closed(order.name, self._epochs.stamp(), ceiling, in_doubt))
 
     def _expire(self, order: Order, now: int) -> None:

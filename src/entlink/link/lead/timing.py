@@ -47,12 +47,6 @@ class Timings:
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
-        sync_ns = max(load.syncs.delay.usual_ns, follower.sync_ns)
-        if now - end.exchange.delays.at < MEMORY_NS:
-            agreed = Delay(*map(max, end.exchange.delays.delay, follower.agreed))
-        else:  # The herald may have to wait for the order's own sync.
-            usual_ns = herald.usual_ns + sync_ns + peer_ns // 2
-            agreed = Delay(coarse(usual_ns), coarse(max(usual_ns, herald.slow_ns) + sync_ns))
         # A `Keep` must reach the device in this time. Each change of it costs the warm memory.
         device_ns = max(end.hardware.device.usual_rtt_ns, _LEAST_GRACE_NS)
         if not self._grace_ns / 3 < device_ns <= 1.5 * self._grace_ns:
@@ -62,10 +56,9 @@ class Timings:
             taking,
             max(own.overstay_ns, far.overstay_ns),
             coarse(peer_ns),
-            sync_ns,
+            max(load.syncs.delay.usual_ns, follower.sync_ns),
             queueing_ns,
             self._grace_ns,
-            agreed,
         )
 
     def retime(self, ticket: Ticket, now: int) -> None:

@@ -102,7 +102,7 @@ class Readers:
             return
         record, is_open = order.record, order.name in self._end.book.open
         if reader.announced or self._announce(order, reader, now):
-            is_behind = reader.sent < record.committed or reader.sent < order.agreed
+            is_behind = reader.sent < record.committed or reader.sent < order.heralded
             send = self._send_stored if order.stored else self._send_measured
             if not is_behind or send(order, reader, now):
                 if record.cursors[1 - order.side].lost or record.settled.position:
@@ -178,7 +178,7 @@ class Readers:
                 reader.sent = hold.end
                 self._count(order, hold.end - hold.position)
             del reader.unsent[0]
-        known = order.agreed
+        known = order.heralded
         if (
             known < order.record.committed
             and end.replica.is_safe(order)
