@@ -5,7 +5,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.order import Order
-from entlink.model.delays import MEMORY_NS, Delay, Lag
+from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.wire import peer_messages as peer
@@ -17,13 +17,13 @@ class Follower:
     def __init__(self, end: End) -> None:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
-        self._timing = (0, 0, Delay())
+        self._timing = (Delay(), 0, Delay(), 0)
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.Closed, records.Ended, records.Held, records.Retimed
+        decisions = records.Ended, records.Held, records.Retimed
         return {
             peer.Serve: self._on_serve,
             peer.Answer: lambda answer, now: end.applications.answered(
@@ -35,6 +35,7 @@ class Follower:
             peer.Warm: lambda warm, _: end.grants.warm(warm.cutoff_ns),
             records.Known: self._on_known,
             records.Committed: self._on_committed,
+            records.Closed: self._on_closed,
             records.Epoch: self._on_epoch,
             **dict.fromkeys(decisions, self._on_decision),
         }
@@ -53,6 +54,7 @@ class Follower:
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
+        self._timing = (Delay(), 0, Delay(), 0)
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
@@ -81,7 +83,8 @@ class Follower:
             [app] if app else [*told, *(n for n, lag in lags.items() if lag.taking.slow_ns > MS)]
         )
         news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
-        timing = load.syncs.delay.usual_ns, load.reported_ns(now), end.herald_delays.delay
+        grace_ns = coarse(end.hardware.grace_ns)
+        timing = load.syncs.delay, load.reported_ns(now), end.herald_delays.delay, grace_ns
         if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
@@ -98,6 +101,10 @@ class Follower:
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):
             self._end.readout.committed(order, committed.commit)
+
+    def _on_closed(self, closed: records.Closed, now: int) -> None:
+        if order := self._end.replica.receive(closed):
+            self._end.closed(order, closed.ceiling, now)
 
     def _on_decision(self, fact: records.Fact, now: int) -> None:
         order = self._end.replica.receive(fact)
