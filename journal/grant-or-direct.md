@@ -79,8 +79,8 @@ Neither design broke promises 1 to 4 in any run of these tables. Both broke prom
 
 ## Why grant
 
-It fulfils more in every pair of runs, with half the syncs, and a slow disk hardly touches it. A sync
-that is 3 ms slower costs direct 0.11 of capacity, and grant under 0.01. Where pairs last 3 to 16 ms,
+It fulfils more in every pair of runs, with half the syncs. The slower disks and the cuts of `rough`
+cost direct 0.11 of capacity on real processes, and grant under 0.01. Where pairs last 3 to 16 ms,
 direct must refuse nearly every order.
 
 ## Wrong guesses, and what each change gave
