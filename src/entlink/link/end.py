@@ -107,6 +107,8 @@ class End:
         )
         self.herald_delays = Samples(in_spells=True)
         """From the binding until this end reads the herald, with what its clock leaves unsure."""
+        self.unnoted: Hold | None = None
+        """After `receive`: the node must call `note_herald` before anything else here."""
         self.deaf_until = 0
         """It ignores its peer until then, as catching up at once would fail in the same way."""
         self.epoch_is_due = False
@@ -139,7 +141,19 @@ class End:
         if channel.session != session:
             self.follow_sessions(now)
         for message in messages:
+            if self.unnoted:
+                self.note_herald()
             self._handlers[type(message)](message, now)
+
+    def note_herald(self) -> None:
+        """What can wait until a herald's pairs have left, but not for anything else."""
+        assert self.unnoted is not None
+        hold, self.unnoted = self.unnoted, None
+        order, herald, now = hold.order, hold.herald, hold.since
+        self.watch.heralded(order, now)
+        self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
+        self.herald_delays.add(herald.limit - herald.bound_at - (hold.limit - now), now)
+        self.role.heralded(order, hold, now)
 
     def synced(self, now: int) -> None:
         """This end's disk has what it had when the replica began the sync."""
@@ -261,11 +275,7 @@ class End:
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
                 self.qubits.reclaim(hold, now)
-            self.watch.heralded(order, now)
-            self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
-            delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
-            self.herald_delays.add(delay_ns, now)
-            self.role.heralded(order, hold, now)
+            self.unnoted = hold
         else:
             self.qubits.spare(self.grants.withdrawn.get(herald.stamp), herald, now)
 

@@ -38,7 +38,9 @@ class Output(msgspec.Struct):
     sync: Callable[[], None] | None = None
     """Run this, on any thread, and then call `synced`. It raises `DiskError`."""
     checkpoint: bool = False
-    """Call `checkpoint`, and then `advance` again."""
+    """Call `checkpoint`."""
+    more: bool = False
+    """Call `advance` again."""
     wake_at: int = NEVER
 
 
@@ -58,6 +60,7 @@ class Node:
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._timers_at = now
         self._syncing: list[Link] = []
+        self._heralded: Link | None = None  # whose end has an `unnoted` herald
         self._links.configure(config, now)
         self._links.recover()
 
@@ -67,6 +70,8 @@ class Node:
         return any(link.end.grants.is_armed or link.end.qubits.by_pair for link in self._links)
 
     def datagram_received(self, data: bytes, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
         if found := self._links.by_channel.get(data[CHANNEL_ID]):
             link, channel = found
             if now < link.end.deaf_until and channel is link.end.peer:
@@ -76,11 +81,15 @@ class Node:
                 link.end.receive(channel, data, now)
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)
+            if link.end.unnoted:
+                self._heralded = link
 
     def client_connected(self, connection: int, now: int) -> None:
         self._clients.open(connection, now)
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
         if sender := self._clients.connections.get(connection):
             try:
                 for request in sender.requests(data, now):
@@ -101,6 +110,10 @@ class Node:
 
     def advance(self, now: int) -> Output:
         links, log, clients = self._links, self._log, self._clients
+        if self._heralded:
+            if clients.outbox:
+                return self._hand_over(now)
+            self._note_herald(self._heralded, now)
         if now >= self._timers_at:
             self._run_timers(now)
         if clients.lags.has_news:
@@ -116,12 +129,8 @@ class Node:
                     wake_at[link] = link.end.transmit(output.commands, output.datagrams, now)
                 except DiskError as error:
                     self._fall_out_of_step(link, error, now)
-            while clients.outbox:
-                connection, events = clients.outbox.popitem()
-                output.writes.append((connection.number, _encode_lines(events)))
-                if connection.closed and connection.number in clients.connections:
-                    output.closes.append(connection.number)
-                    self._hang_up(connection, now)
+            if clients.outbox:
+                self._take_lines(output, now)
         if now >= (disk_at := log.due_at(now)):
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
@@ -129,6 +138,8 @@ class Node:
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
         log, had_trouble = self._log, self._log.trouble
         is_news = log.end_sync(error, now)
         for link in self._syncing if error is None else ():
@@ -147,6 +158,8 @@ class Node:
             self._report(error, now)
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
         self._clients.reconfigure(config)
         self._links.configure(config, now)
 
@@ -157,10 +170,35 @@ class Node:
     def link_states(self, now: int) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, now) for link in self._links}
 
+    def _hand_over(self, now: int) -> Output:
+        """Pairs decay, so their lines wait only for the devices' commands."""
+        output = Output([], [], [], [], more=True)
+        for link in self._links.stirred:
+            link.end.hardware.device.transmit(now, output.commands)
+        self._take_lines(output, now)
+        return output
+
+    def _note_herald(self, link: Link, now: int) -> None:
+        self._heralded = None
+        try:
+            link.end.note_herald()
+        except DiskError as error:
+            self._fall_out_of_step(link, error, now)
+
+    def _take_lines(self, output: Output, now: int) -> None:
+        clients = self._clients
+        while clients.outbox:
+            connection, events = clients.outbox.popitem()
+            output.writes.append((connection.number, _encode_lines(events)))
+            if connection.closed and connection.number in clients.connections:
+                output.closes.append(connection.number)
+                self._hang_up(connection, now)
+
     def _use_the_disk(self, output: Output, now: int) -> int:
         log = self._log
         if log.is_checkpoint_next(now):
             output.checkpoint = not (self.is_handing_over and log.put_off_checkpoint(now))
+            output.more = output.checkpoint
             return log.due_at(now)
         self._syncing = [link for name in log.links if (link := self._links.get(name))]
         for link in self._syncing:
@@ -209,5 +247,7 @@ class Node:
                 link.verdicts.listening_since = now
 
     def _hang_up(self, connection: Connection, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
         self._clients.forget(connection)
         self._requests.hang_up(connection, now)

@@ -159,8 +159,10 @@ class NodeProcess(Process):
             for number in out.closes:
                 if stream := streams.pop(number, None):
                     stream.close(self)
-            if not out.checkpoint:
+            if not out.more:
                 break
+            if not out.checkpoint:
+                continue
             self.note("checkpoints")
             self._writing = lambda: self.node.checkpoint(self.now())
             yield Step.WRITTEN

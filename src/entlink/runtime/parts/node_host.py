@@ -57,7 +57,7 @@ class NodeHost:
                 node.checkpoint(now)
             elif out.sync and not node.is_handing_over:
                 self._syncer.run(out.sync)
-            else:
+            elif not out.more:
                 if out.sync:
                     self._syncer.start(out.sync)
                 return min(out.wake_at, udp.wake_at, listener.wake_at)
