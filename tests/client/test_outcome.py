@@ -50,7 +50,7 @@ def test_a_silent_node_fails_the_order_a_margin_before_the_deadline(alive, reaso
     assert order.outcome.at_ns == order.submitted_ns + 200 * MS - KEEP.verdict_margin_ns
 
 
-@pytest.mark.parametrize(("deadline_ms", "margin_ms"), [(4, 2), (32, 8), (200, 20), (5000, 50)])
+@pytest.mark.parametrize(("deadline_ms", "margin_ms"), [(6, 3), (32, 8), (200, 20), (5000, 50)])
 def test_an_order_with_no_answer_fails_with_more_time_to_spare(deadline_ms, margin_ms):
     script = Script()
     order = script.place(replace(KEEP, deadline_ms=deadline_ms))

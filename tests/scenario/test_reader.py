@@ -67,7 +67,7 @@ def test_fault_targets(tmp_path):
         ("links", "x,y,4,1,1,1,1,1,1\n\ny,x,4,1,1,1,1,1,1", "row 4, column b: .* in row 2"),
         ("links", "x,y,4,5,1,1,1,1,1", "column emitters: '5' is more than"),
         ("links", "x,y,4.5,1,1,1,1,1,1", "column qubits: '4.5' is not a whole number"),
-        ("links", "x,y,4,1,1,1,0,1,1", "column success_prob: '0' must be more than 0"),
+        ("links", "x,y,4,1,1,1,0,1,1", "column success_prob: '0' is not between 1e-12 and 1"),
         ("links", "x,y,4,1,1,1,1,98,1", "column fidelity: '98' is not between 0.25 and 1"),
         ("links", "x,y,4,1,nan,1,1,1,1", "column km: 'nan' is not a number"),
         ("links", "x,y,4,1,1,1,1,1", "column decay_ms: the empty cell"),

@@ -62,7 +62,6 @@ def test_a_light_holder_is_served_beside_tight_orders(play):
     assert fulfilled_share(kinds["sense"]) >= 0.85
 
 
-@breaks_promise_5("a set of over 256 pairs is admitted, and always fails")
 def test_a_large_set_is_served_or_refused_for_a_limit(play):
     kinds = play(cases.large_set())
     assert fulfilled_share(kinds["set256"]) >= 0.9

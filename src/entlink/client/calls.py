@@ -41,6 +41,8 @@ MAX_UNRECEIVED = 4_096
 RECONNECT_S = 0.5
 """An order's earlier client gets this long to redial, and its node to see that it has hung up."""
 ASK_AGAIN_S = 0.1
+ACTIONS_PER_LINE = 200
+"""So many fit in a request, even with the longest names."""
 
 Pairs = StoredPair | Iterable[StoredPair]
 
@@ -325,9 +327,11 @@ def operate(
     client: BaseClient, /, actions: Iterable[wire.Rotation | wire.Measurement]
 ) -> Steps[list[int | None]]:
     """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone."""
-    if not (listed := list(actions)):
-        return []
-    return (yield from _ask(client, wire.Operate, wire.Results, actions=listed)).results
+    listed, results = list(actions), []
+    for start in range(0, len(listed), ACTIONS_PER_LINE):
+        some = listed[start : start + ACTIONS_PER_LINE]
+        results += (yield from _ask(client, wire.Operate, wire.Results, actions=some)).results
+    return results
 
 
 def measure(

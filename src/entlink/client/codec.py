@@ -34,6 +34,8 @@ def check(request: wire.Request) -> None:
         raise InvalidRequest(f"a request may take at most {wire.MAX_REQUEST_BYTES} bytes")
     if isinstance(request, (wire.Order, wire.GetQuote)):
         terms = request.terms
+        if objection := terms.objection:
+            raise InvalidRequest(objection)
         if terms.mode == "measure" and (terms.together or terms.hold_ms):
             raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
     elif isinstance(request, wire.Accept):

@@ -9,6 +9,8 @@ from entlink.model.physics import Basis
 from entlink.model.time import MS
 
 MAX_PAIRS = 1_000_000_000
+MIN_DEADLINE_MS = 6
+"""Twice the least margin that lets a client's timer keep a deadline."""
 MAX_DEADLINE_MS = 7 * 24 * 3600 * 1000
 MAX_HOLD_MS = 60_000
 MAX_BASES = 16
@@ -36,6 +38,15 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
         return f"{pairs} of fidelity {self.min_fidelity:g} within {self.deadline_ms:g} ms"
 
     @property
+    def objection(self) -> str | None:
+        """Why they cannot be asked for. It is no part of the type, as old records may have any."""
+        if self.deadline_ms < MIN_DEADLINE_MS:
+            return (
+                f"`deadline_ms` must be at least {MIN_DEADLINE_MS}, or no outcome would be in time"
+            )
+        return None
+
+    @property
     def deadline_ns(self) -> int:
         return int(self.deadline_ms * MS)
 
@@ -46,7 +57,7 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def verdict_margin_ns(self) -> int:
         """How long before the deadline a client that has heard nothing declares failure."""
-        return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS, self.deadline_ns // 2)
+        return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS)
 
     @property
     def unanswered_margin_ns(self) -> int:

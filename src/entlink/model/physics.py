@@ -1,7 +1,7 @@
 """What the service knows about its hardware."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 
 from msgspec import Struct
@@ -47,6 +47,20 @@ def idle_cutoff_ns(cutoff_ns: int, *, gather: bool) -> int:
     return cutoff_ns - cutoff_ns // 4 if gather else cutoff_ns
 
 
+LIMITS: dict[str, tuple[float, float]] = {
+    "qubits": (1, 1024),
+    "emitters": (1, 1024),
+    "km": (0, 1000),
+    "attempt_hz": (1e-3, 1e12),
+    "success_prob": (1e-12, 1),
+    "fidelity": (0.25, 1),
+    "decay_ms": (1e-3, 1e12),
+}
+"""The least and the most of each value of a calibration. Beyond `km`, the chances are not true."""
+MAX_PAIRS_PER_S = 200_000
+"""A node could not keep up with a faster link, and would fail the orders that it had admitted."""
+
+
 class Calibration(Struct, frozen=True):
     """One link's hardware."""
 
@@ -63,10 +77,29 @@ class Calibration(Struct, frozen=True):
         """Pairs a second from one attempting emitter."""
         return self.attempt_hz * self.success_prob
 
+    def objections(self) -> Iterator[tuple[str, str]]:
+        """Each value that cannot be served, with the rest of a sentence that names the limit."""
+        wrong = {
+            field: f"is not between {low:g} and {high:g}"
+            for field, (low, high) in LIMITS.items()
+            if not low <= getattr(self, field) <= high
+        }
+        yield from wrong.items()
+        if wrong:
+            return
+        if self.emitters > self.qubits:
+            yield "emitters", f"is more than the link's {self.qubits} qubits"
+        elif (rate := self.emitters * self.emitter_rate) > MAX_PAIRS_PER_S:
+            yield (
+                "success_prob",
+                f"makes {rate:,.0f} pairs a second, of at most {MAX_PAIRS_PER_S:,}",
+            )
+
     def life_ns(self, min_fidelity: float) -> int:
         """How long a stored pair stays at or above `min_fidelity`; negative if it never is."""
         if min_fidelity > self.fidelity:
             return -1
         if min_fidelity <= 0.25:
             return NEVER
-        return int(self.decay_ms * MS * math.log((self.fidelity - 0.25) / (min_fidelity - 0.25)))
+        decays = math.log((self.fidelity - 0.25) / (min_fidelity - 0.25))
+        return min(int(self.decay_ms * MS * decays), NEVER)

@@ -1,5 +1,7 @@
 """The protocol's constants, and the bound on everything that a node keeps."""
 
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 
 HANDOVER_LIMIT_NS = 200 * MS
@@ -37,8 +39,13 @@ CHECKPOINT_NS = 60 * SECOND
 
 DISK_RETRY_NS = 200 * MS
 
-WINDOW = {"measure": 65_536, "keep": 256}
-"""How many of an order's pairs can be committed ahead of its slower reader."""
+_WINDOW = {"measure": 65_536, "keep": 256}
+
+
+def window(terms: Terms, link: Calibration) -> int:
+    """How many of an order's pairs can be committed ahead of its slower reader. Any set fits."""
+    return max(_WINDOW[terms.mode], link.qubits)
+
 
 MAX_OPEN_PER_LINK = 4096
 MAX_OPEN_PER_APPLICATION = 1024

@@ -49,13 +49,6 @@ def number(table: Table, low: float, high: float, cell: str) -> float:
     return value
 
 
-def positive(table: Table, high: float, cell: str) -> float:
-    value = number(table, 0, high, cell)
-    if value == 0:
-        raise ValueError("must be more than 0")
-    return value
-
-
 def count(table: Table, high: int, cell: str) -> int:
     value = number(table, 1, high, cell)
     if not value.is_integer():

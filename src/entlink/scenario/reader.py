@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from entlink.model.names import link_name
-from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, Mode
+from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, MIN_DEADLINE_MS, Mode
+from entlink.model.physics import LIMITS
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.faults import EVERYTHING, Fault
 from entlink.scenario import cells
@@ -16,10 +17,6 @@ from entlink.scenario.table import ScenarioError, Table
 
 Value = TypeVar("Value")
 
-MAX_QUBITS = 1024
-MAX_KM = 20_000
-MAX_ATTEMPT_HZ = 1e12
-MAX_DECAY_MS = 1e12
 MAX_TIME_S = 1e9
 
 _MODES: tuple[Mode, ...] = ("keep", "measure")
@@ -38,25 +35,33 @@ def read_scenario(folder: Path, *, virtual: bool = False) -> Scenario:
 
 def read_links(path: Path) -> list[Link]:
     table = Table(path, Link.__struct_fields__)
+
+    def whole(column: str) -> list[int]:
+        return table.column(column, partial(cells.count, table, int(LIMITS[column][1])))
+
+    def real(column: str) -> list[float]:
+        return table.column(column, partial(cells.number, table, *LIMITS[column]))
+
     links = list(
         map(
             Link,
             table.column("a", cells.name),
             table.column("b", cells.name),
-            table.column("qubits", partial(cells.count, table, MAX_QUBITS)),
-            table.column("emitters", partial(cells.count, table, MAX_QUBITS)),
-            table.column("km", partial(cells.number, table, 0, MAX_KM)),
-            table.column("attempt_hz", partial(cells.positive, table, MAX_ATTEMPT_HZ)),
-            table.column("success_prob", partial(cells.positive, table, 1)),
-            table.column("fidelity", partial(cells.number, table, 0.25, 1)),
-            table.column("decay_ms", partial(cells.positive, table, MAX_DECAY_MS)),
+            whole("qubits"),
+            whole("emitters"),
+            real("km"),
+            real("attempt_hz"),
+            real("success_prob"),
+            real("fidelity"),
+            real("decay_ms"),
         )
     )
     first_seen: dict[str, int] = {}
     spellings: dict[str, tuple[str, int]] = {}
     for index, link in enumerate(links):
-        if table.sound(index, "qubits", "emitters") and link.emitters > link.qubits:
-            table.complain(index, "emitters", f"is more than the link's {link.qubits} qubits")
+        if table.sound(index, *LIMITS):
+            for column, objection in link.calibration.objections():
+                table.complain(index, column, objection)
         if not table.sound(index, "a", "b"):
             continue
         if link.a == link.b:
@@ -101,7 +106,9 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
             modes,
             table.column("pairs", partial(cells.count, table, MAX_PAIRS)),
             table.column("min_fidelity", partial(cells.number, table, 0, 1)),
-            table.column("deadline_ms", partial(cells.positive, table, MAX_DEADLINE_MS)),
+            table.column(
+                "deadline_ms", partial(cells.number, table, MIN_DEADLINE_MS, MAX_DEADLINE_MS)
+            ),
             for_stored_pairs("together", cells.truth, False),
             for_stored_pairs("hold_ms", partial(cells.number, table, 0, MAX_HOLD_MS), 0.0),
         )

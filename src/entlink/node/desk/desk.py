@@ -54,7 +54,8 @@ class Desk:
             case client.Operate():
                 self._operate(connection, request, now)
             case client.GetQuote():
-                self._ordering.quote(connection, request, now)
+                if _is_valid(connection, request.terms.objection, request.ref):
+                    self._ordering.quote(connection, request, now)
             case client.LookUp():
                 connection.send(look_up(self._links, self._clients, connection, request, now))
             case client.GetOrders():
@@ -86,7 +87,8 @@ class Desk:
                 order.holder_left, order.left_at = not connection.rejected, now
 
     def _order(self, connection: Connection, request: client.Order, now: int) -> None:
-        if not _check_bases(connection, request.bases, None):
+        objection = request.terms.objection or _objection_to(request.bases)
+        if not _is_valid(connection, objection, None):
             return
         name = order_name(self._node, connection.app, request.id)
         link = self._links.use(link_name(self._node, request.peer))
@@ -184,7 +186,7 @@ class Desk:
         ]
 
     def _accept(self, connection: Connection, request: client.Accept) -> None:
-        if not _check_bases(connection, request.bases, request.ref):
+        if not _is_valid(connection, _objection_to(request.bases), request.ref):
             return
         connection.accept(request)
         connection.send(client.Ok(request.ref))
@@ -216,11 +218,15 @@ def _by_link(pairs: Iterable[str]) -> dict[str, list[str]]:
     return groups
 
 
-def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | None) -> bool:
-    """Whether they are valid. If not, the client is told; with no `ref` to answer, by closing."""
-    if can_be_drawn(bases):
+def _objection_to(bases: tuple[Basis, ...]) -> str | None:
+    return None if can_be_drawn(bases) else "each basis needs a positive, finite weight"
+
+
+def _is_valid(connection: Connection, objection: str | None, ref: int | None) -> bool:
+    """If not, the client is told; with no `ref` to answer, by closing."""
+    if objection is None:
         return True
-    error = client.Error("invalid", "each basis needs a positive, finite weight", ref)
+    error = client.Error("invalid", objection, ref)
     if ref is None:
         connection.reject(error)
     else:

@@ -17,7 +17,7 @@ from entlink.node.lead.delays import Delays
 from entlink.node.lead.epochs import Epochs
 from entlink.node.lead.occupancy import Occupancy
 from entlink.node.lead.overstays import Overstays
-from entlink.node.limits import HANDOVER_LIMIT_NS, WINDOW
+from entlink.node.limits import HANDOVER_LIMIT_NS, window
 from entlink.planner.interface import GLANCE_NS, Decision, Foregone, Job, Policy, View
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Drop, Request
@@ -105,7 +105,8 @@ class Queue:
         if remaining <= 0 or (order.stored and not attended):
             self.unschedule(order)
             return
-        room = WINDOW[record.ticket.terms.mode] - (record.committed - rules.acknowledged(record))
+        unread = record.committed - rules.acknowledged(record)
+        room = window(record.ticket.terms, self._end.config.calibration) - unread
         credit = min(remaining, max(room, 0)) if attended else 0
         ready = record.opened <= self._end.replica.safe_stamp and record.receiver_bases is not None
         known = self._jobs.get(order.name)
@@ -272,5 +273,5 @@ class Queue:
         origin, requester = origin_of(name), app_of(flow)
         apps = requester, ticket.receiver or requester  # a quote names no receiver
         reach = self.delays.reach(*(apps[::-1] if origin == self._end.config.peer else apps))
-        credit = min(terms.pairs, WINDOW[terms.mode])
+        credit = min(terms.pairs, window(terms, self._end.config.calibration))
         return Job(name, flow, ticket.weight, terms, deadline, terms.pairs, credit, reach=reach)

@@ -7,7 +7,7 @@ from entlink.model.time import MS
 from entlink.node.end import End
 from entlink.node.history import deadlines, rules
 from entlink.node.history.order import Order
-from entlink.node.limits import WINDOW
+from entlink.node.limits import window
 from entlink.node.service import statements
 from entlink.node.service.connection import Connection
 from entlink.node.service.readers import Readers
@@ -125,7 +125,8 @@ class Progress:
         if completes:
             return Pace.TWICE if order.stored else Pace.URGENT
         unheard = record.committed - order.cursor.through
-        return Pace.URGENT if unheard > WINDOW[terms.mode] // 4 else Pace.LATER
+        limit = window(terms, self._end.config.calibration)
+        return Pace.URGENT if unheard > limit // 4 else Pace.LATER
 
 
 def _cursor(

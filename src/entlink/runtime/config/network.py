@@ -152,15 +152,5 @@ def _check_hosts(hosts: set[str]) -> None:
 
 
 def _check_calibration(link: str, c: Calibration) -> None:
-    in_range = {
-        "qubits": c.qubits >= 1,
-        "emitters": 1 <= c.emitters <= c.qubits,
-        "km": c.km >= 0,
-        "attempt_hz": c.attempt_hz > 0,
-        "success_prob": 0 < c.success_prob <= 1,
-        "fidelity": 0.25 <= c.fidelity <= 1,
-        "decay_ms": c.decay_ms > 0,
-    }
-    for field, fine in in_range.items():
-        if not fine:
-            raise NetworkError(f"link {link!r} cannot have {field} {getattr(c, field)}")
+    for field, objection in c.objections():
+        raise NetworkError(f"link {link!r} cannot have {field} {getattr(c, field)}: it {objection}")

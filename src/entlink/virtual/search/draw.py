@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Terms
+from entlink.model.orders import MIN_DEADLINE_MS, Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import MS, US
 from entlink.runtime.faults import Fault
@@ -206,7 +206,8 @@ def _draw_terms(rng: Random, link: Link, shape: str, patience_s: float) -> Terms
         pairs = math.ceil(log_uniform(rng, 5, 500) / pair_ms)
     elif shape == "together" and rng.random() < 0.95:
         pairs = rng.randint(1, min(link.qubits, 8))
-    deadline_ms = round(pairs * pair_ms * log_uniform(rng, 1.2, 15) + log_uniform(rng, 3, 500), 1)
+    needed_ms = pairs * pair_ms * log_uniform(rng, 1.2, 15) + log_uniform(rng, 3, 500)
+    deadline_ms = max(round(needed_ms, 1), MIN_DEADLINE_MS)
     if shape == "measured":
         return Terms("measure", pairs, 0.9, deadline_ms, confidence=confidence)
     life_ms = log_uniform(rng, 2, 400) + (shape == "together") * pairs * pair_ms * rng.random() * 3

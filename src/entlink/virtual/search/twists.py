@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Terms
+from entlink.model.orders import MIN_DEADLINE_MS, Terms
 from entlink.runtime.faults import Fault
 from entlink.scenario import Link
 from entlink.virtual.injector import ON_TIME
@@ -83,7 +83,7 @@ def _odd_orders(rng: Random, case: Case) -> Case:
     for number in range(rng.randint(1, 3)):
         link, near = _pick(rng, case)
         pair_ms = 1000 / (link.emitters * link.calibration.emitter_rate)
-        instant_ms, many = round(log_uniform(rng, 0.2, 6), 2), rng.randint(250, 300)
+        instant_ms, many = round(log_uniform(rng, MIN_DEADLINE_MS, 12), 2), rng.randint(250, 300)
         terms = rng.choice((
             Terms("keep", 1, 0.5, instant_ms, confidence=0),
             Terms("measure", 1, 0.5, instant_ms, confidence=0),
