@@ -5,6 +5,7 @@ import pytest
 from entlink.model.orders import Reason
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
+from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient, pair_ids, terms
 from tests.support.virtual import link
 
@@ -105,6 +106,19 @@ def test_nor_after_both_nodes_restart_once_its_holder_has_resumed_without_them(p
     parties.connect()
     parties.requester.send("resume", order=parties.name, peer=parties.there, through=0)
     assert parties.verdict("fulfilled") == ("failed", "cancelled")
+
+
+def test_a_holder_that_had_been_sent_them_all_is_believed_over_two_old_disks(parties):
+    parties.get_pairs(STORED)
+    old = copy_disks(parties.cluster)
+    parties.ack(parties.receiver, 2)
+    assert parties.requester.of_type("complete")
+    restart(parties.cluster, old)
+    parties.cluster.run(1)
+    parties.connect()
+    parties.requester.send("resume", order=parties.name, peer=parties.there, through=0, send_from=2)
+    parties.ack(parties.requester, 2)
+    assert parties.verdict("fulfilled") == ("fulfilled", None)
 
 
 @pytest.mark.parametrize("reason", [None, *Reason])

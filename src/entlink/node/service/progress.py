@@ -67,7 +67,7 @@ class Progress:
             return
         self.acknowledge(order, connection.client, request)
         order = self._end.book.open.get(order.name, order)
-        if not _may_have_been_fulfilled(order):
+        if not _may_be_fulfilled(order, request.send_from):
             order.seen_unfulfilled = True
         elif stranger and not record.verdict:
             connection.send(status(self._end, order, now))
@@ -162,8 +162,8 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
     return held and unheard_of and record.doubted and not record.verdict
 
 
-def _may_have_been_fulfilled(order: Order) -> bool:
-    """Old disks may have lost that verdict, which a new holder could contradict."""
+def _may_be_fulfilled(order: Order, seen: int) -> bool:
+    """Old disks may have lost that verdict, or the `complete` of a client that has yet to give it."""
     record = order.record
-    has_all = order.cursor.through >= record.committed and rules.missing(record) <= 0
+    has_all = max(order.cursor.through, seen) >= record.committed and rules.missing(record) <= 0
     return record.doubted and has_all
