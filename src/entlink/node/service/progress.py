@@ -163,7 +163,7 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
 
 
 def _may_be_fulfilled(order: Order, seen: int) -> bool:
-    """Old disks may have lost that verdict, or the `complete` of a client that has yet to give it."""
+    """Old disks may have lost that verdict, or the `complete` on which it is about to be given."""
     record = order.record
     has_all = max(order.cursor.through, seen) >= record.committed and rules.missing(record) <= 0
     return record.doubted and has_all
