@@ -1,6 +1,5 @@
 """Time the hot paths under a node: `python -m benchmarks.channel_and_ledger DIR`."""
 
-import random
 import statistics
 import sys
 import tempfile
@@ -8,10 +7,10 @@ import time
 from contextlib import closing
 
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.storage.interface import Filed
-from entlink.storage.ledger import CHECKPOINT_ENTRIES, open_ledger
+from entlink.storage.ledger import open_ledger
 from entlink.wire.channel import Pace
 from tests.support.channels import Network, Note
+from tests.support.ledgers import sync
 
 
 def report(name, action, repeats):
@@ -69,27 +68,16 @@ def channel_under_loss():
 
 
 def ledger_costs(directory):
-    rng, positions = random.Random(0), iter(range(10**9))
     with closing(open_ledger(directory, retention_s=1600)) as ledger:
 
-        def sync():
+        def record():
             ledger.append(bytes(200))
-            ledger.sync()
+            sync(ledger)
 
-        def checkpoint():
-            for _ in range(CHECKPOINT_ENTRIES):
-                position = next(positions)
-                ledger.file(Filed(rng.randbytes(16).hex(), "a:b", position, position, bytes(300)))
-            ledger.append(b"r" * 25_000)
-            ledger.sync()
-            ledger.checkpoint([b"s" * 5000], now=position // CHECKPOINT_ENTRIES * SECOND)
-
-        report("sync, new log", sync, 1000)
-        report("checkpoint, archive growing", checkpoint, 1600)
-        report("checkpoint, 51,000 entries", checkpoint, 400)
-        report("sync, reused log", sync, 400)
-        report("find, a miss", lambda: ledger.find(rng.randbytes(16).hex()), 20_000)
-    report("restart", lambda: open_ledger(directory, 1600).close(), 20)
+        report("sync, new log", record, 1000)
+        for _ in range(2):
+            ledger.checkpoint([], now=0)
+        report("sync, reused log", record, 1000)
 
 
 if __name__ == "__main__":

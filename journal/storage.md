@@ -99,8 +99,50 @@ nodes on each, and 2,500 syncs a second in all:
 flush itself. This ext4 has no journal, and I found no safe way for a program to spare it the inode. A
 journal, or mounting with `lazytime`, might; neither was tried.
 
+## An archive without SQLite
+
+The sections above describe format 1. Two things ended it. SQLite does not checksum its pages, so one
+flipped bit in the index of names hid an order with no error. And each order dirtied a random page of
+that index, which made most of a checkpoint's cost. Orders expire in the order of their filing, so a
+stream that is only appended to will do, with both indexes in memory.
+
+`benchmarks/archive_cost.py`, with the old code just after the new, at a load average of 5 to 14:
+
+| Orders archived | CPU for each | Checkpoint p50 | p99 | New ID | Start |
+|---|---|---|---|---|---|
+| 7,200 | 73 → 12 µs | 3.3 → 2.3 ms | 6.9 → 4.0 ms | 0.9 → 1.6 µs | 9 → 7 ms |
+| 72,000 | 108 → 12 µs | 3.3 → 2.2 ms | 19 → 4.7 ms | 10.7 → 2.4 µs | 27 → 71 ms |
+| 720,000 | 115 → 10 µs | 3.6 → 2.0 ms | 23 → 4.5 ms | 10.4 → 3.3 µs | 21 → 770 ms |
+| 7,200,000 | 19 µs | 3.5 ms | 9.8 ms | 3.8 µs | 10.6 s |
+
+The old checkpoints are of 32 orders and the new of 128. The size by itself, with 72,000 archived:
+
+| Orders a checkpoint | 32 | 64 | **128** | 256 | 512 |
+|---|---|---|---|---|---|
+| CPU for each | 30 µs | 18 µs | 11 µs | 9 µs | 7 µs |
+| Stall, p50 | 1.7 ms | 2.0 ms | 2.4 ms | 3.4 ms | 4.8 ms |
+
+So the format alone gives a factor of 3.6 in CPU and halves the stall, and the size gives 2.7 more. The
+floor is three flushes, about 1.5 ms here. A node of 2 orders a second now checkpoints once a minute.
+Leaving the erased log unflushed would save one, but outcomes would stay on the medium for 30 s more.
+
+- **The start is the price.** I guessed 1.3 µs an order for checking and indexing each entry, and it was
+  3.9. A listing beside each complete file brought that to about 1. Of that, reading and checksumming
+  are 0.15, and the rest is cache misses in the table of names. Buckets of 256 names would halve it, and
+  double the look-up. Loading in the background would not help, as no new ID can be admitted before it ends.
+- **Forgetting** first read the expired entries back, to find their names and highest `opened`. Keeping
+  that number for each batch, and sweeping 32 buckets a checkpoint, took the CPU from 18 to 11 µs an
+  order, together with a cheaper hash. It also cannot be misled by damage.
+- **The hash** must be the same at each start, for the listings, which rules out `hash`. With CRC-32 a client
+  could choose IDs that collide. The name modulo a secret 30-bit number needs only integer arithmetic.
+- **Healing** by setting everything aside, as format 1 did, would turn one bit at each end into the loss
+  of the link's history. Asking the peer from an earlier position needed no new message.
+
+The draft write, which let the device start on a commit early, is gone: a sync's whole work can now run
+on another thread.
+
 ## What was checked
 
-Seeded tests cut the power or fail a write at each step of the simulated disk, and flip 300 bits
-in real archives. In a one-off run, a process that synced and checkpointed in a loop got SIGKILL
+Seeded tests cut the power or fail a write at each step of the simulated disk, and flip bits in
+real files of both formats. Directories that the two releases of format 1 had left on SIGKILL, with their WALs, opened whole. In a one-off run, a process that synced and checkpointed in a loop got SIGKILL
 100 times, and lost no acknowledged record. Real power loss has not been tested.

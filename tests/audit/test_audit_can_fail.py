@@ -114,7 +114,7 @@ def reuse_an_epoch(patch):
 
 
 def skip_the_sync(patch):
-    patch.setattr(DiskLedger, "sync", lambda self: None)
+    patch.setattr(DiskLedger, "begin_sync", lambda self: lambda: None)
 
 
 def hand_over_late(patch):

@@ -11,6 +11,7 @@ from entlink.storage.memory import MemoryDisk
 from entlink.wire.peer_messages import PeerMessage
 from entlink.wire.records import Entry, Epoch, Marks
 from tests.support.books import RETENTION_S, contents, copy, link_history, open_book
+from tests.support.ledgers import sync
 
 LENGTH = 400
 seeds = pytest.mark.parametrize("seed", range(25))
@@ -33,7 +34,7 @@ class Writer:
         self.ledger.checkpoint([msgpack.encode(entry) for entry in self.book.snapshot()], now)
 
     def restarted(self):
-        self.ledger.sync()
+        sync(self.ledger)
         return Writer(self.disk.snapshot())
 
 

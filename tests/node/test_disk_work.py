@@ -4,6 +4,7 @@ from entlink.model.time import SECOND
 from entlink.node.history.book import Book
 from entlink.node.history.log import Log
 from entlink.node.limits import LAZY_SYNC_NS
+from entlink.storage.archive import Archive
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
@@ -50,14 +51,8 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
         book.apply(records.Filed(stamp + 2, record))
     Log(ledger, 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
 
-    archive, _ = cluster.nodes["b"].disk.open()
-    sizes, commit = [], archive.commit
-
-    def counted(head, entries, forget_before_ns):
-        sizes.append(len(entries))
-        commit(head, entries, forget_before_ns)
-
-    monkeypatch.setattr(archive, "commit", counted)
+    sizes, add = [], Archive.add
+    monkeypatch.setattr(Archive, "add", lambda own, rows: sizes.append(len(rows)) or add(own, rows))
     cluster.run(10)
     assert cluster.app("b").ask(wire.LookUp, order=f"a/app/{count - 1}").state == "fulfilled"
     assert sum(sizes) > 0.9 * count and max(sizes) < 1000

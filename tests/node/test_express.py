@@ -31,8 +31,7 @@ def steps(monkeypatch):
 
     note(NodeProcess, "_keep_datagrams", channel)
     note(NodeProcess, "_keep_lines", lambda _, data: "pairs" if b'"born"' in data else "other")
-    note(DiskLedger, "begin_sync", "draft")
-    note(DiskLedger, "sync", "sync")
+    note(DiskLedger, "end_sync", "sync")
     note(Memory, "hold", "hold")
     note(Link, "settle", "settle")
     note(Verdicts, "decide", "verdict")
@@ -43,13 +42,12 @@ def steps(monkeypatch):
     return " ".join(noted)
 
 
-def test_a_commit_is_on_its_way_to_both_disks_before_its_qubits_are_noted(steps):
-    assert steps.count("to-peer draft hold") == 1
-    assert steps.count("draft hold") == 2
+def test_a_commit_is_on_its_way_to_the_peer_before_its_qubits_are_noted(steps):
+    assert steps.count("to-peer hold") == 1
 
 
 def test_each_end_reports_its_sync_and_hands_over_before_it_settles(steps):
-    after_commit = steps[steps.index("draft") :]
+    after_commit = steps[steps.index("hold") :]
     assert after_commit.count("sync to-peer settle") == 2
     assert after_commit.count("pairs settle") == 2
 

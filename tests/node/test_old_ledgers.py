@@ -1,14 +1,22 @@
 """Nodes open the ledgers that earlier versions wrote, and lose nothing."""
 
+import itertools
 import json
 import logging
 import shutil
+import sqlite3
+from contextlib import closing, suppress
 from pathlib import Path
+from random import Random
 
 import pytest
 
+from entlink.storage import directory
 from entlink.storage.disk import FORMAT_VERSION
+from entlink.storage.interface import DiskError
+from entlink.storage.ledger import open_ledger
 from tests.fixtures import write_ledger as fixture
+from tests.support.ledgers import flip_bits
 from tests.support.raw_client import RawClient
 
 FIXTURES = Path(fixture.__file__).parent
@@ -43,6 +51,62 @@ def assert_opens_whole(ledgers, kept, folder):
 def test_a_kept_ledger_opens_whole(name, kept, tmp_path, caplog):
     assert_opens_whole(FIXTURES / name, kept, tmp_path)
     assert not [record for record in caplog.records if record.levelno >= logging.WARNING]
+
+
+def with_a_wal(source, target):
+    """As a killed node of format 1 leaves it: its last commit is only in the WAL."""
+    scratch = shutil.copytree(source, target.with_name("scratch"))
+    with closing(sqlite3.connect(scratch / "archive.db", isolation_level=None)) as db:
+        tables = {
+            name: db.execute(f"SELECT * FROM {name}").fetchall() for name in ("filed", "head")
+        }
+        db.executescript("DELETE FROM filed; DELETE FROM head; PRAGMA wal_checkpoint(TRUNCATE)")
+        db.execute("BEGIN")
+        for name, rows in tables.items():
+            db.executemany(f"INSERT INTO {name} VALUES ({', '.join('?' * len(rows[0]))})", rows)
+        db.execute("COMMIT")
+        shutil.copytree(scratch, target, ignore=shutil.ignore_patterns("*-shm"), dirs_exist_ok=True)
+    shutil.rmtree(scratch)
+
+
+@pytest.fixture
+def killed(tmp_path):
+    ledgers = shutil.copytree(FIXTURES / "ledger-1.2", tmp_path / "killed")
+    with_a_wal(FIXTURES / "ledger-1.2" / "a", ledgers / "a")
+    return ledgers
+
+
+def test_so_does_one_of_format_1_whose_node_was_killed(killed, tmp_path):
+    assert_opens_whole(killed, "a", tmp_path)
+    assert not (tmp_path / "a" / "archive.db-wal").exists()
+
+
+def test_a_migration_can_stop_at_any_step(killed, tmp_path, monkeypatch):
+    def flush_or_fail(fd):
+        if next(steps) >= stop_at:
+            raise OSError("the power is off")
+
+    for stop_at in itertools.count():
+        ledgers, steps = shutil.copytree(killed, tmp_path / str(stop_at)), itertools.count()
+        with monkeypatch.context() as patch, suppress(DiskError):
+            patch.setattr(directory, "_flush", flush_or_fail)
+            open_ledger(ledgers / "a", 3600).close()
+        assert_opens_whole(ledgers, "a", ledgers / "running")
+        if next(steps) <= stop_at:
+            break
+    assert stop_at >= 4
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_flipped_bit_in_format_1_is_healed_from_the_peer(killed, tmp_path, seed):
+    name = ("archive.db", "archive.db-wal", "log.*")[seed % 3]
+    flip_bits((killed / "a").glob(name), Random(seed), 1 if seed < 45 else 30)
+    for node in "ab":
+        shutil.copytree(killed / node, tmp_path / node)
+    cluster = fixture.cluster_on(tmp_path)
+    expected = json.loads((killed / "expected.json").read_text())["finished"]
+    assert {name: fixture.account_of(cluster, "a", name) for name in expected} == expected
+    fixture.shut_down(cluster)
 
 
 def test_every_version_of_the_format_has_a_kept_ledger():

@@ -35,8 +35,7 @@ def found(secrets, data):
 
 
 def on_disk(cluster, node):
-    disk = cluster.nodes[node].disk.snapshot()
-    return b"".join([*disk.logs, *(entry.body for entry, _ in disk.filed)])
+    return b"".join(cluster.nodes[node].disk.snapshot().values())
 
 
 def unacknowledged_order(cluster, node, pairs):

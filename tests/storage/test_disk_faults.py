@@ -7,6 +7,7 @@ import pytest
 from entlink.storage.interface import DiskError, Filed
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
+from tests.support.ledgers import finish, sync
 
 
 def start(disk):
@@ -17,7 +18,7 @@ def synced(disk, records):
     ledger = start(disk)
     for record in records:
         ledger.append(record)
-        ledger.sync()
+        sync(ledger)
     return ledger
 
 
@@ -32,10 +33,10 @@ def restart_through_power_cuts(disk, rng):
             pass
 
 
-@pytest.mark.parametrize("drafts", [False, True])
+@pytest.mark.parametrize("overlaps", [False, True])
 @pytest.mark.parametrize("seed", range(30))
 def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archive(
-    seed, drafts, caplog
+    seed, overlaps, caplog
 ):
     """Each checkpoint restates the whole history, so any recovery must be a prefix of it."""
     rng, disk = random.Random(seed), MemoryDisk()
@@ -47,17 +48,18 @@ def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archiv
         history.append(rng.randbytes(rng.choice([1, 50, 2000])))
         ledger.append(history[-1])
         try:
-            while drafts and rng.random() < 0.6:
-                ledger.begin_sync()
-                if rng.random() < 0.5:
-                    history.append(rng.randbytes(rng.choice([1, 50, 2000])))
-                    ledger.append(history[-1])
+            while overlaps and rng.random() < 0.6:
+                work, taken = ledger.begin_sync(), len(history)
+                history.append(rng.randbytes(rng.choice([1, 50, 2000])))
+                ledger.append(history[-1])
+                finish(ledger, work)
+                durable = taken
             if rng.random() < 0.2:
                 marker = f"checkpoint {step}".encode()
-                ledger.file(Filed(marker.decode(), "a:b", step, step, b""))
+                ledger.file(Filed(marker.decode(), "a:b", step, step, bytes(20_000)))
                 ledger.checkpoint([marker, *history], now=0)
             else:
-                ledger.sync()
+                sync(ledger)
             durable = len(history)
         except DiskError:
             pass
@@ -91,30 +93,38 @@ def test_what_a_killed_process_wrote_is_durable_once_it_has_been_recovered():
     ledger.append(b"written, not flushed")
     disk.fail_after(1)
     with pytest.raises(PowerCut):
-        ledger.sync()
+        sync(ledger)
     assert start(disk).recover() == [b"written, not flushed"]
     disk.restore(disk.snapshot())
     assert start(disk).recover() == [b"written, not flushed"]
 
 
-@pytest.mark.parametrize(("flush_fails", "expected"), [(False, 1), (True, 2)])
-def test_a_draft_is_written_again_only_if_its_flush_failed(flush_fails, expected, monkeypatch):
-    """Linux forgets the dirty pages of a failed flush."""
-    disk, writes = MemoryDisk(), []
+def test_a_sync_is_one_write_and_one_flush_and_only_in_its_work():
+    disk = MemoryDisk()
     ledger = start(disk)
-    _, (_, file) = disk.open()
-    write = file.write
-    monkeypatch.setattr(file, "write", lambda *what: writes.append(what) or write(*what))
     ledger.append(b"record")
-    ledger.begin_sync()
-    assert len(writes) == 1
-    if flush_fails:
-        disk.fail_after(0, DiskError("I/O error"))
-        with pytest.raises(DiskError):
-            ledger.sync()
-    ledger.sync()
-    assert len(writes) == expected
-    disk.restore(disk.snapshot())
+    before = disk.snapshot()
+    work = ledger.begin_sync()
+    ledger.append(b"too late")
+    assert disk.snapshot() == before
+    disk.fail_after(2)
+    finish(ledger, work)
+    with pytest.raises(PowerCut):
+        sync(ledger)
+    assert start(disk).recover() == [b"record"]
+
+
+def test_records_are_written_again_if_their_flush_failed():
+    """Linux forgets the dirty pages of a failed flush."""
+    disk = MemoryDisk()
+    ledger = start(disk)
+    ledger.append(b"record")
+    disk.fail_after(1, DiskError("I/O error"))
+    with pytest.raises(DiskError):
+        sync(ledger)
+    disk.open("log.0")._unflushed.clear()
+    disk.open("log.1")._unflushed.clear()
+    sync(ledger)
     assert start(disk).recover() == [b"record"]
 
 
@@ -123,11 +133,11 @@ def test_a_full_disk_keeps_records_for_a_retry():
     ledger = start(disk)
     ledger.append(b"patient")
     disk.full = True
-    for attempt in (ledger.sync, lambda: ledger.checkpoint([b"state"], now=0)):
+    for attempt in (lambda: sync(ledger), lambda: ledger.checkpoint([b"state"], now=0)):
         with pytest.raises(DiskError, match="full"):
             attempt()
     disk.full = False
-    ledger.sync()
+    sync(ledger)
     assert start(disk).recover() == [b"patient"]
 
 
@@ -147,12 +157,3 @@ def test_a_snapshot_rolls_back_log_and_archive_together():
     disk.restore(snapshot)
     ledger = start(disk)
     assert (ledger.recover(), ledger.find("late")) == ([b"early"], None)
-
-
-def test_a_corrupt_archive_takes_the_log_with_it():
-    disk = MemoryDisk()
-    ledger = synced(disk, [b"record"])
-    disk.corrupt_archive()
-    with pytest.raises(DiskError, match="corrupt"):
-        ledger.find("anything")
-    assert start(disk).recover() == []

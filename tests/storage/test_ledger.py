@@ -6,6 +6,7 @@ from entlink.model.time import SECOND
 from entlink.storage.interface import Filed
 from entlink.storage.ledger import CHECKPOINT_BYTES, CHECKPOINT_ENTRIES, DiskLedger, open_ledger
 from entlink.storage.memory import MemoryDisk
+from tests.support.ledgers import sync
 
 RETENTION_S = 100
 
@@ -38,7 +39,7 @@ def test_synced_records_survive_and_others_do_not(restart):
     records = [b"one", b"", bytes(100), b"x" * 200_000]
     for record in records:
         ledger.append(record)
-        ledger.sync()
+        sync(ledger)
     ledger.append(b"unsynced")
     assert restart().recover() == records
 
@@ -47,11 +48,11 @@ def test_a_checkpoint_replaces_the_log(restart):
     ledger = restart()
     for turn in (b"1", b"2", b"3"):
         ledger.append(b"synced")
-        ledger.sync()
+        sync(ledger)
         ledger.append(b"unsynced")
         ledger.checkpoint(iter([b"state", turn]), now=0)
         ledger.append(b"after")
-        ledger.sync()
+        sync(ledger)
         ledger = restart()
         assert ledger.recover() == [b"state", turn, b"after"]
 
@@ -59,7 +60,7 @@ def test_a_checkpoint_replaces_the_log(restart):
 def test_it_wants_a_checkpoint_when_the_log_or_the_unarchived_entries_have_grown(restart):
     ledger = restart()
     ledger.append(bytes(CHECKPOINT_BYTES))
-    ledger.sync()
+    sync(ledger)
     assert ledger.wants_checkpoint
     ledger.checkpoint([bytes(2 * CHECKPOINT_BYTES)], now=0)
     assert not ledger.wants_checkpoint

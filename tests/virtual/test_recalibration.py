@@ -55,7 +55,7 @@ def test_an_operation_that_was_with_the_device_is_answered(cluster):
 def test_a_corrupt_archive_does_not_end_the_node(cluster):
     order = cluster.app("b").order("a", key(400))
     cluster.run(0.1)
-    cluster.inject("corrupt", "a", for_s=1, value=1)
+    cluster.inject("corrupt", "a", for_s=1, value=30)
     cluster.inject("recalibrate", "a", for_s=0)
     assert run_to_end(cluster, order) == ["fulfilled"]
 

@@ -198,7 +198,7 @@ def test_the_first_arm_of_an_epoch_is_repeated_though_its_streams_are_the_same()
 
 def test_a_corrupt_archive_does_not_set_off_a_storm_of_handshakes():
     cluster = Cluster([link()])
-    cluster.inject("corrupt", "b", for_s=3, value=1)
+    cluster.inject("corrupt", "b", for_s=3, value=30)
     run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
     before = cluster.network.datagrams_sent
     cluster.run(1)

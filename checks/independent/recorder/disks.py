@@ -21,13 +21,13 @@ def copy(process: Process, disk: Path, target: Path) -> None:
 
 
 def corrupt(disk: Path, rng: Random) -> None:
-    """Flips a bit in a stopped node's log, or destroys the head of its archive."""
+    """Flips a bit in a stopped node's log, or destroys the head of a file of its archive."""
     written = {path: len(path.read_bytes().rstrip(b"\0")) for path in sorted(disk.rglob("log.?"))}
     logs = [path for path, length in written.items() if length]
     if not logs:
         return
     log = rng.choice(logs)
-    path = log if rng.random() < 0.7 else log.with_name("archive.db")
+    path = log if rng.random() < 0.7 else rng.choice(sorted(log.parent.glob("archive*")))
     data = bytearray(path.read_bytes())
     if path == log:
         data[rng.randrange(written[log])] ^= 1 << rng.randrange(8)

@@ -50,7 +50,6 @@ class End:
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
         )
-        self._ledger = log.ledger
         self.strain = strain
         self.turns = turns
         self.express = express
@@ -93,7 +92,6 @@ class End:
         """A commit has just been made: look after this end's part of its pairs."""
         order.withheld.add(commit.stamp)
         if order.stored:
-            self._ledger.begin_sync()  # they are decaying
             self.memory.hold(order, commit, now)
         else:
             self.readout.committed(order, commit)

@@ -87,6 +87,8 @@ class Link:
         """Act on everything that has happened, until nothing more follows from it."""
         end, lead, readiness = self.end, self.lead, self.readiness
         replica, (to_peer, station, device) = end.replica, self.channels
+        if end.link in end.book.lacking and replica.in_step:
+            to_peer.reset()  # the next catch-up asks for what is damaged
         if readiness.sessions != (to_peer.session, station.session, device.session):
             readiness.follow_sessions(now)
         if not replica.in_step and replica.catch_up:

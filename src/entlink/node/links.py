@@ -12,6 +12,7 @@ from entlink.node.link import Link
 from entlink.node.service.clients import Clients
 from entlink.node.strain import Strain
 from entlink.node.turns import Turns
+from entlink.storage.interface import Damaged
 from entlink.wire.channel import Channel
 from entlink.wire.records import Entry, Filed, Forgotten
 
@@ -50,8 +51,11 @@ class Links:
 
     def of_order(self, name: str) -> Link | None:
         if (link := self._link_of_order.get(name)) is None:
-            filed = self._log.ledger.find(name)
-            link = filed.link if filed else ""
+            try:
+                filed = self._log.ledger.find(name)
+                link = filed.link if filed else ""
+            except Damaged as damage:
+                link = damage.link
         return self.use(link)
 
     def asked_on(self, name: str) -> Link | None:

@@ -91,13 +91,8 @@ class Node:
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
         if sender := self._clients.connections.get(connection):
-            try:
-                for request, _ in sender.requests(data, now):
-                    self._desk.handle(sender, request, now)
-            except DiskError as error:
-                self._log.report(error, now)
-                self._note_deafness(now)
-                sender.reject(client.Error("busy", str(error)))
+            for request, _ in sender.requests(data, now):
+                self._desk.handle(sender, request, now)
 
     def client_closed(self, connection: int, now: int, *, rejected: bool = False) -> None:
         if closed := self._clients.connections.get(connection):
@@ -182,13 +177,9 @@ class Node:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.urgent = True
 
-    def has(self, order: str, now: int) -> bool | None:
-        """Whether an order of this name is on one of its links, or on its way. None if unsure."""
-        try:
-            filed_or_open = self._links.of_order(order) is not None
-        except DiskError as error:
-            self._log.report(error, now)
-            return None
+    def has(self, order: str, now: int) -> bool:
+        """Whether an order of this name is on one of its links, or on its way."""
+        filed_or_open = self._links.of_order(order) is not None
         return (
             filed_or_open or order in self._desk.parking.orders or bool(self._links.asked_on(order))
         )

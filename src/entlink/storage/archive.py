@@ -1,192 +1,176 @@
-"""Finished orders, in SQLite. SQLite does not checksum its pages, so every row carries its own."""
+"""Finished orders: a stream of entries on the disk, indexes in memory, and what they have lost.
 
-import sqlite3
-from collections.abc import Callable, Sequence
+A start checks every entry, and each later read checks it again. Damage costs only the entries that
+it touches, and their links are `lacking` until their peers have sent them again.
+"""
+
+import logging
+from collections import defaultdict, deque
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from pathlib import Path
-from typing import Any
 from zlib import crc32
 
-from msgspec import msgpack
+from msgspec import Struct
 
-from entlink.storage.disk import FORMAT_VERSION, Corrupt, Head, NewerFormat
-from entlink.storage.interface import DiskError, Filed
-from entlink.storage.name_filter import MAX_NAMES_AT_START, NameFilter
+from entlink.storage.disk import Disk
+from entlink.storage.index import Batch, LinkIndex, Listed, Listing, NameIndex, Row
+from entlink.storage.interface import Damaged, DiskError, Filed
+from entlink.storage.segments import Segments, scan
 
-MAX_EXTRA_FORGOTTEN = 256
-"""A commit forgets at most this many more entries than it files, which bounds its duration."""
+_USUAL_ENTRY_BYTES = 200
 
-_WAL_PAGES = 128
-_WAL_BYTES = 32 + _WAL_PAGES * (24 + 4096)
-
-# The cache is small enough to be full from the start. A commit may exceed it, and not write twice.
-# A commit may overshoot the WAL's pages too, and without a limit the file keeps its record size.
-_SETTINGS = f"""
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = FULL;
-    PRAGMA wal_autocheckpoint = {_WAL_PAGES};
-    PRAGMA journal_size_limit = {_WAL_BYTES};
-    PRAGMA cache_size = -64;
-    PRAGMA cache_spill = OFF;
-"""
-
-# A new row gets the highest rowid, so rowid order is the order of filing.
-_SCHEMA = f"""
-    BEGIN;
-    CREATE TABLE filed (
-        name TEXT UNIQUE, link TEXT, position INTEGER, opened INTEGER, body BLOB,
-        filed_ns INTEGER, checksum INTEGER
-    );
-    CREATE INDEX filed_by_position ON filed (link, position);
-    CREATE TABLE head (state BLOB, checksum INTEGER);
-    PRAGMA user_version = {FORMAT_VERSION};
-    COMMIT;
-"""
-
-_Row = tuple[Any, ...]
-_State = tuple[Head, dict[str, int]]
-"""The head, and each link's `forgotten_through`."""
-
-_DAMAGE_CODES = (
-    sqlite3.SQLITE_CORRUPT,
-    sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_ERROR,  # The statements are fixed, so the schema must have changed.
-    sqlite3.SQLITE_CONSTRAINT,
-)
-_FAILURES = (sqlite3.DatabaseError, UnicodeDecodeError)
+_log = logging.getLogger("entlink.storage")
 
 
-def _checksummed(*fields: object) -> _Row:
-    return *fields, crc32(msgpack.encode(fields))
+class Extent(Struct, array_like=True):
+    """What a checkpoint says of the archive."""
+
+    secret: int
+    floor: int = 0
+    """The place of the oldest entry that is not forgotten."""
+    end: int = 0
+    forgotten: dict[str, int] = {}
+    """`forgotten_through`, for every link that has ever had an entry."""
+    lacking: dict[str, int] = {}
+    holes: list[tuple[int, int]] = []
+    """Damaged spans of unknown entries, which a start has already made up for in `lacking`."""
 
 
-class SqliteArchive:
-    """Implements `Archive`."""
+class Archive:
+    def __init__(self, disk: Disk, extent: Extent) -> None:
+        self.lacking = extent.lacking
+        self._disk = disk
+        self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
+        self._segments = Segments(disk, extent.end)
+        self._names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
+        self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
+        self._batches: deque[Batch] = deque()
+        self._damaged: dict[int, str] = {}  # the link of each place that has failed since the start
+        self._holes: list[tuple[int, int]] = []
+        self._tail = Listing()  # of the file that is being written
+        self._check_and_index(extent.holes)
 
-    def __init__(self, path: Path, on_corruption: Callable[[str], None]) -> None:
-        self._path = path
-        self._on_corruption = on_corruption
-        try:
-            self._db = sqlite3.connect(path, isolation_level=None)
-        except sqlite3.Error as error:
-            raise self._explain(error) from error
-        try:
-            self._prepare()
-            rows = self._select("SELECT * FROM head")
-            self._names = self._read_names()
-        except DiskError:
-            self.close()
-            raise
-        self._head, self._forgotten = (
-            msgpack.decode(rows[0][0], type=_State) if rows else (Head(), {})
-        )
-
-    def close(self) -> None:
-        self._db.close()
-
-    def head(self) -> Head:
-        return self._head
-
-    def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
-        db = self._db
-        self._names.add(entry.name for entry in entries)
-        try:
-            db.execute("BEGIN IMMEDIATE")
-            forgotten = self._forget(forget_before_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
-            db.executemany(
-                "REPLACE INTO filed VALUES (?, ?, ?, ?, ?, ?, ?)",
-                (_checksummed(*entry, head.running_ns) for entry in entries),
-            )
-            db.execute(
-                "REPLACE INTO head (rowid, state, checksum) VALUES (1, ?, ?)",
-                _checksummed(msgpack.encode((head, forgotten))),
-            )
-            first_row, last_row = self._row_range()
-            self._forgotten = forgotten  # Even a commit that fails may have deleted them.
-            db.execute("COMMIT")
-        except _FAILURES as error:
-            raise self._explain(error) from error
-        finally:
-            with suppress(sqlite3.Error):
-                db.rollback()
-        self._head = head
-        self._names.follow(first_row, last_row)
+    @property
+    def extent(self) -> Extent:
+        forgotten = dict.fromkeys(self._links, 0) | self._forgotten
+        span = self._floor, self._segments.end
+        return Extent(self._secret, *span, forgotten, self.lacking, self._holes)
 
     def find(self, name: str) -> Filed | None:
-        if name not in self._names:
-            return None
-        rows = self._select("SELECT * FROM filed WHERE name = ?", name)
-        return Filed(*rows[0][:-2]) if rows else None
+        for place in self._names.places(self._names.key(name)):
+            if place < self._floor:
+                break
+            entry = None
+            with suppress(DiskError):
+                entry = self._segments.entry_at(place)
+            if entry is None:
+                if place not in self._damaged:
+                    self._note_damage(*self._owner_of(place), place)
+                raise Damaged(self._damaged[place])
+            if entry.name == name:
+                return entry
+        return None
 
-    def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
-        query = (
-            "SELECT * FROM filed WHERE link = ? AND position > ? ORDER BY position, name LIMIT ?"
-        )
-        return [Filed(*row[:-2]) for row in self._select(query, link, position, limit)]
+    def filed_after(self, link: str, position: int) -> Iterator[Filed]:
+        for at, place in self._links[link].after(position):
+            if place < self._floor:
+                continue
+            if (entry := self._segments.entry_at(place)) is None:
+                self._note_damage(link, at, place)
+            elif not self._is_replaced(entry.name, place):
+                yield entry
 
     def forgotten_through(self, link: str) -> int:
         return self._forgotten.get(link, 0)
 
-    def _prepare(self) -> None:
-        try:
-            # Holding the lock for good spares each look-up its system calls.
-            self._db.execute("PRAGMA locking_mode = EXCLUSIVE")
-            (version,) = self._db.execute("PRAGMA user_version").fetchone()
-            if version > FORMAT_VERSION:
-                raise NewerFormat(self._path, version)
-            self._db.executescript(_SETTINGS if version else _SETTINGS + _SCHEMA)
-        except _FAILURES as error:
-            raise self._explain(error) from error
+    def add(self, rows: Sequence[Row]) -> None:
+        """They are durable at once, but a start finds them only if given the new `extent`."""
+        placed = zip(self._segments.append(rows), rows, strict=True)
+        listing = Listing.of(placed, self._names.key)
+        self._index(listing)
+        self._tail.extend(listing)
+        if self._segments.is_file_full:
+            self._end_file()
 
-    def _read_names(self) -> NameFilter:
-        try:
-            rows = self._db.execute("SELECT name FROM filed LIMIT ?", (MAX_NAMES_AT_START + 1,))
-            return NameFilter([name for (name,) in rows], self._row_range()[1])
-        except _FAILURES as error:
-            raise self._explain(error) from error
+    def forget(self, before_ns: int, limit: int) -> None:
+        """Forget entries that were filed before this time, in about `limit` steps at most."""
+        batches, forgotten, links = self._batches, self._forgotten, list[str]()
+        while batches and batches[0].filed_ns < before_ns and len(links) < limit:
+            for link, opened in batches.popleft().highest_opened.items():
+                forgotten[link] = max(opened, forgotten.get(link, 0))
+                links.append(link)
+            self._floor = batches[0].place if batches else self._segments.end
+        self._names.sweep(self._floor)
+        for link in set(links):
+            self._links[link].forget(self._floor)
+        self._holes = [hole for hole in self._holes if hole[1] > self._floor]
+        self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
-    def _row_range(self) -> tuple[int, int]:
-        query = "SELECT (SELECT min(rowid) FROM filed), (SELECT max(rowid) FROM filed)"
-        first, last = self._db.execute(query).fetchone()
-        return first or 1, last or 0
+    def free_space(self) -> None:
+        """Only once no start could be given an earlier `extent`."""
+        self._segments.drop_before(self._floor)
 
-    def _forget(self, before_ns: int, limit: int) -> dict[str, int]:
-        """Delete the oldest entries, and return what `forgotten_through` becomes."""
-        forgotten = dict(self._forgotten)
-        oldest = self._db.execute("SELECT * FROM filed ORDER BY rowid LIMIT ?", (limit,))
-        expired = 0  # A count, or the heap would keep room for hundreds of rows.
-        for _, link, _, opened, _, filed_ns, _ in map(self._verified, oldest):
-            if filed_ns >= before_ns:
-                break
-            forgotten[link] = max(forgotten.get(link, 0), opened)
-            expired += 1
-        oldest.close()
-        query = "DELETE FROM filed WHERE rowid IN (SELECT rowid FROM filed ORDER BY rowid LIMIT ?)"
-        self._db.execute(query, (expired,))
-        return forgotten
+    def _check_and_index(self, known_holes: list[tuple[int, int]]) -> None:
+        spans = self._segments.spans(self._floor)
+        for key, link, position, place in [each for span in spans for each in self._load(*span)]:
+            if place >= self._floor and self._names.places(key)[0] == place:  # not filed again
+                self._note_damage(link, position, place)
+        new = [hole for hole in self._holes if hole[1] > self._floor and hole not in known_holes]
+        if lost := sum(end - start for start, end in new):
+            self._report(f"{lost} bytes of the archive are damaged")
+            self.lacking.update(dict.fromkeys(self._forgotten, 0))
 
-    def _select(self, query: str, *values: object) -> list[_Row]:
-        try:
-            return [self._verified(row) for row in self._db.execute(query, values).fetchall()]
-        except _FAILURES as error:
-            raise self._explain(error) from error
+    def _load(self, start: int, end: int) -> list[Listed]:
+        """Index one file. Returns those of its listed entries that are damaged."""
+        data = self._segments.read(start, end - start)
+        if (saved := self._segments.listing(start, end)) is None:
+            self._index(self._list_afresh(data, start, end))
+            return []
+        listing, checksum = saved
+        self._index(listing)
+        if crc32(data) == checksum:
+            return []
+        intact = {place for place, _, _ in scan(data, start)}
+        return [listed for listed in listing.entries() if listed.place not in intact]
 
-    def _verified(self, row: _Row) -> _Row:
-        if row != _checksummed(*row[:-1]):
-            raise self._corrupt("a row does not match its checksum")
-        return row
+    def _list_afresh(self, data: bytes, start: int, end: int) -> Listing:
+        found = list(scan(data, start))
+        listing = Listing.of(((place, row) for place, _, row in found), self._names.key)
+        ends = [start, *(following for _, following, _ in found)]
+        starts = [*(place for place, _, _ in found), end]
+        if holes := [gap for gap in zip(ends, starts, strict=True) if gap[0] != gap[1]]:
+            self._holes += holes
+        else:
+            self._segments.save_listing(start, end, listing, crc32(data))
+        return listing
 
-    def _explain(self, error: Exception) -> DiskError:
-        # An error without a code is Python's own, over text that is not UTF-8.
-        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-        if isinstance(error, sqlite3.ProgrammingError):
-            return DiskError(f"cannot use {self._path}: {error}")
-        if code in _DAMAGE_CODES:
-            return self._corrupt(str(error))
-        state = "full" if code == sqlite3.SQLITE_FULL else "unusable"
-        return DiskError(f"the disk is {state}: cannot use {self._path}: {error}")
+    def _index(self, listing: Listing) -> None:
+        self._names.extend(listing.names)
+        for link, index in listing.links.items():
+            self._links[link].extend(index)
+        self._batches += [batch for batch in listing.batches if batch.place >= self._floor]
 
-    def _corrupt(self, detail: str) -> Corrupt:
-        cause = f"{self._path} is corrupt: {detail}"
-        self._on_corruption(cause)
-        return Corrupt(cause)
+    def _end_file(self) -> None:
+        self._segments.end_file(self._tail)
+        self._tail = Listing()
+
+    def _is_replaced(self, name: str, place: int) -> bool:
+        places = self._names.places(self._names.key(name))
+        later = (self._segments.entry_at(at) for at in places if at > place)
+        return any(entry and entry.name == name for entry in later)
+
+    def _owner_of(self, place: int) -> tuple[str, int]:
+        """The link and position of the entry that should be there. It searches every link."""
+        positions = ((link, index.position_of(place)) for link, index in self._links.items())
+        return next((link, position) for link, position in positions if position is not None)
+
+    def _note_damage(self, link: str, position: int, place: int) -> None:
+        if place not in self._damaged:
+            if link not in self.lacking:
+                self._report(f"archived orders of link {link} are damaged")
+            self._damaged[place] = link
+            self.lacking[link] = min(position - 1, self.lacking.get(link, position))
+            self._end_file()  # it may be gone
+
+    def _report(self, damage: str) -> None:
+        _log.error("%s: %s. Asking for them again, from the other end", self._disk, damage)

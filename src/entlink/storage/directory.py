@@ -4,24 +4,28 @@ import errno
 import fcntl
 import os
 import shutil
-from contextlib import ExitStack, suppress
+from contextlib import AbstractContextManager
 from pathlib import Path
 
-from entlink.storage.archive import SqliteArchive
-from entlink.storage.disk import Archive, Corrupt, LogFile
+from entlink.storage import format_1
+from entlink.storage.disk import FORMAT_VERSION, LOGS, SEGMENT_PREFIX, File, NewerFormat, OldArchive
 from entlink.storage.interface import DiskError
 
-ARCHIVE = "archive.db"
-LOGS = ("log.0", "log.1")
+DATABASE = "archive.db"
 LOCK = "lock"
-CONDEMNED = "condemned"
-"""Holds the cause of corruption found while running, so that the next start acts on it."""
 SET_ASIDE = "corrupt"
+_ONLY_IN_FORMAT_1 = (f"{DATABASE}-wal", "condemned")
 
 _flush = getattr(os, "fdatasync", os.fsync)
 
 
-def _failure(doing: str, path: Path, error: OSError) -> DiskError:
+def ledger_files(directory: Path) -> list[Path]:
+    """Those that exist. The logs come first, as without them no start takes the rest as whole."""
+    fixed = [directory / name for name in (*LOGS, *_ONLY_IN_FORMAT_1, DATABASE)]
+    return [*filter(Path.exists, fixed), *directory.glob(f"{SEGMENT_PREFIX}*")]
+
+
+def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:
     state = "full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "unusable"
     return DiskError(f"the disk is {state}: cannot {doing} {path}: {error.strerror}")
 
@@ -38,38 +42,26 @@ def _flush_directory(path: Path) -> None:
         os.close(fd)
 
 
-class File:
-    """Implements `LogFile`."""
+class RealFile:
+    """Implements `File`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, open_files: "set[RealFile]") -> None:
         self._path = path
         self._fd = _open_private(path)
+        self._open_files = open_files
+        open_files.add(self)
 
-    def read(self) -> bytes:
-        try:
-            return self._path.read_bytes()
-        except OSError as error:
-            raise _failure("read", self._path, error) from error
-
-    def write(self, offset: int, data: bytes | memoryview) -> None:
+    def put(self, offset: int, data: bytes | memoryview) -> None:
         try:
             written = os.pwrite(self._fd, data, offset)
             while written < len(data):
                 written += os.pwrite(self._fd, data[written:], offset + written)
+            _flush(self._fd)
         except OSError as error:
             raise _failure("write", self._path, error) from error
 
-    def hasten(self, offset: int) -> None:
-        """On this advice Linux starts writing the page out, and keeps it unless all is named."""
-        if hasattr(os, "posix_fadvise"):
-            with suppress(OSError):
-                os.posix_fadvise(self._fd, offset, 1, os.POSIX_FADV_DONTNEED)
-
     def flush(self) -> None:
-        try:
-            _flush(self._fd)
-        except OSError as error:
-            raise _failure("flush", self._path, error) from error
+        self.put(0, b"")
 
     def truncate(self, size: int) -> None:
         try:
@@ -78,6 +70,7 @@ class File:
             raise _failure("shrink", self._path, error) from error
 
     def close(self) -> None:
+        self._open_files.remove(self)
         os.close(self._fd)
 
 
@@ -86,17 +79,16 @@ class Directory:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._open_files = ExitStack()
-        self._lock = ExitStack()
+        self._open_files: set[RealFile] = set()
+        self._lock: int | None = None
         try:
             if not path.is_dir():
                 path.mkdir(0o700, parents=True, exist_ok=True)
                 _flush_directory(path.parent)
-            fd = _open_private(path / LOCK)
-            self._lock.callback(os.close, fd)
-            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self._lock = _open_private(path / LOCK)
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
-            self._lock.close()
+            self.close()
             if isinstance(error, BlockingIOError):
                 raise DiskError(f"{path} is in use by another entlink node") from None
             raise _failure("open", path, error) from error
@@ -104,42 +96,88 @@ class Directory:
     def __str__(self) -> str:
         return str(self._path)
 
-    def open(self) -> tuple[Archive, tuple[LogFile, LogFile]]:
+    def names(self) -> list[str]:
         try:
-            if (self._path / CONDEMNED).exists():
-                raise Corrupt((self._path / CONDEMNED).read_text(errors="replace"))
-            logs = self._open_log(LOGS[0]), self._open_log(LOGS[1])
-            os.close(_open_private(self._path / ARCHIVE))  # SQLite's own mode is not private.
+            return os.listdir(self._path)
+        except OSError as error:
+            raise _failure("list", self._path, error) from error
+
+    def open(self, name: str) -> File:
+        file = None
+        try:
+            file = RealFile(self._path / name, self._open_files)
             _flush_directory(self._path)
         except OSError as error:
-            raise _failure("open", self._path, error) from error
-        archive = SqliteArchive(self._path / ARCHIVE, on_corruption=self._condemn)
-        self._open_files.callback(archive.close)
-        return archive, logs
+            if file:
+                file.close()
+            raise _failure("open", self._path / name, error) from error
+        return file
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        path = f"{self._path}/{name}"
+        try:
+            fd = os.open(path, os.O_RDONLY)
+            try:
+                return os.pread(fd, os.fstat(fd).st_size if size is None else size, offset)
+            finally:
+                os.close(fd)
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.EIO):
+                return b""
+            raise _failure("read", path, error) from error
+
+    def cache(self, name: str, data: bytes) -> None:
+        try:
+            with open(_open_private(self._path / name), "wb") as file:
+                file.write(data)
+                file.truncate()
+        except OSError as error:
+            raise _failure("write", self._path / name, error) from error
+
+    def new_secret(self) -> int:
+        return int.from_bytes(os.urandom(7))
+
+    def remove(self, name: str) -> None:
+        try:
+            (self._path / name).unlink(missing_ok=True)
+        except OSError as error:
+            raise _failure("remove", self._path / name, error) from error
+
+    def old_archive(self) -> AbstractContextManager[OldArchive]:
+        return format_1.read_archive(self._path / DATABASE)
+
+    def check_format(self) -> None:
+        version = format_1.declared_version(self.read(DATABASE, 0, len(format_1.STUB)))
+        if version > FORMAT_VERSION:
+            raise NewerFormat(self._path / DATABASE, version)
+
+    def declare_format(self) -> None:
+        if self.read(DATABASE, 0, len(format_1.STUB) + 1) != format_1.STUB:
+            for name in _ONLY_IN_FORMAT_1:
+                self.remove(name)
+            file = self.open(DATABASE)
+            file.truncate(0)
+            file.put(0, format_1.STUB)
+            file.close()
 
     def set_aside(self) -> None:
         """Only the latest set is kept, so that a failing disk does not also fill up."""
-        self._open_files.close()
+        self._close_files()
         aside = self._path / SET_ASIDE
         try:
             shutil.rmtree(aside, ignore_errors=True)
             aside.mkdir(0o700, exist_ok=True)
-            for name in (*LOGS, f"{ARCHIVE}-wal", ARCHIVE, CONDEMNED):
-                with suppress(FileNotFoundError):
-                    (self._path / name).replace(aside / name)
+            for path in ledger_files(self._path):
+                path.replace(aside / path.name)
         except OSError as error:
             raise _failure("set aside the files in", self._path, error) from error
 
     def close(self) -> None:
-        self._open_files.close()
-        self._lock.close()
+        self._close_files()
+        if self._lock is not None:
+            os.close(self._lock)
+            self._lock = None
 
-    def _open_log(self, name: str) -> File:
-        file = File(self._path / name)
-        self._open_files.callback(file.close)
-        return file
-
-    def _condemn(self, cause: str) -> None:
-        # If this fails too, the damage is simply found again.
-        with suppress(OSError), open(_open_private(self._path / CONDEMNED), "w") as file:
-            file.write(cause)
+    def _close_files(self) -> None:
+        for file in list(self._open_files):
+            file.close()

@@ -1,15 +1,18 @@
 """What the ledger needs from a disk, real or simulated. Every call may raise `DiskError`."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from typing import NamedTuple, Protocol
 
 from entlink.storage.interface import DiskError, Filed
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+LOGS = ("log.0", "log.1")
+SEGMENT_PREFIX = "archive-"
 
 
 class Corrupt(DiskError):
-    """What was read is not what was written."""
+    """The files are too damaged to start from."""
 
 
 class NewerFormat(DiskError):
@@ -22,50 +25,56 @@ class NewerFormat(DiskError):
         )
 
 
-class LogFile(Protocol):
-    def read(self) -> bytes: ...
+class OldArchive(NamedTuple):
+    """The archive of format 1."""
 
-    def write(self, offset: int, data: bytes | memoryview) -> None:
-        """Until `flush` returns, a crash may keep any part of it."""
+    generation: int
+    """Of the log that goes with it."""
+    running_ns: int
+    forgotten: dict[str, int]
+    rows: Iterator[tuple[int, Filed]]
+    """Each entry with the time of its filing, oldest first."""
 
-    def hasten(self, offset: int) -> None:
-        """Set the device to work on what was written here, without waiting. Only a hint."""
+
+class File(Protocol):
+    def put(self, offset: int, data: bytes | memoryview) -> None:
+        """Write and flush. Until it returns, a crash may keep any part of the data."""
 
     def flush(self) -> None: ...
 
     def truncate(self, size: int) -> None: ...
 
-
-class Head(NamedTuple):
-    """What the last checkpoint left in the archive."""
-
-    generation: int = 0
-    """Which log goes with this archive. 0 on a new disk."""
-    running_ns: int = 0
-    """How long the node had run on this disk."""
-
-
-class Archive(Protocol):
-    def head(self) -> Head: ...
-
-    def commit(self, head: Head, entries: Sequence[Filed], forget_before_ns: int) -> None:
-        """In one durable step: forget old entries, file these at `head.running_ns`, set the head.
-
-        If this raises, the step may or may not have been taken.
-        """
-
-    def find(self, name: str) -> Filed | None: ...
-
-    def filed_after(self, link: str, position: int, limit: int) -> list[Filed]: ...
-
-    def forgotten_through(self, link: str) -> int: ...
+    def close(self) -> None: ...
 
 
 class Disk(Protocol):
-    def open(self) -> tuple[Archive, tuple[LogFile, LogFile]]:
-        """The archive and both log files, created empty if they are missing."""
+    def names(self) -> list[str]: ...
+
+    def open(self, name: str) -> File:
+        """For writing. A missing file is created, durably."""
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        """The result is short if the file is, or is missing, or the medium has lost the data."""
+
+    def cache(self, name: str, data: bytes) -> None:
+        """Write a whole file without flushing it, so that a crash may keep any part."""
+
+    def remove(self, name: str) -> None: ...
+
+    def new_secret(self) -> int:
+        """56 bits that no client can guess."""
+
+    def old_archive(self) -> AbstractContextManager[OldArchive]:
+        """Raises `Corrupt` if it is missing or damaged."""
+
+    def check_format(self) -> None:
+        """Raise `NewerFormat` if a later release has declared the disk its own."""
+
+    def declare_format(self) -> None:
+        """Have earlier releases refuse the disk. This replaces the archive of format 1."""
 
     def set_aside(self) -> None:
-        """Put everything out of the way, so that the next `open` finds an empty disk."""
+        """Put everything out of the way, which leaves an empty disk."""
 
-    def close(self) -> None: ...
+    def close(self) -> None:
+        """Close its files too."""

@@ -1,11 +1,19 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple, Protocol
 
 
 class DiskError(Exception):
     """The disk is full, failing or corrupt. The message says which, for the operator."""
+
+
+class Damaged(DiskError):
+    """An order is in the archive, and cannot be read. Filing it again mends that."""
+
+    def __init__(self, link: str) -> None:
+        super().__init__(f"this node's record of the order, on link {link}, is damaged")
+        self.link = link
 
 
 class Filed(NamedTuple):
@@ -20,21 +28,31 @@ class Filed(NamedTuple):
 
 
 class Ledger(Protocol):
+    @property
+    def lacking(self) -> Mapping[str, int]:
+        """For each link with damaged entries, the position after which its peer must resend.
+
+        It is always the same object. Of damage that was found at the start, `find` knows no names.
+        """
+
     def recover(self) -> list[bytes]:
         """The last checkpoint's records and a prefix of those since, with all that were synced."""
 
     def append(self, record: bytes) -> None:
         """Buffer a record. This does no I/O."""
 
-    def begin_sync(self) -> None:
-        """Let the disk start on the next `sync` while the caller works. This promises nothing."""
+    def begin_sync(self) -> Callable[[], None]:
+        """The blocking work that makes the records so far durable, or raises `DiskError`.
 
-    def sync(self) -> None:
-        """Make all appended records durable, or raise `DiskError` and keep them for a retry."""
+        It may run on another thread. Until `end_sync`, begin no other sync, and no checkpoint.
+        """
+
+    def end_sync(self, succeeded: bool) -> None:
+        """The work has returned or raised. If it failed, its records go with the next sync."""
 
     @property
     def wants_checkpoint(self) -> bool:
-        """Whether the log has grown enough to be replaced."""
+        """Whether the log has grown enough to be replaced, or enough entries wait."""
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
         """Atomically replace the log with `records`, and erase the old one, or raise `DiskError`.
@@ -46,10 +64,14 @@ class Ledger(Protocol):
     def file(self, entry: Filed) -> None:
         """Add to the archive. It is visible at once, and durable at the next checkpoint."""
 
-    def find(self, name: str) -> Filed | None: ...
+    def find(self, name: str) -> Filed | None:
+        """Raises `Damaged`, and no other error."""
 
     def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
-        """The link's next entries, by position."""
+        """The link's next entries, by position, without damaged ones. Raises `DiskError`."""
+
+    def mended(self, link: str, position: int) -> None:
+        """All that the peer has after this position has been filed again."""
 
     def forgotten_through(self, link: str) -> int:
         """The highest `opened` among the link's forgotten entries, or 0."""

@@ -1,24 +1,35 @@
-"""The ledger: two log files that take turns, and an archive that says whose turn it is.
+"""The ledger: two log files that take turns, and an archive.
 
-A checkpoint writes the idle file, commits the archive with the new generation number, and erases
-the other file. The commit is the one atomic step, so the log and the archive always agree.
+A checkpoint adds to the archive, writes the idle log, and erases the other. The new log says how
+far the archive reaches, and writing it is the one atomic step, so the two always agree.
 """
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
+from itertools import chain, islice
 from pathlib import Path
 
+from msgspec import msgpack
+
 from entlink.model.time import SECOND
+from entlink.storage.archive import Archive, Extent
 from entlink.storage.directory import Directory
-from entlink.storage.disk import Corrupt, Disk, Head
+from entlink.storage.disk import FORMAT_VERSION, LOGS, SEGMENT_PREFIX, Corrupt, Disk
 from entlink.storage.interface import DiskError, Filed
-from entlink.storage.log import Log, packed
+from entlink.storage.log import LENGTH, Log
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
-CHECKPOINT_ENTRIES = 32
+CHECKPOINT_ENTRIES = 128
 """Or once this many entries wait to be archived, which keeps each checkpoint short."""
+MAX_EXTRA_FORGOTTEN = 256
+"""A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
+_MIGRATED_AT_ONCE = 4096
+
+_Head = tuple[int, Extent]
+"""A checkpoint's first record: how long the node has run on this disk, and the archive."""
 
 _log = logging.getLogger("entlink.storage")
 
@@ -40,16 +51,18 @@ class DiskLedger:
         self._disk = disk
         self._retention_ns = int(retention_s * SECOND)
         self._checkpoint_bytes = checkpoint_bytes
-        self._unsynced: list[bytes] = []
+        self._unsynced = bytearray()
+        self._syncing: int | None = None  # how many of those bytes
         self._unarchived: dict[str, Filed] = {}
+        self._running_ns = 0
         self._counted_until: int | None = None
-        self._head = Head()
-        self._head_in_doubt = False
+        self._idle_in_doubt = False
         try:
             self._recovered = self._open_or_start_empty()
         except BaseException:
             disk.close()
             raise
+        self.lacking = self._archive.lacking
 
     def close(self) -> None:
         """Release the disk. What was not synced is lost, as in a crash."""
@@ -61,19 +74,21 @@ class DiskLedger:
         return records
 
     def append(self, record: bytes) -> None:
-        self._unsynced.append(packed(record))
+        self._unsynced += LENGTH.pack(len(record)) + record
 
-    def begin_sync(self) -> None:
-        if not self._head_in_doubt:
-            with suppress(DiskError):  # `sync` will write it again
-                self._current_log.draft(b"".join(self._unsynced))
+    def begin_sync(self) -> Callable[[], None]:
+        assert self._syncing is None
+        self._syncing = len(self._unsynced)
+        if not self._syncing:
+            return _nothing
+        work = self._current_log.begin_append(self._unsynced)
+        return partial(self._settle_before, work) if self._idle_in_doubt else work
 
-    def sync(self) -> None:
-        if self._unsynced:
-            if self._head_in_doubt:
-                self._settle_head()
-            self._current_log.append(b"".join(self._unsynced))
-            self._unsynced.clear()
+    def end_sync(self, succeeded: bool) -> None:
+        if succeeded and self._syncing:
+            del self._unsynced[: self._syncing]
+            self._current_log.written()
+        self._syncing = None
 
     @property
     def wants_checkpoint(self) -> bool:
@@ -84,10 +99,18 @@ class DiskLedger:
         )
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
-        ran_ns = 0 if self._counted_until is None else now - self._counted_until
-        self._advance(records, self._head.running_ns + ran_ns)
+        assert self._syncing is None
+        if self._counted_until is not None:
+            self._running_ns += now - self._counted_until
         self._counted_until = now
+        archive, entries = self._archive, self._unarchived
+        archive.forget(self._running_ns - self._retention_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
+        if entries:
+            archive.add([(self._running_ns, entry) for entry in entries.values()])
+            entries.clear()
+        self._advance(records)
         self._idle_log.erase()
+        archive.free_space()
 
     def file(self, entry: Filed) -> None:
         self._unarchived[entry.name] = entry
@@ -97,31 +120,32 @@ class DiskLedger:
 
     def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
         recent = self._unarchived
-        archived = self._archive.filed_after(link, position, limit + len(recent))
-        entries = [entry for entry in archived if entry.name not in recent]
-        entries += [e for e in recent.values() if e.link == link and e.position > position]
+        archived = (e for e in self._archive.filed_after(link, position) if e.name not in recent)
+        entries = [e for e in recent.values() if e.link == link and e.position > position]
+        entries += islice(archived, limit)
         return sorted(entries, key=lambda entry: (entry.position, entry.name))[:limit]
+
+    def mended(self, link: str, position: int) -> None:
+        if link in self.lacking and self.lacking[link] >= position:
+            del self.lacking[link]
 
     def forgotten_through(self, link: str) -> int:
         return self._archive.forgotten_through(link)
 
-    def _advance(self, records: Iterable[bytes], running_ns: int) -> None:
+    def _advance(self, records: Iterable[bytes]) -> None:
         """Move to the next generation, which starts with `records`."""
-        if self._head_in_doubt:
-            self._settle_head()
-        head = Head(self._head.generation + 1, running_ns)
-        self._idle_log.begin(head.generation, records)
-        self._head_in_doubt = True
-        self._archive.commit(head, list(self._unarchived.values()), running_ns - self._retention_ns)
-        self._head, self._head_in_doubt = head, False
+        head = msgpack.encode((self._running_ns, self._archive.extent))
+        self._idle_in_doubt = True
+        self._idle_log.begin(self._current_log.generation + 1, chain([head], records))
+        self._idle_in_doubt = False
         self._current_log, self._idle_log = self._idle_log, self._current_log
         self._unsynced.clear()
-        self._unarchived.clear()
 
-    def _settle_head(self) -> None:
-        """A commit that failed may yet have reached the disk. Undo that before writing a log."""
-        self._archive.commit(self._head, [], forget_before_ns=0)
-        self._head_in_doubt = False
+    def _settle_before(self, work: Callable[[], None]) -> None:
+        """A checkpoint that failed may yet have reached the disk, and would hide later records."""
+        self._idle_log.spoil()
+        self._idle_in_doubt = False
+        work()
 
     def _open_or_start_empty(self) -> list[bytes]:
         try:
@@ -133,27 +157,57 @@ class DiskLedger:
                 cause,
             )
             self._disk.set_aside()
+            self._running_ns = 0
             return self._open()
 
     def _open(self) -> list[bytes]:
-        self._archive, files = self._disk.open()
-        self._head = self._archive.head()
-        turn = self._head.generation % 2
-        self._current_log, self._idle_log = Log(files[turn]), Log(files[1 - turn])
-        records: list[bytes] = []
-        if self._head.generation:
-            records, damaged_at = self._current_log.recover(self._head.generation)
-            if damaged_at is not None:
-                _log.error(
-                    "%s: the log is damaged at byte %d. Dropping what follows, to catch up from "
-                    "peers",
-                    self._disk,
-                    damaged_at,
-                )
-        elif self._current_log.is_blank and self._idle_log.is_blank:
-            self._advance([], running_ns=0)
+        logs = [Log(self._disk, name) for name in reversed(LOGS)]
+        logs.sort(key=lambda log: (log.version, log.generation))
+        self._idle_log, self._current_log = logs
+        if self._current_log.version == FORMAT_VERSION:
+            head, *records = self._replay()
+            self._running_ns, extent = msgpack.decode(head, type=_Head)
+            self._archive = Archive(self._disk, extent)
         else:
-            raise Corrupt("there is a log, but its archive is missing or empty")
-        self._current_log.erase_tail()
+            records = self._migrate() if self._current_log.version else self._start_empty()
+            self._advance(records)
         self._idle_log.erase()
+        with suppress(DiskError):  # a node can start on a full disk
+            self._disk.declare_format()
         return records
+
+    def _replay(self) -> list[bytes]:
+        records, damaged_at = self._current_log.recover()
+        if damaged_at is not None:
+            _log.error(
+                "%s: the log is damaged at byte %d. Dropping what follows, to catch up from peers",
+                self._disk,
+                damaged_at,
+            )
+        return records
+
+    def _start_empty(self) -> list[bytes]:
+        self._disk.check_format()
+        has_archive = any(name.startswith(SEGMENT_PREFIX) for name in self._disk.names())
+        if has_archive or not (self._current_log.is_blank and self._idle_log.is_blank):
+            raise Corrupt("the log's checkpoint is damaged or missing")
+        self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
+        return []
+
+    def _migrate(self) -> list[bytes]:
+        """From format 1, in which the archive said whose turn it was."""
+        with self._disk.old_archive() as old:
+            if self._idle_log.version and self._idle_log.generation == old.generation:
+                self._current_log, self._idle_log = self._idle_log, self._current_log
+            if self._current_log.generation != old.generation:
+                raise Corrupt(f"the log of generation {old.generation} is damaged or missing")
+            self._running_ns = old.running_ns
+            extent = Extent(self._disk.new_secret(), forgotten=old.forgotten)
+            self._archive = Archive(self._disk, extent)
+            while rows := list(islice(old.rows, _MIGRATED_AT_ONCE)):
+                self._archive.add(rows)
+        return self._replay()
+
+
+def _nothing() -> None:
+    pass

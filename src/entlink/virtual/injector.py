@@ -23,7 +23,7 @@ from entlink.wire import client_messages as wire
 NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
 NODE_ACTIONS = NODE_KILLS | {
     "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
-    "drain",
+    "drain", "rot",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
@@ -143,8 +143,7 @@ class Injector:
         length_ns = _length_ns(fault)
         heal: Heal | None
         if fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
-            # The archive rots under the running node, which its operator restarts in the end.
-            victim.disk.corrupt_archive()
+            victim.disk.corrupt(victim.rng, round(fault.value))
             heal = victim.restart
         elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
@@ -198,6 +197,8 @@ class Injector:
             case "disk_error", NodeProcess():
                 victim.disk.fail_after(victim.rng.choice(IO_STEPS), DiskError("I/O error"))
                 return partial(victim.disk.fail_after, NEVER)
+            case "rot", NodeProcess():
+                victim.disk.corrupt(victim.rng, round(fault.value))
             case "rekey", NodeProcess():
                 victim.rekey()
             case "recalibrate", NodeProcess():

@@ -93,8 +93,10 @@ class Desk:
         name = order_name(self._node, connection.app, request.id)
         link = self._links.use(link_name(self._node, request.peer))
         is_retry = request.submitted < connection.greeted_at
-        if link and is_retry and not link.end.replica.caught_up:
-            # An earlier process of this node may have admitted it.
+        if link and (
+            link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
+        ):
+            # It may have been admitted before.
             self.parking.park(name, link, connection, request)
         else:
             self._ordering.place(name, link, connection, request, now)

@@ -13,13 +13,17 @@ from entlink.wire.client_messages import Error, GetOrders, LookUp, Orders, Statu
 
 def look_up(
     links: Links, clients: Clients, connection: Connection, request: LookUp, now: int
-) -> Status:
+) -> Status | Error:
     name, ref, node = request.order, request.ref, clients.config.name
     operator = clients.is_operator(connection)
     if (link := links.of_order(name)) and link.end.replica.caught_up:
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
             return _found(link, order, connection, ref, now)
+        if order is None and link.end.book.is_damaged(name):
+            if link.end.link in link.end.book.lacking:
+                return Status(name, "catching_up", ref)
+            return Error("busy", "both nodes' records of this order are damaged or gone", ref)
         return Status(name, "unknown", ref)
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]

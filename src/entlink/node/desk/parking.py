@@ -14,7 +14,7 @@ _Request = client.Order | FollowUp
 
 def must_wait(link: Link, name: str) -> bool:
     unanswered = name in link.placing.asked and name not in link.end.book.open
-    return unanswered or not link.end.replica.caught_up
+    return unanswered or not link.end.replica.caught_up or link.end.book.is_damaged(name)
 
 
 class _Parked(NamedTuple):

@@ -39,6 +39,7 @@ class Book:
         self.open: dict[str, Order] = {}
         self.open_by_flow: Counter[str] = Counter()
         self.epoch = 0
+        self.lacking = ledger.lacking
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
@@ -73,10 +74,26 @@ class Book:
         return Order(filed.record, self._node) if filed else None
 
     def filed(self, name: str) -> Filed | None:
-        entry = self._ledger.find(name)
+        """None for a damaged one too, which so gives way to the peer's copy."""
+        try:
+            entry = self._ledger.find(name)
+        except storage.Damaged:
+            return None
         if entry is None or entry.link != self.link:
             return None
         return Filed(entry.position, _decode(entry.body))
+
+    def is_damaged(self, name: str) -> bool:
+        """If so, no client may be answered as if there were no such order."""
+        try:
+            if name not in self.open:
+                self._ledger.find(name)
+        except storage.Damaged as damage:
+            return damage.link == self.link
+        return False
+
+    def mended(self, position: int) -> None:
+        self._ledger.mended(self.link, position)
 
     def filed_after(self, position: int, limit: int) -> list[Filed]:
         entries = self._ledger.filed_after(self.link, position, limit)

@@ -44,7 +44,10 @@ class CatchUp:
         self._sent_through = 0
         self._corrections: list[Filed | Forgotten] | None = None  # until the merge is on disk
         self._merged_here = self._merged_there = False
-        channel.send(Summary(book.marks, restarted, since_cold_ns))
+        marks = book.marks
+        self._asked_after = min(marks.filed_through, book.lacking.get(book.link, NEVER))
+        asking = replace(marks, filed_through=self._asked_after)
+        channel.send(Summary(asking, restarted, since_cold_ns))
 
     @property
     def done(self) -> bool:
@@ -114,6 +117,7 @@ class CatchUp:
             self._save(entry)
         # Their archive is all here now, or else forgotten. Only a running end's lineage is sure.
         self._save(replace(theirs, lineage=0) if self._they_restarted else theirs)
+        book.mended(self._asked_after)
         self._corrections = corrections
 
 

@@ -53,10 +53,12 @@ class Log:
         """Whether everything appended is now on disk."""
         self.tidy_at = NEVER
         try:
-            self.ledger.sync()
+            self.ledger.begin_sync()()
         except DiskError as error:
+            self.ledger.end_sync(False)
             self.report(error, now)
             return False
+        self.ledger.end_sync(True)
         if self.trouble is not None:
             _logger.warning("the disk works again")
         self.unsynced = self.urgent = False

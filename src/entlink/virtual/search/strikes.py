@@ -113,7 +113,7 @@ def _draw_value(rng: Random, action: str) -> float:
         case "power_cut_station":
             return round(rng.choice((-1, 1)) * log_uniform(rng, 10, 3_600_000))
         case "corrupt":
-            return rng.choice((0, 1))
+            return rng.choice((0, 30))
     return 0
 
 

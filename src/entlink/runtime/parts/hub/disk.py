@@ -16,7 +16,7 @@ from entlink.model.config import NodeConfig
 from entlink.model.names import link_name
 from entlink.runtime.config import files
 from entlink.runtime.errors import NetworkError
-from entlink.storage.directory import ARCHIVE, CONDEMNED, LOGS
+from entlink.storage.directory import DATABASE, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
 
@@ -51,7 +51,7 @@ def _rearrange(disk: Path, config: NodeConfig, workers: int) -> None:
             _copy(sources, [disk], config)
         else:
             files.make_private_directory(scratch)
-            if found or (disk / ARCHIVE).exists():
+            if found or (disk / DATABASE).exists():
                 _copy(sources, _folders(scratch, workers), config)
             _rename(scratch, _home(disk, workers))
             _remove_single_ledger(disk)
@@ -65,11 +65,11 @@ def _rearrange(disk: Path, config: NodeConfig, workers: int) -> None:
 def _mark_as_hub(disk: Path) -> None:
     with closing(sqlite3.connect(":memory:")) as empty, suppress(OSError):  # on a full disk
         empty.execute(f"PRAGMA user_version = {_HUB_FORMAT}")
-        files.write(disk / ARCHIVE, empty.serialize(), files.PRIVATE)
+        files.write(disk / DATABASE, empty.serialize(), files.PRIVATE)
 
 
 def _is_marked_as_hub(disk: Path) -> bool:
-    with suppress(FileNotFoundError), (disk / ARCHIVE).open("rb") as archive:
+    with suppress(FileNotFoundError), (disk / DATABASE).open("rb") as archive:
         archive.seek(_FORMAT_OFFSET)
         return int.from_bytes(archive.read(4)) == _HUB_FORMAT
     return False
@@ -99,5 +99,5 @@ def _rename(old: Path, new: Path) -> None:
 
 
 def _remove_single_ledger(disk: Path) -> None:
-    for name in (*LOGS, ARCHIVE, f"{ARCHIVE}-wal", CONDEMNED):
-        (disk / name).unlink(missing_ok=True)
+    for path in ledger_files(disk):
+        path.unlink()

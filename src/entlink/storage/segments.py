@@ -1,0 +1,136 @@
+"""A stream of checksummed entries that grows at one end and is dropped at the other.
+
+Each of its files is named after the place in the stream at which it begins. Beside one that is
+complete lies its listing, which only speeds up a start, and is made again if it is lost.
+"""
+
+import re
+import struct
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from itertools import pairwise
+from zlib import crc32
+
+from msgspec import msgpack
+
+from entlink.storage.disk import SEGMENT_PREFIX, Disk, File
+from entlink.storage.index import Listing, Row
+from entlink.storage.interface import DiskError, Filed
+
+_MIN_FILE_BYTES = 64 << 10
+_MAX_FILE_BYTES = 2 << 20
+"""Removing a larger file would stall the node."""
+_FILES = 16
+"""A file is at most this part of the stream, as its space is freed only once all of it is old."""
+_USUAL_ROW_BYTES = 1024
+
+_MARK = b"\xe7ARC"
+_HEADER = struct.Struct("!4sII")
+"""The mark, the payload's length, and its checksum, which starts from its place."""
+_LISTING = ".index"
+_NAME = re.compile(f"{SEGMENT_PREFIX}([0-9a-f]{{16}})({re.escape(_LISTING)})?")
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(Row).decode
+_decode_listing = msgpack.Decoder(tuple[int, int, Listing, int]).decode
+
+
+class Segments:
+    def __init__(self, disk: Disk, end: int) -> None:
+        """What the files have from `end` on was never committed."""
+        self.end = end
+        self._disk = disk
+        self._tail: File | None = None
+        self._checksum = 0  # of all that is in the tail
+        self._starts = sorted({int(m[1], 16) for m in map(_NAME.fullmatch, disk.names()) if m})
+        while self._starts and self._starts[-1] >= end:
+            self._remove(-1)
+
+    @property
+    def is_file_full(self) -> bool:
+        share = (self.end - self._starts[0]) // _FILES
+        return self.end - self._starts[-1] >= min(max(share, _MIN_FILE_BYTES), _MAX_FILE_BYTES)
+
+    def spans(self, floor: int) -> Iterator[tuple[int, int]]:
+        """The stream from the file that has `floor` on, in parts that are each in one file."""
+        first = max((start for start in self._starts if start <= floor), default=floor)
+        return pairwise(sorted({first, self.end, *(s for s in self._starts if s > first)}))
+
+    def read(self, place: int, size: int) -> bytes:
+        following = bisect_right(self._starts, place)
+        if not following:
+            return b""
+        start = self._starts[following - 1]
+        end = self._starts[following] if following < len(self._starts) else self.end
+        return self._disk.read(_name(start), place - start, min(size, end - place))
+
+    def entry_at(self, place: int) -> Filed | None:
+        """None if it is damaged."""
+        data = self.read(place, _USUAL_ROW_BYTES)
+        size = _HEADER.size + int.from_bytes(data[4:8])
+        data = data[:size] if size <= len(data) else self.read(place, size)
+        return next((entry for at, _, (_, entry) in scan(data, place) if at == place), None)
+
+    def append(self, rows: Iterable[Row]) -> list[int]:
+        """Durably. Returns their places."""
+        data, places = bytearray(), []
+        for payload in map(_encode, rows):
+            places.append(place := self.end + len(data))
+            data += _HEADER.pack(_MARK, len(payload), crc32(payload, place)) + payload
+        if self._tail is None:
+            self._tail, self._checksum = self._disk.open(_name(self.end)), 0
+            if self.end not in self._starts[-1:]:
+                self._starts.append(self.end)
+        self._tail.put(self.end - self._starts[-1], memoryview(data))
+        self.end += len(data)
+        self._checksum = crc32(data, self._checksum)
+        return places
+
+    def end_file(self, listing: Listing) -> None:
+        """What is appended next goes to a new one."""
+        if self._tail:
+            self._tail.close()
+            self._tail = None
+            self.save_listing(self._starts[-1], self.end, listing, self._checksum)
+
+    def save_listing(self, start: int, end: int, listing: Listing, checksum: int) -> None:
+        """`checksum` is that of the file's contents."""
+        payload = _encode((start, end, listing, checksum))
+        with suppress(DiskError):
+            self._disk.cache(_name(start) + _LISTING, crc32(payload).to_bytes(4) + payload)
+
+    def listing(self, start: int, end: int) -> tuple[Listing, int] | None:
+        """As it was saved."""
+        data = self._disk.read(_name(start) + _LISTING)
+        if len(data) <= 4 or crc32(data[4:]).to_bytes(4) != data[:4]:
+            return None
+        *span, listing, checksum = _decode_listing(data[4:])
+        return (listing, checksum) if span == [start, end] else None
+
+    def drop_before(self, floor: int) -> None:
+        while len(self._starts) > 1 and self._starts[1] <= floor:
+            self._remove(0)
+
+    def _remove(self, number: int) -> None:
+        name = _name(self._starts[number])
+        self._disk.remove(name + _LISTING)
+        self._disk.remove(name)
+        del self._starts[number]
+
+
+def scan(data: bytes, place: int) -> Iterator[tuple[int, int, Row]]:
+    """The intact rows in `data`, which is from this place, each with where it begins and ends."""
+    at, last = 0, len(data) - _HEADER.size
+    while 0 <= at < last:
+        mark, length, checksum = _HEADER.unpack_from(data, at)
+        end = at + _HEADER.size + length
+        payload = data[at + _HEADER.size : end]
+        if mark == _MARK and end <= len(data) and crc32(payload, place + at) == checksum:
+            yield place + at, place + end, _decode(payload)
+            at = end
+        else:
+            at = data.find(_MARK, at + 1)
+
+
+def _name(start: int) -> str:
+    return f"{SEGMENT_PREFIX}{start:016x}"

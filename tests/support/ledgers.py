@@ -1,0 +1,32 @@
+"""Shorthand for tests of ledgers and their files."""
+
+from entlink.storage.interface import DiskError
+
+
+def sync(ledger):
+    finish(ledger, ledger.begin_sync())
+
+
+def finish(ledger, work):
+    try:
+        work()
+    except DiskError:
+        ledger.end_sync(False)
+        raise
+    ledger.end_sync(True)
+
+
+def flip_bits(paths, rng, bits):
+    """In place, as a running node may have them open. Each file is as likely as its used part."""
+    paths = sorted(paths)
+    used = [len(path.read_bytes().rstrip(b"\0")) for path in paths]
+    for index in rng.choices(range(len(paths)), used, k=bits):
+        flip_bit(paths[index], rng.randrange(8 * used[index]))
+
+
+def flip_bit(path, bit):
+    with path.open("r+b") as file:
+        file.seek(bit // 8)
+        (byte,) = file.read(1)
+        file.seek(bit // 8)
+        file.write(bytes([byte ^ 1 << bit % 8]))
