@@ -16,7 +16,7 @@ from pathlib import Path
 
 from msgspec.structs import asdict
 from pair_cost import FAST
-from waits import KEY, SENSING
+from waits import HOPELESS, KEY, SENSING
 
 from entlink import Client, Refused, Unanswered
 from entlink.clock import now_ns
@@ -40,7 +40,7 @@ def requests(kind: str):
         yield from map(order, range(100))
     for number in itertools.count(100):
         if kind == "hopeless quotes":
-            yield quote(asdict(SENSING) | {"deadline_ms": 1 + number / 1e6})
+            yield quote(asdict(HOPELESS) | {"deadline_ms": HOPELESS.deadline_ms + number / 1e6})
         elif kind == "orders, each cancelled":
             yield order(number)
             yield {"type": "cancel", "ref": 1, "order": f"a/rogue/{number}"}

@@ -34,7 +34,7 @@ from entlink.wire import records
 
 ORDERS_AN_HOUR = 9000
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)
-HOPELESS = replace(SENSING, deadline_ms=1)
+HOPELESS = replace(SENSING, pairs=20, deadline_ms=6)
 KEY = Terms("measure", 1_000_000, 0.9, 86_400_000)
 
 
