@@ -121,6 +121,21 @@ def test_a_holder_that_had_been_sent_them_all_is_believed_over_two_old_disks(par
     assert parties.verdict("fulfilled") == ("fulfilled", None)
 
 
+def test_so_is_one_whose_receiver_has_since_been_told_that_they_are_lost(parties):
+    parties.get_pairs(MEASURED)
+    old = copy_disks(parties.cluster)
+    for client in (parties.requester, parties.receiver):
+        parties.ack(client, 20)
+    assert parties.requester.of_type("complete")
+    restart(parties.cluster, old)
+    parties.cluster.run(1)
+    parties.connect()
+    parties.receiver.send("resume", order=parties.name, peer=parties.here, through=0)
+    parties.ack(parties.receiver, 20, (0, 20))
+    parties.requester.send("resume", order=parties.name, peer=parties.there, through=20)
+    assert parties.verdict("fulfilled") == ("fulfilled", None)
+
+
 @pytest.mark.parametrize("reason", [None, *Reason])
 def test_a_failure_has_only_a_reason_that_can_be_true(parties, reason):
     parties.get_pairs(ENDLESS)

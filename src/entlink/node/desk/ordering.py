@@ -90,7 +90,7 @@ def _place_again(
     elif order.record.holder != connection.client:
         connection.send(status(link.end, order, now, attended=order in link.readers))
     else:
-        order.seen_unfulfilled = True  # its holder has yet to hear the answer
+        order.holder_was_short = True  # it has yet to hear the answer
         link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection)
 

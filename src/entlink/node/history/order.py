@@ -16,6 +16,7 @@ class Order:
         "flow",
         "hand_over_by",
         "holder_left",
+        "holder_was_short",
         "left_at",
         "miss_noted",
         "name",
@@ -63,6 +64,8 @@ class Order:
         """When the lead gives up, on the link's present clock."""
         self.holder_left = False
         """Whether this process has had a sign, other than silence, that the holder is gone."""
+        self.holder_was_short = False
+        """It came to this process with fewer pairs than ordered, so none had told it `complete`."""
         self.vouched = False
         """Whether this process knows that a client of the receiver has gone on with the order."""
         self.seen_unfulfilled = False

@@ -67,9 +67,9 @@ class Progress:
             return
         self.acknowledge(order, connection.client, request)
         order = self._end.book.open.get(order.name, order)
-        if not _may_be_fulfilled(order, request.send_from):
+        if not _may_have_been_fulfilled(order):
             order.seen_unfulfilled = True
-        elif stranger and not record.verdict:
+        elif stranger:
             connection.send(status(self._end, order, now))
             return
         self.claims[order.name] = (connection, request)
@@ -101,6 +101,8 @@ class Progress:
             waited_ns = max(connection.clock.at_least(now) - request.now, 0)
             remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
             answer.remaining_ms = remaining_ns / MS
+            seen = max(order.cursor.through, request.through, request.send_from)
+            order.holder_was_short |= holding and seen < record.ticket.terms.pairs
             if holding and request.take_over:
                 order.stated_deadline = request.deadline or request.now + remaining_ns
             elif holding and not order.stated_deadline:
@@ -162,8 +164,8 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
     return held and unheard_of and record.doubted and not record.verdict
 
 
-def _may_be_fulfilled(order: Order, seen: int) -> bool:
-    """Old disks may have lost that verdict, or the `complete` on which it is about to be given."""
+def _may_have_been_fulfilled(order: Order) -> bool:
+    """Old disks may have lost that verdict, which a new holder could contradict."""
     record = order.record
-    has_all = max(order.cursor.through, seen) >= record.committed and rules.missing(record) <= 0
-    return record.doubted and has_all
+    has_all = order.cursor.through >= record.committed and rules.missing(record) <= 0
+    return record.doubted and has_all and not record.verdict

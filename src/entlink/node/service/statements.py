@@ -78,7 +78,7 @@ def _never_had(order: Order, lost: Runs, safe_stamp: int) -> Iterator[int]:
 
 def _can_be_fulfilled(order: Order) -> bool:
     record = order.record
-    if record.doubted and not order.seen_unfulfilled:
+    if record.doubted and not order.holder_was_short:
         return True
     sealed = record.ended and record.failure is None
     complete = sealed and order.far_cursor.through >= record.committed
