@@ -133,13 +133,15 @@ class QuirkyPlayer(Player):
             self._record(records.Cancelled(*self._about(name, self._clock())))
             self.ask(wire.Cancel, None, order=name)
 
-    def look_up(self, name: str) -> None:
+    def look_up(self, name: str, on_error: Callable[[str], object] | None = None) -> None:
         asked = self._true_time(self._clock())
 
         def note(answer: events.Answer) -> None:
             if isinstance(answer, wire.Status):
                 about = self._about(name, self._clock())
                 self._record(records.LookedUp(*about, asked, answer.state, answer.reason))
+            elif on_error:
+                on_error(name)
 
         self.ask(wire.LookUp, note, order=name)
 

@@ -184,18 +184,19 @@ def _leaks_at(report: wire.Report) -> Iterator[Failure]:
 def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     """The audit checks that the answers agree with the outcomes."""
     acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
-    start, links = len(cluster.history), {}
+    start, links, damaged = len(cluster.history), {}, list[str]()
     for request in case.requests:
         name = order_name(request.node, request.app, request.id)
         links[name] = link_name(request.node, request.peer)
         for node in (request.node, request.peer):
-            cluster.app(node, request.app).player.look_up(name)
+            cluster.app(node, request.app).player.look_up(name, on_error=damaged.append)
     for application in cluster.applications.values():
         application.nudge()
     cluster.loop.run_until(cluster.loop.now + PROBE_ANSWER_NS)
     answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
-    if len(answers) < 2 * len(links):
-        yield Failure("look_up_unanswered", f"{len(answers)} of {2 * len(links)} were answered")
+    count = len(answers) + sum(both_disks_lost(case.strikes, links[name]) for name in damaged)
+    if count < 2 * len(links):
+        yield Failure("look_up_unanswered", f"{count} of {2 * len(links)} were answered")
     for answer in answers:
         detail = f"{answer.node} says that {answer.order} is {answer.state}"
         if answer.state in ("running", "catching_up"):
