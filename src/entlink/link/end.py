@@ -166,6 +166,8 @@ class End:
         alarms = self.alarms
         if alarms and min(alarms.values()) <= now:
             alarms.ring(now)
+        if self.link in self.book.lacking and self.replica.state is SERVING:
+            to_peer.reset()  # The next catch-up asks for what is damaged.
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
         if self._silent or to_station.silent_since < now or to_device.silent_since < now:

@@ -63,6 +63,8 @@ class Order:
     """Whether this process has had a sign, other than silence, that the holder is gone."""
     vouched: bool = False
     """Whether this process knows that a client of the receiver has gone on with the order."""
+    holder_was_short: bool = False
+    """It came to this process with fewer pairs than ordered, so none had told it `complete`."""
     seen_unfulfilled: bool = False
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     left_at: int = 0

@@ -50,7 +50,8 @@ class Link:
         """Whether it cannot yet answer for an order of this name, or check what is said of it."""
         end = self.end
         unanswered = name in self.placing.asked and name not in end.book.open
-        return unanswered or name in end.fences.inherited or not end.replica.caught_up
+        is_unsure = name in end.fences.inherited or end.book.is_damaged(name)
+        return unanswered or is_unsure or not end.replica.caught_up
 
     # What its end tells it
 

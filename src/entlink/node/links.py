@@ -9,6 +9,7 @@ from entlink.model.names import link_name
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import Link
+from entlink.storage.interface import Damaged
 from entlink.wire.channel import Channel
 from entlink.wire.records import Entry, Filed, Forgotten
 
@@ -36,8 +37,11 @@ class Links:
 
     def of_order(self, name: str) -> Link | None:
         if (link := self._host.link_of_order.get(name)) is None:
-            filed = self._host.log.ledger.find(name)
-            link = filed.link if filed else ""
+            try:
+                filed = self._host.log.ledger.find(name)
+                link = filed.link if filed else ""
+            except Damaged as damage:
+                link = damage.link
         return self.use(link)
 
     def asked_on(self, name: str) -> Link | None:

@@ -91,13 +91,8 @@ class Node:
         if self._heralded:
             self._note_herald(self._heralded, now)
         if sender := self._clients.connections.get(connection):
-            try:
-                for request in sender.requests(data, now):
-                    self._requests.handle(sender, request, now)
-            except DiskError as error:
-                self._report(error, now)
-                self._note_deafness(now)
-                sender.reject(client.Error("busy", str(error)))
+            for request in sender.requests(data, now):
+                self._requests.handle(sender, request, now)
 
     def client_closed(self, connection: int, now: int) -> None:
         if closed := self._clients.connections.get(connection):
@@ -234,7 +229,7 @@ class Node:
         retention_ns = int(self._clients.config.retention_s * SECOND)
         for link in self._links:
             try:
-                if link.keep_house(retention_ns, now):
+                if link.keep_house(retention_ns, now) or link.end.book.lacking:
                     self._links.stirred[link] = None
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)

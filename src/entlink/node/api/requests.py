@@ -39,7 +39,7 @@ class Requests:
             client.Pong: self._pong,
             client.Cancel: self._cancel,
             client.Accept: self._accept,
-            client.GetQuote: self._ordering.quote,
+            client.GetQuote: self._quote,
             client.LookUp: self._look_up,
             client.GetOrders: self._get_orders,
             client.GetLinks: self._get_links,
@@ -72,6 +72,10 @@ class Requests:
             if link := self._links.use(name):
                 link.end.qubits.release(connection.app, request.pairs, now)
 
+    def _quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
+        if _is_valid(connection, request.terms.objection, request.ref):
+            self._ordering.quote(connection, request, now)
+
     def _look_up(self, connection: Connection, request: client.LookUp, now: int) -> None:
         connection.send(look_up(self._links, self._clients, connection, request, now))
 
@@ -83,13 +87,16 @@ class Requests:
         connection.send(client.Links(request.ref, neighbours))
 
     def _order(self, connection: Connection, request: client.Order, now: int) -> None:
-        if not _check_bases(connection, request.bases, None):
+        objection = request.terms.objection or _objection_to(request.bases)
+        if not _is_valid(connection, objection, None):
             return
         name = order_name(self._node, connection.app, request.id)
         link = self._links.use(link_name(self._node, request.peer))
         is_retry = request.submitted < connection.greeted_at
-        if link and is_retry and not link.end.replica.caught_up:
-            # An earlier process of this node may have admitted it.
+        if link and (
+            link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
+        ):
+            # It may have been admitted before.
             self._parking.park(name, link, connection, request)
         else:
             self._ordering.place(name, link, connection, request, now)
@@ -182,7 +189,7 @@ class Requests:
         ]
 
     def _accept(self, connection: Connection, request: client.Accept, now: int) -> None:
-        if not _check_bases(connection, request.bases, request.ref):
+        if not _is_valid(connection, _objection_to(request.bases), request.ref):
             return
         connection.accept(request)
         connection.send(client.Ok(request.ref))
@@ -215,11 +222,15 @@ def _refuse_hello(connection: Connection, _: client.Hello, now: int) -> None:
     connection.reject(client.Error("invalid", "`hello` comes only once"))
 
 
-def _check_bases(connection: Connection, bases: tuple[Basis, ...], ref: int | None) -> bool:
-    """Whether they are valid. If not, the client is told; with no `ref` to answer, by closing."""
-    if can_be_drawn(bases):
+def _objection_to(bases: tuple[Basis, ...]) -> str | None:
+    return None if can_be_drawn(bases) else "each basis needs a positive, finite weight"
+
+
+def _is_valid(connection: Connection, objection: str | None, ref: int | None) -> bool:
+    """If not, the client is told; with no `ref` to answer, by closing."""
+    if objection is None:
         return True
-    error = client.Error("invalid", "each basis needs a positive, finite weight", ref)
+    error = client.Error("invalid", objection, ref)
     if ref is None:
         connection.reject(error)
     else:

@@ -93,6 +93,8 @@ class Progress:
             waited_ns = max(connection.clock.at_least(now) - request.now, 0)
             remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
             answer.remaining_ms = remaining_ns / MS
+            seen = max(order.cursor.through, request.through, request.send_from)
+            order.holder_was_short |= holding and seen < record.ticket.terms.pairs
             if holding and request.take_over:
                 order.stated_deadline = request.deadline or request.now + remaining_ns
             elif holding and not order.stated_deadline:

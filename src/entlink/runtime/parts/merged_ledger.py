@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from entlink.runtime.config import files
-from entlink.storage.directory import ARCHIVE, CONDEMNED, LOGS
+from entlink.storage.directory import DATABASE, ledger_files
 from entlink.storage.interface import Ledger
 from entlink.storage.ledger import open_ledger
 from entlink.wire.records import Marks
@@ -32,8 +32,8 @@ def merge_ledgers(disk: Path, links: Collection[str], retention_s: float) -> Non
     homes = sorted(disk.glob("workers-*"), key=lambda home: len(list(home.iterdir())))
     if not (homes or _has_marker(disk)):
         return
-    for name in (*LOGS, ARCHIVE, f"{ARCHIVE}-wal", CONDEMNED):
-        (disk / name).unlink(missing_ok=True)
+    for path in ledger_files(disk):
+        path.unlink()
     if homes:
         log.info("merging the ledgers in %s into one", homes[-1])
         with closing(open_ledger(disk, retention_s)) as target:
@@ -49,9 +49,9 @@ def merge_ledgers(disk: Path, links: Collection[str], retention_s: float) -> Non
 
 
 def _has_marker(disk: Path) -> bool:
-    if not (disk / ARCHIVE).exists():
+    if not (disk / DATABASE).exists():
         return False
-    with (disk / ARCHIVE).open("rb") as archive:
+    with (disk / DATABASE).open("rb") as archive:
         archive.seek(_FORMAT_OFFSET)
         return int.from_bytes(archive.read(4)) == _MARKER_FORMAT
 
