@@ -12,7 +12,7 @@ def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(make_cluster)
     here, there = "a" * 64, "b" * 64  # which make the longest pair IDs
     perfect = replace(FAST, qubits=1024, emitters=100, fidelity=1, decay_ms=1e12)
     cluster = make_cluster({(here, there): perfect})
-    wanted = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 10_000}
+    wanted = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 950}
 
     async def work(client, order):
         block = await anext(order)

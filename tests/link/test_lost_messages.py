@@ -12,8 +12,8 @@ from entlink.virtual.cluster import Cluster
 from tests.support.disks import ENDS
 from tests.support.virtual import key, link, recorded
 
-BRIGHT = link(qubits=256, success_prob=0.5)
-"""Its pairs take no time, so all of an order's is the messages'."""
+BRIGHT = link(qubits=256, success_prob=0.0078)
+"""Its pairs take next to no time, so all of an order's is the messages'."""
 ORDERS = {
     "set": Terms("keep", 8, 0.9, 2000, together=True, hold_ms=5),
     "long hold": Terms("keep", 8, 0.9, 2000, together=True, hold_ms=100),
@@ -21,7 +21,7 @@ ORDERS = {
     "measured": key(100, 2000),
     "booked": key(100),
     "refused": Terms("keep", 257, 0.9, 2000, together=True),
-    "cancelled": key(10**8),
+    "cancelled": key(10**6),
 }
 EACH_ORDER = pytest.mark.parametrize("kind", ORDERS)
 LOSS_COSTS_MS = 8

@@ -144,7 +144,10 @@ def any_terms(rng):
     mode, deadline_ms = rng.choice(("keep", "keep", "measure")), 6 * 10 ** rng.uniform(0, 7)
     together, hold_ms = rng.random() < 0.5, rng.choice((0, 5, 500, 60_000))
     stored = (together, hold_ms) if mode == "keep" else (False, 0)
-    pairs, confidence = int(10 ** rng.uniform(0, rng.choice((1, 9)))), rng.choice((0, 0.95, 1))
+    pairs, confidence = (
+        int(10 ** rng.uniform(0, rng.choice((1, 9)))),
+        rng.choice((0, 0.95, 0.999, 1)),
+    )
     return Terms(mode, pairs, rng.choice((0, 0.5, 0.9, 0.979)), deadline_ms, *stored, confidence)
 
 
@@ -174,10 +177,7 @@ def test_any_orders_on_any_link_get_sound_answers_which_a_quote_does_not_change(
             quoted.remove(gone[1], now)
         if quote:
             assert 0 <= quote.chance <= 1
-            assert all(
-                offer.chance >= min(terms.confidence, 0.999) - 0.002
-                for offer in quote.counter_offers
-            )
+            assert all(offer.chance >= offer.terms.confidence for offer in quote.counter_offers)
         if quote and quote.reason is None:
-            assert quote.chance >= min(terms.confidence, 0.999)
+            assert quote.chance >= terms.confidence
             admitted.append(jobs)

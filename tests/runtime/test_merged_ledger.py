@@ -33,7 +33,7 @@ def disk(tmp_path, monkeypatch):
             for entry in itertools.chain(*map(FILED.get, links)):
                 ledger.file(entry)
             ledger.checkpoint([msgpack.encode((name, "open")) for name in links], now=2 * SECOND)
-    shutil.copy(FIXTURES / "hub-1.2" / "a" / directory.ARCHIVE, tmp_path / "a")  # the marker
+    shutil.copy(FIXTURES / "hub-1.2" / "a" / directory.DATABASE, tmp_path / "a")  # the marker
     return tmp_path / "a"
 
 

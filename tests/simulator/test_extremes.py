@@ -17,13 +17,15 @@ from entlink.hardware.device import (
     Stream,
     Streams,
 )
-from entlink.model.physics import Basis, Z
+from entlink.model.physics import LIMITS, Basis, Z
 from entlink.model.slot import Recipe
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.scenario.reader import MAX_ATTEMPT_HZ, MAX_DECAY_MS, MAX_KM, MAX_QUBITS
 from tests.support.midpoint import ENDS, HOUR, Rig, recipe, stream
 
 TINY = 5e-324
+MAX_ATTEMPT_HZ, MAX_DECAY_MS, MAX_KM, MAX_QUBITS = (
+    LIMITS[name][1] for name in ("attempt_hz", "decay_ms", "km", "qubits")
+)
 
 
 @pytest.mark.parametrize(("qubits", "emitters"), [(1, 1), (MAX_QUBITS, 1), (MAX_QUBITS,) * 2])

@@ -1,7 +1,7 @@
 """Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
 
 import math
-from collections import deque
+from array import array
 from typing import NamedTuple
 
 from entlink.model.time import NEVER, SECOND, US
@@ -11,7 +11,7 @@ MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
-_MOST_SAMPLES, _FEWEST_SAMPLES = 32, 12
+_SAMPLES = 32
 _FAR = 4
 
 
@@ -44,36 +44,36 @@ def coarse(ns: float) -> int:
 class Samples:
     """The latest of some delay. The worst is passed over, so one pause counts for nothing."""
 
-    __slots__ = ("_in_spells", "_recent", "_times", "at", "delay")
+    __slots__ = ("_in_spells", "_recent", "_unseen", "at", "delay")
 
     def __init__(self, *known: int, in_spells: bool = False) -> None:
         """If it is slow `in_spells`, two quick samples in a row end one."""
         self.delay = Delay()
         self.at = -NEVER
         self._in_spells = in_spells
-        self._recent = deque(known, _MOST_SAMPLES)
-        self._times = deque([-NEVER] * len(known), _MOST_SAMPLES)
+        self._recent = array("q", known)
+        self._unseen = 0  # how many more usual samples need no fresh look
 
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
-        recent, times, (old_usual, old_slow) = self._recent, self._times, self.delay
+        recent, (old_usual, old_slow) = self._recent, self.delay
+        if self._unseen and ns <= old_slow <= _FAR * ns:
+            recent.append(ns)
+            self.at, self._unseen = now, self._unseen - 1
+            return False
         if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_usual > 0:
-            recent[-1] = max(ns, recent[-1])  # It is the same pause.
-            self.at = min(now, times[-1] + ns)
+            recent[-1] = max(ns, recent[-1])  # It is the same pause, but only for so long.
+            self.at = min(now, self.at + ns // 2)
             return False
         is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
-        while len(recent) > (1 if is_over else _FEWEST_SAMPLES) and (
-            is_over or now - times[0] > MEMORY_NS
-        ):
-            recent.popleft()
-            times.popleft()
         recent.append(ns)
-        times.append(now)
-        self.at, count = now, len(recent)
+        del recent[: -2 if is_over else -_SAMPLES]
+        count = len(recent)
+        self.at, self._unseen = now, count // 5
         passed_over = (count > (3 if self._in_spells else 1)) + count // 24
         ordered = sorted(recent)[: count - passed_over]
         slow = ordered[-1]
-        usual = (sum(ordered) + slow * (count - len(ordered))) / count
+        usual = (sum(ordered) + slow * passed_over) / count
         if (
             0.7 * old_usual <= usual <= 1.25 * old_usual
             and 0.6 * old_slow <= slow <= 1.3 * old_slow

@@ -15,7 +15,7 @@ from entlink.policy import explanations
 from entlink.policy.bookings import pace_of
 from entlink.policy.duration import risk
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import BARE, EASY, TIGHT, Plan, plan_for, worth_at
+from entlink.policy.plans import BARE, EASY, MOST_CONFIDENT, TIGHT, Plan, plan_for, worth_at
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds, measured_work
@@ -26,8 +26,7 @@ PLACES = 128
 NEWCOMER_WAITS_NS = SECOND
 BOOKING_NS = 5 * SECOND
 """A measured order with a later deadline than this is paced, and not queued."""
-LEAST_RISK = 0.001
-"""Stated of every order. What its forecast does not need of this is its allowance."""
+LEAST_RISK = 1 - MOST_CONFIDENT
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
@@ -184,15 +183,15 @@ class Admission(Schedule):
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         entry, changes = self._place(job, plan, flow, keep, now)
         chance = (1 - entry.risk) * (1 - plan.miss)
-        if min(chance, 1 - LEAST_RISK) < min(confidence, 1 - LEAST_RISK):
-            return Judgement(min(chance, 1 - LEAST_RISK), Cause.QUEUE, entry)
+        if chance < confidence:
+            return Judgement(min(chance, MOST_CONFIDENT), Cause.QUEUE, entry)
 
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and room)
         entry.allowance = max(min(wanted, chance - confidence), 0)
-        chance -= entry.allowance
+        chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if self._takes_the_reserve(entry, keep, now):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
@@ -296,8 +295,8 @@ class Admission(Schedule):
         limit = job.deadline - plan.closing_ns - now - waits_ns
         source = plan.source._replace(rate=plan.source.rate * max(1 - own - others, 1e-9))
         work = measured_work(source, job.remaining, queue.holds(now + waits_ns, len(queue.entries)))
-        chance = min(1 - risk(*work.time, limit), 1 - LEAST_RISK) if limit > 0 else 0.0
-        if chance < min(job.terms.confidence, 1 - LEAST_RISK) or not chance:
+        chance = min(1 - risk(*work.time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
+        if chance < job.terms.confidence or not chance:
             return Judgement(chance, Cause.QUEUE)
         part = job.remaining / full_rate / limit
         if own + part > allowed(1, others, self.reserve):

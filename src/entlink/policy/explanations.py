@@ -12,14 +12,13 @@ from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import quantile, risk
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import BARE, TIGHT, Plan, plan_for
+from entlink.policy.plans import BARE, MOST_CONFIDENT, TIGHT, Plan, plan_for
 from entlink.policy.schedule import Schedule
 
 Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""
 
 _NO_DELAYS = Delays()
-_MOST_CONFIDENT = 0.999
 _RETRY_WHEN_SLOW_MS = 250.0
 
 
@@ -31,7 +30,7 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
     if is_warm and work.gathering and plan.recipe:
         idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
         late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
-    return (1 - late) * (1 - plan.miss)
+    return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
 @lru_cache(maxsize=1024)
@@ -44,11 +43,10 @@ def _objection(link: Calibration, terms: Terms) -> Quote | None:
     if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
         return Quote(0.0, Reason.TOO_FEW_QUBITS)
     plan = plan_for(link, 1.0, terms, _NO_DELAYS, BARE)
-    confidence = min(terms.confidence, _MOST_CONFIDENT)
-    if alone(plan, terms, is_warm=False) >= confidence:
+    if alone(plan, terms, is_warm=False) >= terms.confidence:
         return None
     chance = alone(plan, terms, is_warm=True)
-    return None if chance >= confidence else Quote(chance, Reason.HOPELESS)
+    return None if chance >= terms.confidence else Quote(chance, Reason.HOPELESS)
 
 
 def is_beyond_the_hardware(link: Calibration, terms: Terms) -> bool:
@@ -102,8 +100,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
 
     def would_do(rate: float, delays: Delays, is_warm: bool) -> bool:
         plans = (plan_for(schedule.link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
-        confidence = min(terms.confidence, _MOST_CONFIDENT)
-        return any(alone(plan, terms, is_warm=is_warm) >= confidence for plan in plans)
+        return any(alone(plan, terms, is_warm=is_warm) >= terms.confidence for plan in plans)
 
     # An empty memory is to blame only where the hardware needs a warm one.
     is_warm = not (is_idle and would_do(1.0, _NO_DELAYS, False))
@@ -144,12 +141,12 @@ def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: D
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
     plan = plan_for(link, 1.0, terms, delays, BARE)
-    chance = min(alone(plan, terms, is_warm=False), _MOST_CONFIDENT)
+    chance = alone(plan, terms, is_warm=False)
     held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
     if is_too_long or held >= (1 - reserve) * link.qubits + 1:
         return 0.0
-    return chance if chance >= min(terms.confidence, _MOST_CONFIDENT) else 0.0
+    return chance if chance >= terms.confidence else 0.0
 
 
 @lru_cache(maxsize=256)
@@ -178,7 +175,9 @@ def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     pairs = (
         min(terms.pairs, link.qubits) if terms.together and terms.mode == "keep" else terms.pairs
     )
-    return replace(terms, pairs=pairs, min_fidelity=min(terms.min_fidelity, _floor(best)))
+    fidelity, confidence = min(terms.min_fidelity, _floor(best)), terms.confidence
+    confidence = confidence if confidence <= MOST_CONFIDENT else 0.99
+    return replace(terms, pairs=pairs, min_fidelity=fidelity, confidence=confidence)
 
 
 def _nearby(

@@ -19,6 +19,7 @@ from entlink.policy.service import (
     Holds,
     Work,
     gathering,
+    given_up,
     measured_work,
     one_by_one_work,
     power_of_two,
@@ -28,6 +29,8 @@ from entlink.policy.service import (
 BARE, TIGHT, FAIR, EASY = 4, 30, 200, 2000
 """How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
 not get in at all, and on a full, busy or calm link."""
+MOST_CONFIDENT = 0.999
+"""No chance is stated as higher. What a forecast does not need of the rest is its allowance."""
 GRANT_PAIRS = 256
 """A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
@@ -61,6 +64,7 @@ class Plan:
     delay_ns: int = 0
     unevenness: float = 0.0
     """The variance that its qubits' releases add to the link's time."""
+    deadline_ns: int = 0
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -75,6 +79,8 @@ class Plan:
         if self.is_set:
             usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
             work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
+            if work.time[1] > self.deadline_ns**2:
+                work = given_up(work, self.source, pairs, holds, self.deadline_ns)
         else:
             batch_ns = (recipe.batch - 1) / self.source.rate_beside(recipe.batch // 2)
             kept_ns = self.kept_ns + min(recipe.patience_ns, batch_ns) * 0.6
@@ -133,7 +139,8 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     margin_ns = hand_over.exceeded_by(max(slowing / near_end, 1 / at_once) / worth)
     if worth > BARE:
         margin_ns = max(
-            margin_ns, hand_over.with_excess(max(1 - terms.confidence, 0.001) / 4 / near_end)
+            margin_ns,
+            hand_over.with_excess((1 - min(terms.confidence, MOST_CONFIDENT)) / 4 / near_end),
         )
     if worth == EASY:  # Now and then a process stalls for far longer.
         margin_ns = max(margin_ns, life_ns / 16)
@@ -163,6 +170,7 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
         opening_ns + closing_ns + min(terms.hold_ns, _ACK_RIDES_NS),
         link.herald_delay_ns,
         spread_ns**2 * terms.pairs / link.qubits,
+        terms.deadline_ns,
     )
 
 

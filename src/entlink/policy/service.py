@@ -5,7 +5,7 @@ from bisect import insort
 from functools import lru_cache
 from typing import NamedTuple
 
-from entlink.policy.duration import FOREVER, Cumulants
+from entlink.policy.duration import FOREVER, Cumulants, stages
 from entlink.policy.gathering import Gathering
 
 Holds = list[tuple[float, int]]
@@ -63,6 +63,17 @@ def set_work(
     end, stretch = at + left / speed, 1 / speed
     time = end, variance * stretch**2, third * stretch**3
     return Work(time, [(kept_ns, pairs)], alone, end - mean * stretch, stretch)
+
+
+def given_up(work: Work, source: Emitters, pairs: int, holds: Holds, deadline_ns: int) -> Work:
+    """A set that comes at the first try or hardly ever takes no longer than its deadline."""
+    assert work.gathering is not None
+    late = work.gathering.risk(deadline_ns)
+    mean, variance, third = stages([source.rate_beside(taken) for taken in range(pairs)])
+    mean = min(mean + max([at for at, _ in holds], default=0), deadline_ns)
+    more = deadline_ns - mean
+    time = mean + late * more, variance + late * (1 - late) * more**2, third + late * more**3
+    return work._replace(time=time)
 
 
 def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:

@@ -9,8 +9,10 @@ from entlink.model.delays import Samples
 from entlink.model.limits import CHECKPOINT_NS, DISK_RETRY_NS, LAZY_SYNC_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
-from entlink.wire.records import Entry, Marks
+from entlink.wire.records import Entry, Filed, Marks
 
+_MAX_UNARCHIVED = 256
+"""A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""
 _QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
 """A checkpoint blocks the node, so it waits this long for a moment with no hand-over."""
 _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
@@ -37,6 +39,7 @@ class Log:
         self._began_at: int | None = None
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
+        self._unarchived = 0
         self._checkpointed_at = now
         self._changed_since_checkpoint = False
 
@@ -52,6 +55,10 @@ class Log:
         self.links[link] = None
         if urgent:
             self._sync_at = 0
+        if type(entry) is Filed:
+            self._unarchived += 1
+            if self._unarchived >= _MAX_UNARCHIVED:
+                self._checkpoint_at = self._checkpoint_by = 0
 
     def hurry(self) -> None:
         self._sync_at = 0
@@ -96,7 +103,6 @@ class Log:
             _logger.warning("the disk works again")
         self.trouble = None
         self.syncs += 1
-        self.keep_house(now)
         slow_ns = self._times.delay.slow_ns
         self._times.add(took_ns, now)
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
@@ -110,7 +116,7 @@ class Log:
             self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
 
     def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
-        self._checkpoint_at = NEVER
+        self._unarchived, self._checkpoint_at = 0, NEVER
         self.ledger.checkpoint(map(_encode, entries), now)
         self._checkpointed_at, self._changed_since_checkpoint = now, False
 

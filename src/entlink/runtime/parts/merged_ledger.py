@@ -57,9 +57,12 @@ def _has_marker(disk: Path) -> bool:
 
 
 def _copy(source: Ledger, target: Ledger, links: Collection[str]) -> list[bytes]:
-    """Files the source's archive in the target, and returns the records for its log."""
-    records = []
-    for link in links:
+    """Files the source's archive in the target, and returns the records for its log.
+
+    A link with damaged entries is left out, and so is fetched whole from its peer.
+    """
+    records, recovered, damaged = [], source.recover(), set(source.lacking)
+    for link in set(links) - damaged:
         position = -1
         while len(entries := source.filed_after(link, position, _BATCH)) == _BATCH:
             position = entries[-1].position - 1  # the next batch may have more at that position
@@ -70,4 +73,4 @@ def _copy(source: Ledger, target: Ledger, links: Collection[str]) -> list[bytes]
             target.file(entry)
         if forgotten := source.forgotten_through(link):
             records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
-    return records + source.recover()
+    return records + [record for record in recovered if msgpack.decode(record)[0] not in damaged]
