@@ -1,10 +1,11 @@
 """What one link's station and simulator cost for each kind of order, on the virtual cluster.
 
 Run from the repository's root: `python -m benchmarks.midpoint_cost`. Counts are steady where times
-are not. They leave out the sockets and the event loop.
+are not. They leave out the sockets, the event loop and the channels' C code.
 """
 
 import sys
+import time
 from collections import Counter
 from contextlib import ExitStack, contextmanager
 from random import Random
@@ -14,10 +15,13 @@ from msgspec.structs import replace
 
 from entlink.audit import records
 from entlink.model.orders import Terms
+from entlink.model.physics import X, Z
+from entlink.model.time import MS, SECOND
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.station import StationProcess
+from tests.support.midpoint import Rig, stream
 from tests.support.virtual import ONE_PAIR, SENSING, key, link
 
 CASES = {
@@ -27,7 +31,7 @@ CASES = {
     "100 measured, 1 in 3 s": (key(100, 10_000), 1 / 3),
     "a set, under overload": (SENSING, 29),
 }
-COLUMNS = "turns", "writes", "saves", "channels", "the rest", "distinct"
+COLUMNS = "turns", "writes", "saves", "bytecodes", "distinct"
 
 
 @contextmanager
@@ -37,8 +41,8 @@ def counting(counts: Counter):
 
     def trace(frame, event, _):
         frame.f_trace_opcodes, frame.f_trace_lines = True, False
-        if event == "opcode" and "/entlink/" in (name := frame.f_code.co_filename):
-            counts["channels" if "/wire/" in name else "the rest"] += 1
+        if event == "opcode" and "/entlink/" in frame.f_code.co_filename:
+            counts["bytecodes"] += 1
             counts["distinct"] += (place := (id(frame.f_code), frame.f_lasti)) not in seen
             seen.add(place)
         return trace
@@ -84,11 +88,22 @@ def cost(terms: Terms, per_s: float, orders: int = 200) -> dict[str, float]:
     return {column: counts[column] / admitted for column in COLUMNS}
 
 
+def us_a_measured_pair(streams: int) -> float:
+    """At 200,000 pairs a second, in 10 ms batches. The nodes' ends of the channels count too."""
+    rig, began = Rig(qubits=20, emitters=20, success_prob=0.1), time.thread_time()
+    terms = [stream(n, weight=n + 1, batch_ns=10 * MS) for n in range(streams)]
+    rig.measure(*terms, bases=((Z, X), (Z, X)))
+    rig.run(2 * SECOND)
+    return (time.thread_time() - began) / sum(map(rig.count, range(streams))) * 1e6
+
+
 def main() -> None:
     print(f"{'':26}", *(f"{column:>9}" for column in COLUMNS))
     for name, case in CASES.items():
         row = cost(*case).values()
         print(f"{name:26}", *(f"{value:9,.{0 if value > 99 else 1}f}" for value in row))
+    for streams in (1, 8):
+        print(f"{streams} fast streams: {us_a_measured_pair(streams):.1f} µs of CPU a pair")
 
 
 if __name__ == "__main__":

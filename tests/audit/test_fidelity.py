@@ -54,6 +54,7 @@ def test_only_the_service_s_discard_spoils_a_pair(run, t, by_application, found)
     [
         ("kill", "a", True),
         ("kill_station", "a:b", True),
+        ("pause_station", "a:b", False),
         ("kill", "b", False),
         ("cut", "a:b", False),
         ("dark", "a:b", False),

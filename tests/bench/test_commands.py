@@ -14,6 +14,7 @@ import pytest
 
 from entlink.audit import records
 from entlink.audit.check import audit_folder
+from entlink.audit.evidence.files import read_truth
 from entlink.bench.multihost.kit import Kit, prepare
 from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
 from entlink.bench.outputs import Outputs
@@ -96,6 +97,22 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
     assert {f.action for f in history(out, records.Fault)} >= NODE_OUTAGES | STATION_OUTAGES
     assert "no broken promise" in capsys.readouterr().out
     assert not list(out.glob("running-*"))
+
+
+def test_a_real_station_is_dim_and_noisy_on_schedule(tmp_path):
+    faults = [Fault(0.2, "noisy", "a:b", 1, 0.01), Fault(1.2, "dim", "a:b", 0.6, 0)]
+    write_scenario(Scenario(LINKS[:1], [*ORDERS[:20], ORDERS[-2]], faults), tmp_path / "in")
+    out = tmp_path / "out"
+    assert entlink("bench", tmp_path / "in", "--out", out, "--drain", 0.3) == 0
+    (started,) = history(out, records.RunStarted)
+    made = [
+        ((record.t - started.t) / 1e9, record.fidelity)
+        for record in read_truth(out / "truth.jsonl")
+        if isinstance(record, records.Born | records.MeasuredBatch)
+    ]
+    assert {fidelity for at_s, fidelity in made if 0.21 < at_s < 1.79} == {0.97}
+    assert {fidelity for at_s, fidelity in made if not 0.19 < at_s < 1.21} == {None}
+    assert not any(1.21 < at_s < 1.79 for at_s, _ in made)
 
 
 def play_on_two_hosts(folder, victim, sign, meanwhile, drain_s):

@@ -28,7 +28,7 @@ class Machine:
         self.socket = deque()
         self.calls = []
         self.sent = []
-        self.for_herald = False
+        self.ahead_ns = 0
 
     def clock(self):
         self.now += US
@@ -74,7 +74,7 @@ class Midpoint:
         return [now]
 
     def wake_at(self):
-        self.is_for_herald = self._machine.for_herald
+        self.ahead_from = self._at + 10 * MS - self._machine.ahead_ns
         return self._at + 10 * MS if self._link == "a:b" else NEVER
 
 
@@ -96,11 +96,11 @@ def host(machine, tmp_path, monkeypatch):
         host.stop()
 
 
-@pytest.mark.parametrize(("for_herald", "late_us"), [(True, (0, 30)), (False, (200, 201))])
-def test_it_works_ahead_only_for_a_herald_and_sends_nothing_early(
-    machine, host, for_herald, late_us
-):
-    machine.for_herald = for_herald
+@pytest.mark.parametrize(
+    ("ahead_us", "late_us"), [(9000, (0, 30)), (50, (150, 152)), (0, (200, 201))]
+)
+def test_it_works_ahead_as_far_as_it_may_and_sends_nothing_early(machine, host, ahead_us, late_us):
+    machine.ahead_ns = ahead_us * US
     for _ in range(200):
         machine.now = max(host.turn(), machine.now)
     lateness = [(sent_at - due_at) / US for due_at, sent_at in machine.sent[100:]]

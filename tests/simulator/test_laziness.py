@@ -11,7 +11,6 @@ from entlink.model.physics import X, Z
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.simulator.nature import Nature
 from entlink.station.rate_meter import TICK_NS
-from entlink.wire.channel import Pace
 from entlink.wire.station_messages import Herald, Measured, Withdraw
 from tests.support.midpoint import ENDS, HOUR, LEAD, MANY, Rig, recipe, stream
 
@@ -110,18 +109,11 @@ def test_a_stream_costs_one_wake_up_a_batch_besides_those_ticks():
     assert rig.wake_ups <= len(rig.messages(Measured)) + SECOND // TICK_NS
 
 
-def datagram_of(rig, command):
-    device, sent = rig.channels["device", LEAD], []
-    device.send(command, Pace.TWICE)
-    device.transmit(rig.now, sent)
-    return sent[0][1]
-
-
 def test_a_release_that_nothing_waits_for_needs_no_turn_and_is_recorded_with_the_next_datagram():
     rig = Rig()
     halves = rig.next_herald(rig.order(2)).halves
     rig.run(MS)
-    released_at, release = rig.now, datagram_of(rig, Release(halves, True))
+    released_at, release = rig.now, rig.datagram_of(Release(halves, True))
     assert not rig.midpoint.datagram_received(release, rig.now, rig.now)
     rig.run(SECOND)
     assert rig.records(HalvesEnded) == []
@@ -155,11 +147,19 @@ def test_a_command_takes_effect_when_it_arrived_however_late_it_is_read(late_ns)
     rig = Rig()
     halves = rig.next_herald(rig.order(2, recipe(20 * MS))).halves
     rig.run(10 * US)
-    arrived_at, keep = rig.now, datagram_of(rig, Keep(halves, rig.link_now + HOUR))
+    arrived_at, keep = rig.now, rig.datagram_of(Keep(halves, rig.link_now + HOUR))
     rig.now += late_ns
     rig.midpoint.datagram_received(keep, rig.now, arrived_at)
     rig.run(20 * MS)
     assert rig.occupied() == (2, 0)
+
+
+def test_a_herald_is_not_worked_out_ahead_across_a_reset_that_a_keep_could_still_prevent():
+    rig = Rig(qubits=1, emitters=1, km=0, success_prob=1)
+    (half,) = rig.next_herald(rig.order(1, recipe(20 * MS))).halves
+    assert rig.midpoint.ahead_from == NEVER
+    rig.order(1, recipe(20 * MS))
+    assert rig.midpoint.ahead_from == half + 20 * MS + rig.now - rig.link_now < rig.wake_at
 
 
 def test_the_bounds_on_the_links_clock_do_not_trust_the_time_of_arrival():

@@ -9,7 +9,15 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, SECOND
 from entlink.station.station import REMEMBERED_GRANTS
 from entlink.wire.channel import Pace
-from entlink.wire.station_messages import Counted, Herald, Light, Measured, Waiting, Withdraw
+from entlink.wire.station_messages import (
+    Counted,
+    Dropped,
+    Herald,
+    Light,
+    Measured,
+    Waiting,
+    Withdraw,
+)
 from tests.support.midpoint import ENDS, FOLLOWER, HOUR, LEAD, Rig, recipe, stream
 
 ONE_BY_ONE = recipe(batch=1)
@@ -166,16 +174,24 @@ def test_a_set_is_bound_whole_with_its_margin_and_t_precedes_every_reset(margin_
     assert margin_ms * MS <= min(margins) < (margin_ms + 2) * MS
 
 
-def test_t_follows_the_shortest_timer_if_the_devices_ran_other_rules():
-    rig, how = Rig(km=0), recipe(80 * MS, grace_ns=MS)
-    rig.command(Rule(how.cutoff_ns))
-    rig.run(8 * MS)
-    rig.command(Rule())
-    rig.command(Rule(20 * MS))
-    changed_at = rig.link_now
+@pytest.mark.parametrize("cutoffs_ms", [(20, 81), (81, 0, 20), (81, 20, 81)])
+def test_t_precedes_every_reset_whatever_rules_ran_while_the_station_was_late(cutoffs_ms):
+    rig, how = Rig(km=0, qubits=20), recipe(80 * MS, grace_ns=MS)
+    for cutoff_ms in cutoffs_ms:
+        rig.unseen(Rule(cutoff_ms * MS))
+        rig.now += 5 * MS
     herald = rig.next_herald(rig.arm(rig.grant(7, how)))
-    assert herald.halves[0] < changed_at
-    assert herald.limit == min(at for at in herald.halves if at > changed_at) + 19 * MS
+    rig.run(herald.limit + MS - 1 - rig.link_now)
+    assert rig.occupied() == (7, 7)
+
+
+def test_pairs_that_would_block_the_memory_are_dropped_though_the_station_never_saw_their_rule():
+    rig = Rig()
+    rig.unseen(Rule(HOUR))
+    rig.now += 100 * MS
+    rig.unseen(Rule())
+    rig.exchange()
+    assert [len(rig.messages(Dropped, end)) for end in ENDS] == [1, 1]
 
 
 def test_t_is_never_far_off_however_long_pairs_last():

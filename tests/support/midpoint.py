@@ -170,6 +170,18 @@ class Rig:
         for end in ends:
             self.send("device", end, message)
 
+    def unseen(self, command):
+        """Both devices get it, and the process has no turn yet."""
+        for end in ENDS:
+            self.midpoint.datagram_received(self.datagram_of(command, end), self.now, self.now)
+        self.wake_at = self.now
+
+    def datagram_of(self, command, end=LEAD):
+        device, sent = self.channels["device", end], []
+        device.send(command, Pace.TWICE)
+        device.transmit(self.now, sent)
+        return sent[0][1]
+
     def impair(self, **conditions):
         self.exchange(wake=self.midpoint.set_conditions(Conditions(**conditions), self.now))
 

@@ -40,6 +40,8 @@ class Optics(Protocol):
     """How long they keep a new half: 0 while they store none, and unchanged while they disagree."""
     abandoned: list[int]
     """The pairs that were unclaimed when their epoch ended. The station takes them."""
+    longest_cutoff_ns: int
+    """The longest under which an unclaimed pair may have been made."""
     counting: bool
     """Whether `attempts` is to be read even while no grant waits. Real optics always say so."""
     trigger: Trigger | None

@@ -97,6 +97,10 @@ class Memory:
         self.keep(end, [at for at in timer.keys() - keep if timer[at] > by], by)
         self.unkept[end].clear()
 
+    def last_reset(self, until: int) -> int:
+        lead, follower = self.timers
+        return max(filter(until.__ge__, [0, *lead.values(), *follower.values()]))
+
     def reset_due(self, now: int) -> None:
         lead, follower = self.timers
         while (soonest := min([NEVER, *lead.values(), *follower.values()])) <= now:

@@ -88,8 +88,11 @@ class Midpoint:
         self._shows_at = NEVER  # when nature next has something to show
         self._sends_at = NEVER
         self._has_served = self._was_triggered = False
-        self.is_for_herald = False
-        """Whether `wake_at` last gave the time of a herald, which must not be late."""
+        self.ahead_from = NEVER
+        """If `wake_at` gave a herald's time, the host may advance to that once this has come.
+
+        Before it, a timer is to run out that a `Keep` on its way could still change.
+        """
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
         """Returns whether `advance` is now due.
@@ -140,8 +143,12 @@ class Midpoint:
             self._shows_at = self._nature.wake_at(self._station.serve_at)
             self._due_at = min(self._shows_at, self._station.serve_at)
         at = min(self._due_at, self._sends_at, self._station.serve_at)
-        self.is_for_herald = at == self._shows_at and self._nature.trigger is not None
-        return NEVER if at >= NEVER else self._clock.host_time(at)
+        self.ahead_from = NEVER
+        if at >= NEVER:
+            return NEVER
+        if at == self._shows_at and self._nature.trigger is not None:
+            self.ahead_from = self._clock.host_time(self._memory.last_reset(at))
+        return self._clock.host_time(at)
 
     def occupied(self) -> tuple[int, int]:
         """How many qubits hold a half that the station has bound, at the lead and the follower."""

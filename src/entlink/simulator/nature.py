@@ -67,7 +67,7 @@ class Nature:
 
         self.lit = True
         self.nonce: int | None = None
-        self.cutoff_ns = 0
+        self.cutoff_ns = self.longest_cutoff_ns = 0
         self.abandoned: list[int] = []
         self.counting = False
         self.trigger: Trigger | None = None
@@ -118,6 +118,7 @@ class Nature:
         self.run(now)
         if halves := list(self._timed):
             self._hold(halves, [Pair(0, 0, (Half(), Half())) for _ in halves])
+        self.longest_cutoff_ns = self.cutoff_ns
         return bool(halves)
 
     def next_batch(self, number: Callable[[int, int], int], now: int) -> Batch | None:
@@ -270,6 +271,7 @@ class Nature:
                 measuring.choose(rule, lead.table)
             stores = rule.cutoff_ns > 0 and not measuring.turns
             self.cutoff_ns = min(max(rule.cutoff_ns, MIN_CUTOFF_NS), NEVER) if stores else 0
+        self.longest_cutoff_ns = max(self.cutoff_ns, self.longest_cutoff_ns if self._timed else 0)
         self._storing = agreed and self.lit and self.cutoff_ns > 0
         # Counting an idle link that is as calibrated could only show that it is.
         self.counting = measuring.turns is not None or self._brightness != 1

@@ -80,7 +80,6 @@ class Station:
         self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
-        self._cutoff_ns = 0
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
         self._light: Light | None = None
 
@@ -104,8 +103,8 @@ class Station:
             optics.abandoned = []
             for channel in self.channels:
                 channel.send(Abandoned(halves))
-        if optics.cutoff_ns != self._cutoff_ns:
-            self._follow_cutoff(now)
+        if optics.longest_cutoff_ns > (optics.cutoff_ns or HANDOVER_LIMIT_NS):
+            self._drop(now)
         expires = self._serve_queue(now)
         while batch := optics.next_batch(self._number, now):
             lead.send(Measured(*batch))
@@ -215,11 +214,9 @@ class Station:
 
     def _bind(self, first: _Open, pairs: list[tuple[int, int]], spare: int, now: int) -> None:
         grant, recipe, done = first.arm.grant, first.arm.slot.recipe, first.bound
-        attempts, resets = zip(*pairs, strict=True)
-        halves = list(attempts)
-        limit = min(
-            halves[0] + recipe.life_ns, min(resets) - recipe.grace_ns, now + HANDOVER_LIMIT_NS
-        )
+        halves, resets = map(list, zip(*pairs, strict=True))
+        reset = min(resets)  # The devices may have run several cut-offs.
+        limit = min(halves[0] + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
         first.bound += len(halves)
@@ -228,9 +225,8 @@ class Station:
         for channel in self.channels:
             channel.send(herald)
 
-    def _follow_cutoff(self, now: int) -> None:
+    def _drop(self, now: int) -> None:
         """Halves from under a longer cut-off would only keep their qubits from attempting."""
-        earlier, self._cutoff_ns = self._cutoff_ns, self._optics.cutoff_ns
-        if earlier > (self._cutoff_ns or HANDOVER_LIMIT_NS) and self._optics.forget(now):
+        if self._optics.forget(now):
             for channel in self.channels:
                 channel.send(Dropped(now))

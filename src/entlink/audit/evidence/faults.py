@@ -50,7 +50,7 @@ def hides_count(fault: Fault) -> bool:
 
 def upsets_devices(fault: Fault) -> bool:
     """Whether a node's command to keep a half may be lost or late."""
-    return fault.action in _STOPS_STATION or fault.action in ("pause_station", "device_loss")
+    return fault.action in _STOPS_STATION or fault.action == "device_loss"
 
 
 def hinders_orders(fault: Fault) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from entlink.model.time import US
 
-MAX_NS = 500 * US
+MAX_NS = 800 * US
 _GROWTH_NS = 6 * US
 _WAIT_DIVISOR = 4
 

@@ -115,9 +115,10 @@ class StationHost:
             self._stirred[link] = None
 
     def _ring(self, link: _Link) -> None:
-        now, at, is_early = self._hear(), link.wake_at, link.midpoint.is_for_herald
-        link.alarm_at = NEVER
-        self._stirred.pop(link, None)
+        now, at, link.alarm_at = self._hear(), link.wake_at, NEVER
+        if link in self._stirred:
+            return  # Its forecast may be void, and its next turn makes another.
+        is_early = link.midpoint.ahead_from < at
         datagrams = link.midpoint.advance(max(at, now))
         # The link may have run ahead of time, so nothing is sent or read until that has come.
         self._send(link, datagrams, self._head_start.wait_for(at) if is_early else now)
@@ -126,8 +127,8 @@ class StationHost:
         if datagrams:
             self.udp.send(datagrams, now)
         link.wake_at = at = link.midpoint.wake_at()
-        if link.midpoint.is_for_herald:
-            at -= self._head_start.ns
+        if (ahead_from := link.midpoint.ahead_from) < at:
+            at = max(at - self._head_start.ns, ahead_from)
         if at != link.alarm_at:
             link.alarm_at = at
             if at < NEVER:
