@@ -37,7 +37,7 @@ class Timings:
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
         device_ns = end.hardware.device.usual_rtt_ns
-        if max(peer_ns, station_ns) > _SLOW_ROUND_TRIP_NS:
+        if max(peer_ns, station_ns, device_ns) > _SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + _RETIME_EVERY_NS)
         queueing_ns = max(load.reported_ns(now), self.follower_queueing_ns(now))
         if now - end.herald_delays.at < MEMORY_NS:
@@ -80,7 +80,7 @@ class Timings:
 
     def _retime_channels(self, _: None, now: int) -> None:
         """Even an idle link must see a slow spell end."""
-        for channel in (self._end.peer, self._end.hardware.station):
+        for channel in self._end.channels:
             if channel.usual_rtt_ns > _SLOW_ROUND_TRIP_NS:
                 channel.probe()
                 self._end.alarms[self._retime_channels, None] = now + _RETIME_EVERY_NS
