@@ -151,7 +151,6 @@ class End:
         hold, self.unnoted = self.unnoted, None
         order, herald, now = hold.order, hold.herald, hold.since
         self.watch.heralded(order, now)
-        self.host.load.waited(max(self.clock.at_least(now) - herald.bound_at, 0), now)
         self.herald_delays.add(herald.limit - herald.bound_at - (hold.limit - now), now)
         self.role.heralded(order, hold, now)
 

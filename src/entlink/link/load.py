@@ -27,7 +27,7 @@ class Load:
         self._paid_until = Recent[str, int](_REMEMBERED_FLOWS)
 
     def waited(self, ns: int, now: int) -> None:
-        """A herald was read this much later than the quickest are. One pause can only double it."""
+        """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
         mean_ns, weight = self.queueing_ns(now), min((now - self._at) / SMOOTHING_NS, 0.5)
         ns = min(ns, int(8 * mean_ns) + 4 * LATE_NS)
         self._mean_ns, self._at = mean_ns + (ns - mean_ns) * max(weight, 0.01), now

@@ -58,7 +58,7 @@ class Node:
         console = Console(self._links, clients, self._host, now)
         self._requests = Requests(self._links, clients, console)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
-        self._timers_at = now
+        self._timers_at = self._disk_done_at = now
         self._syncing: list[Link] = []
         self._heralded: Link | None = None  # whose end has an `unnoted` herald
         self._links.configure(config, now)
@@ -136,7 +136,7 @@ class Node:
         if self._heralded:
             self._note_herald(self._heralded, now)
         log, had_trouble = self._log, self._log.trouble
-        is_news = log.end_sync(error, now)
+        is_news, self._disk_done_at = log.end_sync(error, now), now
         for link in self._syncing if error is None else ():
             if self._links.use(link.end.link) is link:
                 try:
@@ -203,6 +203,7 @@ class Node:
 
     def _run_timers(self, now: int) -> None:
         links = self._links
+        self._host.load.waited(now - max(self._timers_at, self._disk_done_at), now)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
