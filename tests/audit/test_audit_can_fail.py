@@ -328,7 +328,7 @@ def complete_without_the_receiver(patch):
 
 
 def starve_key_orders(patch):
-    patch.setattr(Streams, "_publish", lambda streams: None)
+    patch.setattr(Streams, "_publish", lambda *_: None)
 
 
 def overstate_chances(patch):

@@ -243,3 +243,24 @@ def test_an_epoch_waits_until_the_station_has_each_ends_session_too(cluster, vic
     cluster.inject("rekey", victim, for_s=0)
     assert run_to_end(cluster, order, within_s=2) == ["fulfilled"]
     audited(cluster)
+
+
+@VICTIMS
+def test_an_end_whose_readings_of_the_links_clock_contradict_each_other_serves_again(
+    cluster, victim
+):
+    (end,) = (each.end for each in cluster.nodes[victim].node._links)
+    now = cluster.loop.now
+    end.clock.sent_at(end.clock.at_most(now) + MS, now)
+    assert not end.clock.known
+    cluster.inject("kill", "ab".replace(victim, ""), for_s=0.1)
+    cluster.run(0.3)
+    assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
+
+
+def test_a_follower_forgets_a_handshake_that_a_paused_station_drew_out():
+    cluster = Cluster([link(decay_ms=100)])
+    cluster.inject("pause_station", "a:b", for_s=2)
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(3)
+    assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]

@@ -31,6 +31,7 @@ CAPPED = {
     "Device._operations": "a simulated device's last 256 results",
     "Station._finished": "a station's last 256 grants",
     "Grants.withdrawn": "an end's last 128 fenced grants",
+    "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
 }
 """Tables that are bounded by their length alone."""

@@ -140,6 +140,8 @@ class End:
         messages = channel.receive(datagram, now)
         if channel.session != session:
             self.follow_sessions(now)
+        if not self.clock.known:  # Its readings may have contradicted each other.
+            self.hardware.station.probe()
         for message in messages:
             if self.unnoted:
                 self.note_herald()

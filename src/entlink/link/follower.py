@@ -4,6 +4,7 @@ from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
+from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import Order
 from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
 from entlink.model.orders import Reason
@@ -89,6 +90,13 @@ class Follower:
             self._timing, self._timed_at = timing, now
             told |= news
             end.peer.send(peer.Timing(*timing, news), pace)
+        if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
+            end.alarms.setdefault((self._retime_device, None), now + RETIME_EVERY_NS)
+
+    def _retime_device(self, _: None, now: int) -> None:
+        """Little else is answered on that channel, so nothing would show a slow spell's end."""
+        self._end.hardware.device.probe()
+        self._report_timing(None, Pace.TWICE, now)
 
     def _on_serve(self, serve: peer.Serve, now: int) -> None:
         if order := self._end.replica.receive(serve.fact):

@@ -8,7 +8,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from entlink.model.config import Address
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER, SECOND, US
 from entlink.runtime.faults import Fault, Timeline
 from entlink.runtime.io.impairment import Impairment
 from entlink.virtual.loop import Loop
@@ -102,7 +102,7 @@ class Network:
             path = self._paths.get(route) or self._find_path(route)
             arrival = self._loop.now + path.fibre_ns + self._timing.datagram.draw(self._rng)
             if path.is_instant:
-                arrival = self._loop.now
+                arrival = self._loop.now + US  # With no delay, rounding would belie the clocks.
             path.last_arrival = arrival = max(arrival, path.last_arrival)
             self._loop.call_at(arrival, path.socket.datagrams_arrived, burst)
 

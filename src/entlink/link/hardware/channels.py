@@ -57,7 +57,7 @@ class Hardware:
             if channel.session and channel.clock_name != self.clock.name:
                 channel.reset()  # a late datagram would bring a reading of the earlier clock
         station, device = self.station.agreed, self.device.agreed
-        self.generation = station + device if station and device and self.clock.known else 0
+        self.generation = station + device if station and device else 0
 
     def is_silent(self, now: int) -> bool:
         return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)

@@ -66,7 +66,7 @@ class Lead:
         if record.ended or not is_open:
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
                 self._admissions.remove(order, now)
-                self._streams.drop(order)
+                self._streams.drop(order, now)
             if record.verdict and rules.acknowledged(record) >= record.committed:
                 self._file(order, now)
 
@@ -87,7 +87,7 @@ class Lead:
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         end = self._end
         self._epochs.active = True
-        self._streams = Streams(end)
+        self._streams.clear()
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._retime(deadlines.corrections(end.book.open.values(), end.clock), now)
@@ -161,7 +161,7 @@ class Lead:
             job.remaining = max(rules.missing(record), 0)
             self._policy.pace(job, attended, end.clock.at_least(now))
             if record.opened <= end.replica.safe_stamp and record.receiver_bases:
-                self._streams.update(order, job, attended=attended)
+                self._streams.update(order, job, now, attended=attended)
         elif attended and rules.acknowledged(record) == record.committed:
             job = self._admissions.job_of(order, now)
             count, slot = self._policy.grant(job, end.clock.at_least(now))

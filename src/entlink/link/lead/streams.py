@@ -31,7 +31,11 @@ class Streams:
         self._end = end
         self._running: dict[int, _Running] = {}  # by stream, which is the order's first stamp
 
-    def update(self, order: Order, job: Job, *, attended: bool) -> None:
+    def clear(self) -> None:
+        """A new epoch has begun, in which the devices have no table."""
+        self._running.clear()
+
+    def update(self, order: Order, job: Job, now: int, *, attended: bool) -> None:
         """A slow reader holds back its own order. Its window is topped up in few, large steps."""
         record = order.record
         running = self._running.setdefault(record.opened, _Running(order, job))
@@ -49,18 +53,19 @@ class Streams:
         row = job.rank, Stream(record.opened, until, job.stream_weight, batch_ns)
         if row != running.row:
             running.row = row
-            self._publish()
+            self._end.alarms[self._publish, None] = now
 
     def heard(self, stream: int, count: int) -> Order | None:
         if running := self._running.get(stream):
             running.count += count
         return running.order if running else None
 
-    def drop(self, order: Order) -> None:
+    def drop(self, order: Order, now: int) -> None:
         if self._running.pop(order.record.opened, None):
-            self._publish()
+            self._end.alarms[self._publish, None] = now
 
-    def _publish(self) -> None:
+    def _publish(self, _: None, now: int) -> None:
+        """Once for all of a turn's changes, since each table has every stream."""
         rows = sorted(
             (bool(r.row[1].weight), r.row[0], stream, r.row[1], r.order.name)
             for stream, r in self._running.items()

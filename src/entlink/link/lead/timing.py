@@ -10,8 +10,8 @@ from entlink.wire.peer_messages import Retime, Timing
 from entlink.wire.records import Ticket
 
 _QUICK = Lag()
-_SLOW_ROUND_TRIP_NS = 4 * MS
-_RETIME_EVERY_NS = SECOND // 4
+SLOW_ROUND_TRIP_NS = 4 * MS
+RETIME_EVERY_NS = SECOND // 4
 
 
 class Timings:
@@ -37,8 +37,8 @@ class Timings:
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
         device_ns = end.hardware.device.usual_rtt_ns
-        if max(peer_ns, station_ns, device_ns) > _SLOW_ROUND_TRIP_NS:
-            end.alarms.setdefault((self._retime_channels, None), now + _RETIME_EVERY_NS)
+        if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
+            end.alarms.setdefault((self._retime_channels, None), now + RETIME_EVERY_NS)
         queueing_ns = max(load.reported_ns(now), self.follower_queueing_ns(now))
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
@@ -81,6 +81,6 @@ class Timings:
     def _retime_channels(self, _: None, now: int) -> None:
         """Even an idle link must see a slow spell end."""
         for channel in self._end.channels:
-            if channel.usual_rtt_ns > _SLOW_ROUND_TRIP_NS:
+            if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
                 channel.probe()
-                self._end.alarms[self._retime_channels, None] = now + _RETIME_EVERY_NS
+                self._end.alarms[self._retime_channels, None] = now + RETIME_EVERY_NS
