@@ -24,23 +24,90 @@ a purpose-built eager simulator would skip. Even so, its wake-ups alone rule it 
 
 ## Decision
 
-Wake for messages only. The next wake-up must then be known exactly, without playing the future out:
+Wake for messages only. The next wake-up must then be known exactly:
 
-- Gaps are drawn ahead at unit rate, as integer running sums. The time of the k-th success at the
-  present rate is one multiplication.
-- A change of rate discards the gap under way. The process has no memory, so this is exact.
+- Gaps are drawn ahead at unit rate, and stretched to the rate of their time. A change of rule
+  discards the gap under way. The process has no memory, so this is exact.
 - Streams share by stride scheduling. The usual smooth round robin, with running credits, can only be
   forecast by playing it; strides give a stream's k-th turn in closed form.
-- Every change of rank sends a herald, so a forecast never has to look past one.
 - Each batch has its own generator, because a late wake-up closes batches in another order.
+- Attempt times are at least 2 ns apart. The truth names pairs on the host's clock, and two
+  neighbouring readings of a faster link clock can map to one.
 
-`tests/simulator/test_laziness.py` plays random inputs three times: woken on time, woken far too
-often, and woken late. Extra wake-ups must change no message and no time of sending.
+`tests/simulator/test_laziness.py` plays random inputs on time, far too often, and late. Extra
+wake-ups must change no message, and a station that keeps looking must herald no sooner.
 
-## Details that mattered
+## With local devices
 
-- Attempt times must be unique. Each gap is 2 ns plus an exponential whose mean is 2 ns shorter, so
-  the rate stays exact. One nanosecond is too little: the truth names pairs on the host's clock, and
-  two neighbouring readings of a faster link clock can map to one.
-- The first forecast computed each idle stream's next turn, which is quadratic in the streams. Now
-  only a stream with a shorter batch than all before it is looked at.
+Timers and `Keep` gave each order more commands, and the first version did all its work at each.
+`python -m benchmarks.midpoint_cost` gives, for each admitted order, at 00d306e and now:
+
+| | Bytecodes | Distinct in each turn | Writes of the truth | Saves |
+|---|---|---|---|---|
+| A set, one a second | 26,600 → 10,900 | 8,500 → 5,600 | 3.4 → 1.7 | 5.3 → 3.7 |
+| A single pair | 24,100 → 9,000 | 7,600 → 4,800 | 3.0 → 1.2 | 5.4 → 3.2 |
+| 8 one by one | 29,100 → 13,900 | 11,100 → 8,100 | 4.2 → 1.8 | 7.2 → 4.7 |
+| A set, under overload | 20,100 → 12,900 | 11,000 → 8,300 | 3.1 → 1.8 | 4.9 → 3.7 |
+| 100 measured | 25,100 → 26,400 | 10,500 → 17,000 | 1.0 | 0.9 |
+
+Each change alone, by taking it out again. The figures are bytecodes, and distinct ones:
+
+| Change | A set, one a second | Under overload |
+|---|---|---|
+| An order skips the idle time before it. It used to replay all of it, even hours | 6,900, 0 | 0 |
+| A `Keep` or `Release` only amends the qubits' busy times, and only when something looks | 3,000, 3,000 | 2,300, 1,700 |
+| The station looks at the optics only when they or its queue have changed | 1,400, 1,300 | 3,800, 2,600 |
+| A release is recorded and saved with the link's next datagram | 400, 400, and 1.7 writes | 300, 300, and 1.3 writes |
+| A forecast ends at the station's next wake-up | 0 | 1,200, 0 |
+
+The memory remembers when its qubits were freed, and an amendment keeps the gaps. So the successes are
+the same whenever it is made. A timer that runs out wakes nobody: the nature file has it.
+
+The measured order lost. Its rate is now read every 100 ms, not 300, which it takes to notice a
+twentieth of the rate within 0.3 s. Readings fall on common ticks, so a process wakes for them at
+most ten times a second, however many links it has.
+
+**Real processes gained far less.** With 180 links of `tidewater --scale 0.15` in one process, side by
+side with 00d306e on a machine at a load of 50, CPU for a herald fell from 2.34 and 2.35 ms to 2.16 and
+2.09, and wake-ups from 5.6 to 4.9. Under `overload` it fell by 5 and 7%. The bytecodes that went
+were mostly warm loops. A wake-up that only takes a release costs 240 µs, and two fifths of the
+process were its socket, timer and clocks, before those moved to C.
+
+### Not kept
+
+**A release that does not wake the process.** The bound was measured by sending each release with the
+device's next datagram: 5.5 wake-ups a herald became 4.1, and 1.94 ms became 1.72. That is 11% of a
+station and 2% of the service. Sent so late, it leaves the memory colder. To send it on time and not
+wake would take a mark on the datagram, a second socket behind a `SO_REUSEPORT` filter, and a merge
+of the two by their stamps. That was not built.
+
+The other wake-ups are the arms, the herald's timer, and its acknowledgements, which bring the `Keep`.
+
+## A herald's lateness
+
+`overload --scale 0.25`, from a herald's time until it is ready to send, in µs. Two runs of each,
+side by side but for the first row:
+
+| The head start grows by | Median | Mean | Mean spin |
+|---|---|---|---|
+| nothing: no head start | 559 | 626 | 0 |
+| 6 µs | 159, 155 | 355, 385 | 21 |
+| 15 µs | 83, 86 | 266, 323 | 42 |
+| **40 µs** | 5, 24 | 185, 319 | 80 |
+
+The last costs a station 3% of its CPU, for about 0.001 of capacity. Only heralds get a head start,
+since cheaper alarms used to shrink it, and the next forecast is made after the herald has left.
+
+Running ahead must not pass a half's timer, since a `Keep` that is in time may not have arrived yet.
+For the same reason the socket is read before each link advances.
+
+## Noticing a dim link
+
+The first meter compared one window's count with its mean. It is now Page's cumulative-sum test
+against a few multiples of the estimate, which finds the start of the change and so has no window to
+choose. Odds of e¹³ gave 2 false alarms in 4 × 10⁷ pairs; e¹⁵ gave none, but took over 2 s to see half
+the rate on a warm memory in the worst of 300 runs.
+
+Two details mattered. The expected count must follow the free qubits exactly: interpolating within
+a gap made a long hold look like dimness. And one test must be against the calibration itself, or an
+estimate of 0.9 never returns to 1.

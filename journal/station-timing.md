@@ -30,16 +30,17 @@ The simulator knows when its next herald is due. The host wakes early, runs the 
 and spins until it comes. It reads nothing meanwhile, so no datagram can leave early, and the core
 needs no notion of running ahead.
 
-The head start adapts, as the work takes twice as long cold as warm. It grows by 6 µs when the herald
-is late and shrinks by a quarter of each wait, which bounds the mean spin at 24 µs even on a starved
-machine. A second sleep in place of the spin was not built: waking takes longer than the usual wait.
+The head start adapts, as the work takes twice as long cold as warm. It grows by a step when the herald
+is late and shrinks by a quarter of each wait, which bounds the mean spin at four steps even on a
+starved machine ([the step's size](lazy-simulator.md#a-heralds-lateness)). A second sleep in place of the spin was not built: waking takes longer than the usual wait.
 
 `simulator_late_ms` now has a median of 0. It still shows a station that wakes after a herald's time.
 
 ## The time of arrival
 
 The kernel stamps each datagram, and nature acts as of that stamp. The stamp is on the wall clock,
-which may jump. So one that seems over 1 ms old is ignored, and the channel keeps the time of reading:
+which may jump. At first one that seemed over 1 ms old was ignored, but a late process could then reset a
+half whose `Keep` had come in time. So `runtime/io/stamps.py` detects jumps. The channel keeps the time of reading:
 the bounds on the link's clock, on which fidelity rests, never depend on a stamp.
 
 It has a price. With `recvmsg`, stations took 0.111 cores against 0.104, which is 1.3% of the service,

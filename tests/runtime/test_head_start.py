@@ -39,5 +39,5 @@ def test_it_hides_most_of_the_work():
 def test_it_spins_little_however_erratic_the_machine_is(slow_share):
     random = Random(2)
     rounds = list(play(5 * MS if random.random() < slow_share else 0 for _ in range(2000)))
-    assert mean(waited_ns for waited_ns, _, _ in rounds) <= 26 * US
+    assert mean(waited_ns for waited_ns, _, _ in rounds) <= 162 * US
     assert all(0 <= ns <= MAX_NS for _, _, ns in rounds)

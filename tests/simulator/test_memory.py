@@ -17,8 +17,8 @@ from entlink.scenario.capacity import physical_limit
 from entlink.simulator.clock import LinkClock
 from entlink.simulator.nature import Nature
 from entlink.simulator.truth import Truth
-from entlink.wire.station_messages import Dropped
-from tests.support.midpoint import ENDS, HOUR, Rig, link_config, recipe, stream
+from entlink.wire.station_messages import Abandoned, Dropped
+from tests.support.midpoint import ENDS, FOLLOWER, HOUR, Rig, link_config, recipe, stream
 
 QUBITS, RATE, CUTOFF_NS = 12, 10.0, 70 * MS
 TRIALS = 1500
@@ -166,6 +166,9 @@ def test_a_new_epoch_has_none_of_the_old_ones_pairs():
     rig = warm_rig()
     rig.new_epoch(within_ns=SECOND)
     assert max(ages_of_new(rig, 4)) < 0
+    (abandoned,) = rig.messages(Abandoned, FOLLOWER)
+    assert len(abandoned.halves) > 4
+    assert not set(abandoned.halves) & set(rig.halves())
 
 
 def test_darkness_stops_attempts_and_resets_nothing():

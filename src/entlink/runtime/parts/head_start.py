@@ -5,7 +5,7 @@ from collections.abc import Callable
 from entlink.model.time import US
 
 MAX_NS = 800 * US
-_GROWTH_NS = 6 * US
+_GROWTH_NS = 40 * US
 _WAIT_DIVISOR = 4
 
 
