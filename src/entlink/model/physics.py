@@ -72,8 +72,8 @@ class Calibration(Struct, frozen=True):
 
     @property
     def emitter_rate(self) -> float:
-        """Pairs a second from one attempting emitter."""
-        return self.attempt_hz * self.success_prob
+        """Pairs a second from one attempting emitter. It never rounds to 0."""
+        return max(self.attempt_hz * self.success_prob, 1e-15)
 
     @property
     def herald_delay_ns(self) -> int:

@@ -37,8 +37,8 @@ _WORTH_SKIPPING = 30
 _MOST_MEASURED_AT_ONCE = 16 * MAX_BATCH
 """A process that has fallen further behind finds that the link was dark for the rest."""
 _DIMMEST = 1e-30
-_RATES = 1e-30, 0.1
-"""The least and the most successes a nanosecond that the arithmetic is trusted with."""
+_FASTEST = 0.1
+"""Successes a nanosecond. Attempt times are whole nanoseconds."""
 _LABELS = bytes(byte & 3 for byte in range(256))
 
 
@@ -231,8 +231,8 @@ class Nature:
         return at + self._delay_ns
 
     def _rates_by_busy_qubits(self) -> list[float]:
-        link, (least, most) = self._calibration, _RATES
-        rate = min(max(link.emitter_rate / SECOND, least), most / link.emitters) * self._brightness
+        link = self._calibration
+        rate = min(link.emitter_rate / SECOND, _FASTEST / link.emitters) * self._brightness
         return [min(link.emitters, free) * rate for free in range(link.qubits, -1, -1)]
 
     def _fidelity_index(self, attempt: int) -> int:

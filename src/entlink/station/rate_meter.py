@@ -3,7 +3,7 @@
 import math
 
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, SECOND
 
 EVIDENCE = 13
 """The logarithm of the odds that rule an estimate out. Luck gives them once in 10⁷ pairs."""
@@ -26,7 +26,7 @@ class RateMeter:
     def __init__(self, calibration: Calibration) -> None:
         self.rate = 1.0
         """Over the calibration's, and never above it."""
-        full_rate = max(calibration.emitters * calibration.emitter_rate / SECOND, 1 / NEVER)
+        full_rate = calibration.emitters * calibration.emitter_rate / SECOND
         self._every_ns = max(round(PAIRS_A_READING / full_rate / TICK_NS), 1) * TICK_NS
         self._changed: Counts = (0.0, 0)
         self._refine_after = 0.0

@@ -21,7 +21,7 @@ class LinkPhysics(Struct, frozen=True):
 
     @property
     def emitter_pairs_per_s(self) -> float:
-        return self.attempt_hz * self.success_prob
+        return max(self.attempt_hz * self.success_prob, 1e-15)
 
     @property
     def pairs_per_s(self) -> float:
