@@ -53,6 +53,18 @@ def test_so_does_one_whose_station_restarts(cluster, requester, receiver):
     audited(cluster)
 
 
+@ENDS
+def test_pairs_that_are_bound_while_the_holders_node_is_down_are_lost_beyond_doubt(
+    cluster, requester, receiver
+):
+    order = acknowledged(cluster, requester, receiver, PATIENT)
+    cluster.inject("kill", requester, for_s=0.5)
+    assert run_to_end(cluster, order) == ["failed: handover_missed"]
+    (lost,) = recorded(cluster, records.Lost)
+    assert (lost.node, len(lost.seqs), lost.in_doubt) == (requester, 4, False)
+    audited(cluster)
+
+
 def test_a_grant_that_a_running_end_met_only_in_a_catch_up_is_not_in_doubt(cluster):
     cluster.inject("cut", "a>b", for_s=0.05)
     cluster.inject("kill", "a", for_s=0.1, step=Step.SYNCED)
@@ -264,3 +276,13 @@ def test_a_follower_forgets_a_handshake_that_a_paused_station_drew_out():
     cluster.inject("kill", "b", for_s=0.1)
     cluster.run(3)
     assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
+
+
+def test_a_qubit_is_kept_before_its_pair_is_sent(cluster):
+    """Or a node that stalled between the two could hand over a half that then times out."""
+    node, outputs = cluster.nodes["a"].node, []
+    advance = node.advance
+    node.advance = lambda now: outputs.append(advance(now)) or outputs[-1]
+    assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
+    (hand_over,) = (out for out in outputs if any(b"stored_pairs" in w for _, w in out.writes))
+    assert hand_over.commands and all(route.classical for route, _ in hand_over.datagrams)

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from .findings import Findings
 from .history import History, Order
+from .outcomes import HARMLESS
 from .truth import Truth, link_of
 
 
@@ -18,7 +19,7 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
                 "1.2 a pair has one order", owner == order.id, (pair_id, owner, order.id)
             )
         _ends_agree(order, findings)
-        _matches_truth(order, truth, findings)
+        _matches_truth(order, history, truth, findings)
         _reported_at_both_ends(order, history, findings)
         _increasing(order, findings)
     _no_strays(history, findings)
@@ -36,7 +37,7 @@ def _ends_agree(order: Order, findings: Findings) -> None:
         findings.expect("1.8 terms arrive intact", holds, (order.id, entry["terms"], order.terms))
 
 
-def _matches_truth(order: Order, truth: Truth, findings: Findings) -> None:
+def _matches_truth(order: Order, history: History, truth: Truth, findings: Findings) -> None:
     check = "1.4 true to the simulator"
     for node, end, _ in order.ends:
         side = order.link.split(":").index(node)
@@ -44,7 +45,7 @@ def _matches_truth(order: Order, truth: Truth, findings: Findings) -> None:
         for pair in end.reports:
             true = truth.pairs.get(pair["id"])
             if true is None:
-                excused = not truth.closed.get(order.link)
+                excused = not truth.closed.get(order.link) or _may_be_in_doubt(pair, order, history)
                 findings.expect(check, False, (pair["id"], "was never made"), excused)
                 continue
             holds = true.bell == pair["bell"]
@@ -53,6 +54,19 @@ def _matches_truth(order: Order, truth: Truth, findings: Findings) -> None:
                 basis, bit = true.readings[side]
                 holds = bit == pair["bit"] and (not bases or bases[basis][:2] == pair["basis"])
             findings.expect(check, holds, None if holds else (node, pair["id"], pair["bell"], true))
+
+
+def _may_be_in_doubt(pair: dict, order: Order, history: History) -> bool:
+    """An end must have restarted, and a second fault have kept the others from telling it."""
+    faults = history.faults_during(order.link, order.client.clock, order.submit["t"], pair["t"])
+    parts = [fault for fault in faults if "app" not in fault]
+    restarted = any(
+        fault["target"] in order.link.split(":") and fault["action"] not in HARMLESS
+        for fault in parts
+    )
+    return pair.get("in_doubt", False) and (
+        not history.faults_known or (restarted and len(parts) > 1)
+    )
 
 
 def _reported_at_both_ends(order: Order, history: History, findings: Findings) -> None:

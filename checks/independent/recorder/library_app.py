@@ -222,9 +222,11 @@ def _describe(block) -> list[dict]:
     for i, (pair_id, bell) in enumerate(zip(block.ids, block.bells, strict=True)):
         pair = {"id": pair_id, "order": block.order, "position": block.position + i}
         pair |= {"bell": int(bell), "lost": block.lost}
-        if not block.lost and hasattr(block, "fidelities"):
+        if block.lost:
+            pair["in_doubt"] = block.in_doubt
+        elif hasattr(block, "fidelities"):
             pair |= {"delivered": block.at_ns, "bound": block.fidelities[i]}
-        elif not block.lost:
+        else:
             basis = block.basis_set[block.bases[i]]
             pair |= {"basis": [basis.theta, basis.phi], "bit": block.outcomes[i]}
         pairs.append(pair)

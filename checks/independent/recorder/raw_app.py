@@ -323,6 +323,7 @@ class RawApplication(Application):
             pair = {"id": pair_id, "order": order.name, "position": position}
             pair |= {"bell": event["bells"][i], "lost": lost}
             if lost:
+                pair["in_doubt"] = event.get("in_doubt", False)
                 order.lose(position, pair_id)
             elif kind == "stored_pairs":
                 decay = math.exp(-(at - event["born"][i]) / (event["decay_ms"] * MS))

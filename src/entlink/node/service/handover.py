@@ -11,7 +11,7 @@ from entlink.model.runs import covers
 from entlink.model.time import MAX_DRIFT
 from entlink.node.connection import Connection
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, StoredPairs
-from entlink.wire.records import Commit
+from entlink.wire.records import RECEIVER, Commit
 
 _SLOWEST = 1 - 2 * MAX_DRIFT
 
@@ -57,7 +57,8 @@ def lost_pairs(end: End, order: Order, start: int, stop: int) -> Iterator[LostPa
     for commit in commits:
         if commit.position < stop and start < commit.end:
             pairs = _pairs(end, order, commit, max(start, commit.position), min(stop, commit.end))
-            may_be_elsewhere = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
+            may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
+            may_be_elsewhere = may_be_sent and order.side == RECEIVER  # A holder has no forerunner.
             yield LostPairs(*pairs, commit.in_doubt or may_be_elsewhere)
 
 
