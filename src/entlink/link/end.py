@@ -115,6 +115,7 @@ class End:
         """Whether the lead is waiting for a sync, to open one."""
         self._sessions = (0, 0, 0)
         self._silent = False
+        self._to_arm: list[int] = []  # the stamps of safe grants
 
     def join(self, role: Role, applications: Applications) -> None:
         self.role, self.applications = role, applications
@@ -347,10 +348,18 @@ class End:
                 self.applications.recorded(fact)
             if order := self.book.open.get(fact.name):
                 self.changed(order, now)
-            if slot := self.grants.arm(stamp):
-                self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
+            if stamp in self.grants.queue:
+                self._to_arm.append(stamp)
+        if self._to_arm:
+            self.host.load.take_turn(self, now)
         if self.epoch_is_due:
             self.role.new_condition(now)
+
+    def arm(self, now: int) -> None:
+        for stamp in self._to_arm:
+            if slot := self.grants.arm(stamp):
+                self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
+        self._to_arm.clear()
 
     def _begin_epoch(self, epoch: records.Epoch, now: int) -> None:
         """The one place where every open order is gone through."""

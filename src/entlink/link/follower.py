@@ -18,7 +18,7 @@ class Follower:
     def __init__(self, end: End) -> None:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
-        self._timing = (Delay(), 0, Delay(), 0)
+        self._timing = (Delay(), 0, 0, Delay(), 0)
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
 
@@ -55,7 +55,7 @@ class Follower:
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
-        self._timing = (Delay(), 0, Delay(), 0)
+        self._timing = (Delay(), 0, 0, Delay(), 0)
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
@@ -85,7 +85,8 @@ class Follower:
         )
         news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
         grace_ns = coarse(end.hardware.grace_ns)
-        timing = load.syncs.delay, load.reported_ns(now), end.herald_delays.delay, grace_ns
+        busy = load.queueing_ns(now), load.gap_ns(now)
+        timing = load.syncs.delay, *busy, end.herald_delays.delay, grace_ns
         if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news

@@ -1,53 +1,90 @@
-"""How late one process runs, and whose orders it refuses for that."""
+"""How late one process runs, and what it does about that."""
 
 import math
+from typing import Protocol
 
-from entlink.model.delays import MEMORY_NS, Samples, coarse
+from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND
 
-SMOOTHING_NS = MEMORY_NS // 5
-LATE_NS = MS
-"""A process that runs no later than this limits nobody."""
-RATE_WHEN_LATE = 2000
-"""Orders a second for each unit of weight at that point. It falls as the cube of the delay."""
-BURST = 2
+LATE_NS = 3 * MS // 2
+"""A process whose timers run no later than this, on average, limits nobody."""
+SETTLING_NS = SECOND // 4
+"""The limit changes by a factor of e in this time, for each `LATE_NS` too much or too little."""
+_LEAST_GAP_NS, _MOST_PRESSURE = SECOND // 2000, 8.0
+_LONGEST_SAMPLE_NS = 50 * MS
+BURST = 3
 _REMEMBERED_FLOWS = 16_384
 
 
+class Arming(Protocol):
+    link: str
+
+    def arm(self, now: int) -> None: ...
+
+
 class Load:
-    """Every process turns the same delay into the same limit, so a full machine cuts its heaviest
-    users first, on whichever node they are. The limit has no memory, and so lifts with its cause.
+    """A full machine limits each flow's rate, and so cuts its heaviest users first. Its processes
+    all run about as late, and so come to about the same limit.
+
+    An armed link's herald may come at once, and must not wait for others. So in a burst, one link
+    is armed in each turn.
     """
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
-        self._mean_ns = 0.0
+        self.turn_is_taken = False
+        self.in_line: dict[Arming, int] = {}
+        """The links that wait to be armed, and since when."""
+        self._waits = Samples(in_spells=True)
+        self._pressure = 0.0
         self._at = 0
-        self._paid_until = Recent[str, int](_REMEMBERED_FLOWS)
+        self._paid_until = Recent[str, tuple[int, int]](_REMEMBERED_FLOWS)  # and as of when
+
+    def take_turn(self, end: Arming, now: int) -> None:
+        if self.turn_is_taken:
+            self.in_line.setdefault(end, now)
+        else:
+            self.turn_is_taken = True
+            end.arm(now)
+
+    def next_in_line(self, now: int) -> str:
+        """Returns the link that it armed."""
+        end = next(iter(self.in_line))
+        self._waits.add(now - self.in_line.pop(end), now)
+        end.arm(now)
+        return end.link
+
+    def queueing_ns(self, now: int) -> int:
+        """How long an order may wait for this process."""
+        waits = self._waits
+        return waits.delay.slow_ns if now - waits.at < MEMORY_NS else 0
 
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
-        mean_ns, weight = self.queueing_ns(now), min((now - self._at) / SMOOTHING_NS, 0.5)
-        ns = min(ns, int(8 * mean_ns) + 4 * LATE_NS)
-        self._mean_ns, self._at = mean_ns + (ns - mean_ns) * max(weight, 0.01), now
+        if self._pressure or ns > LATE_NS:
+            excess = min(ns / LATE_NS - 1, 3) * min(now - self._at, _LONGEST_SAMPLE_NS)
+            self._pressure = min(max(self._left(now) + excess / SETTLING_NS, 0), _MOST_PRESSURE)
+        self._at = now
 
-    def queueing_ns(self, now: int) -> float:
-        idle_ns = now - self._at - SMOOTHING_NS
-        return self._mean_ns * math.exp(-idle_ns / SMOOTHING_NS) if idle_ns > 0 else self._mean_ns
-
-    def reported_ns(self, now: int) -> int:
-        queueing_ns = self.queueing_ns(now)
-        return coarse(queueing_ns) if queueing_ns > LATE_NS else 0
+    def gap_ns(self, now: int) -> int:
+        """The least mean time between one flow's orders, for each unit of weight; or 0."""
+        pressure = self._pressure and self._left(now)
+        return _LEAST_GAP_NS << round(pressure * math.log2(math.e)) if pressure > 1 else 0
 
     def wait_ns(self, flow: str, weight: float, elsewhere_ns: int, now: int) -> int:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
-        queueing_ns = max(self.queueing_ns(now), elsewhere_ns)
-        if queueing_ns <= LATE_NS:
+        if not (cost_ns := int(max(self.gap_ns(now), elsewhere_ns) / weight)):
             return 0
-        cost_ns = min(int(SECOND * (queueing_ns / LATE_NS) ** 3 / RATE_WHEN_LATE / weight), SECOND)
-        paid_until = min(max(self._paid_until.get(flow) or now, now), now + BURST * cost_ns)
+        paid_until, at = self._paid_until.get(flow) or (now, now)
+        paid_until = max(min(paid_until, at + BURST * cost_ns), now)
         if (wait_ns := paid_until - now - (BURST - 1) * cost_ns) > 0:
             return wait_ns
-        self._paid_until.put(flow, paid_until + cost_ns, now)
+        self._paid_until.put(flow, (paid_until + cost_ns, now), now)
         return 0
+
+    def _left(self, now: int) -> float:
+        """With no timers, it is taken to run on time."""
+        return max(
+            self._pressure - max(now - self._at - 4 * _LONGEST_SAMPLE_NS, 0) / SETTLING_NS, 0
+        )

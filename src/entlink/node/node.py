@@ -13,7 +13,7 @@ from entlink.link.host import Host
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER, SECOND, US
 from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.requests import Requests
@@ -26,6 +26,7 @@ from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
+_NEXT_TURN_NS = 20 * US
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 
@@ -67,7 +68,10 @@ class Node:
     @property
     def is_handing_over(self) -> bool:
         """Whether a herald or a release may come at any moment, so that it should not block."""
-        return any(link.end.grants.is_armed or link.end.qubits.by_pair for link in self._links)
+        for link in self._links.wake_at:
+            if link.end.qubits.by_pair or (link.end.grants.queue and link.end.grants.is_armed):
+                return True
+        return False
 
     def datagram_received(self, data: bytes, now: int) -> None:
         if self._heralded:
@@ -114,6 +118,9 @@ class Node:
         if clients.lags.has_news:
             clients.lags.has_news = False
             links.tell_condition(now)
+        load = self._host.load
+        if load.in_line and not load.turn_is_taken:
+            links.use(load.next_in_line(now))
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
             while stirred:
@@ -130,6 +137,9 @@ class Node:
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
+        load.turn_is_taken = False
+        if load.in_line:
+            output.wake_at = now + _NEXT_TURN_NS
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:

@@ -111,7 +111,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     no_disk = delays._replace(sync=Delay())
     if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk, is_warm):
         return Cause.DISK
-    return Cause.CPU if delays.queueing_ns else Cause.DELAY
+    return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
 
 
 def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:

@@ -22,9 +22,10 @@ class Delays(NamedTuple):
     """A round trip between the ends."""
     sync: Delay = Delay()
     queueing_ns: int = 0
-    """How late the nodes' processes run, if at all."""
+    """How long an order may wait for its turn in a node."""
     grace_ns: int = 0
     """For `Recipe`."""
+    is_cpu_short: bool = False
 
 
 @dataclass(slots=True, eq=False)

@@ -122,7 +122,9 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
     # Its sync may have to wait for the one before.
-    opening_ns = sum(delays.sync) + delays.peer_ns // 2 + delays.herald.usual_ns
+    opening_ns = (
+        sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
+    )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
         closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns

@@ -103,6 +103,8 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
 
     sync: Delay = Delay()
     queueing_ns: int = 0
+    gap_ns: int = 0
+    """The least time that it wants between a flow's orders."""
     heralds: Delay = Delay()
     grace_ns: int = 0
     lags: dict[str, Lag] = {}

@@ -22,8 +22,8 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import now_ns
 from entlink.scenario import Order, Scenario
 
-HANDOVERS_PER_PROCESS_S = 3000
-"""Keeps a process about half idle. An idler one runs cold, which is both slower and dearer."""
+HANDOVERS_PER_PROCESS_S = 1500
+"""Keeps a process mostly idle. An idler one runs cold, which is both slower and dearer."""
 MOST_HANDOVERS = {"keep": 100, "measure": 4}
 """Counted for one order. Measured pairs come in batches."""
 SEATS_PER_PROCESS = 2000

@@ -73,7 +73,7 @@ class Admissions:
                 reason = Reason.TOO_MANY_ORDERS
         if reason:
             return refusal(reason)
-        elsewhere_ns = self.timings.follower_queueing_ns(now)
+        elsewhere_ns = self.timings.follower_gap_ns(now)
         wait_ns = end.host.load.wait_ns(flow, ticket.weight, elsewhere_ns, now)
         return too_busy(wait_ns) if wait_ns else None
 

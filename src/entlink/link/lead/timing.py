@@ -30,8 +30,8 @@ class Timings:
         self._lags |= timing.lags
         self._end.alarms.setdefault((self._retime_channels, None), now)
 
-    def follower_queueing_ns(self, now: int) -> int:
-        return self._follower.queueing_ns if now - self._heard_at < MEMORY_NS else 0
+    def follower_gap_ns(self, now: int) -> int:
+        return self._follower.gap_ns if now - self._heard_at < MEMORY_NS else 0
 
     def delays(self, ticket: Ticket, now: int) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
@@ -39,14 +39,15 @@ class Timings:
         device_ns = end.hardware.device.usual_rtt_ns
         if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + RETIME_EVERY_NS)
-        queueing_ns = max(load.reported_ns(now), self.follower_queueing_ns(now))
+        is_recent = now - self._heard_at < MEMORY_NS
+        queueing_ns = max(load.queueing_ns(now), follower.queueing_ns * is_recent)
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:
             trip_ns = max(station_ns, device_ns)
             heralds = (
                 Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)),
-                Delay(queueing_ns, 3 * queueing_ns),
+                follower.heralds if is_recent else Delay(),
             )
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
@@ -62,6 +63,7 @@ class Timings:
             Delay(*map(max, load.syncs.delay, follower.sync)),
             queueing_ns,
             self._grace_ns,
+            bool(load.gap_ns(now) or (follower.gap_ns and is_recent)),
         )
 
     def retime(self, ticket: Ticket, now: int) -> None:
