@@ -7,10 +7,10 @@ import pytest
 from benchmarks.order_cost import KINDS, each_order
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
-    "set": (30_000, 8_000, 22, 2.1),
-    "one by one": (34_000, 11_000, 26, 2.1),
-    "single": (28_000, 7_000, 22, 2.1),
-    "measured": (47_000, 22_000, 52, 6.5),
+    "set": (31_000, 8_000, 22, 2.1),
+    "one by one": (35_500, 11_000, 26, 2.1),
+    "single": (29_500, 7_000, 22, 2.1),
+    "measured": (49_000, 22_000, 52, 6.5),
     "refused": (3_300, 100, 2, 0),
 }
 

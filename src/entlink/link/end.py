@@ -1,6 +1,6 @@
 """One end of a link: a handler for each thing that can happen to it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Protocol
 
 from msgspec import msgpack
@@ -57,6 +57,8 @@ class Role(Protocol):
 
     def new_condition(self, now: int) -> None:
         """This end's hardware, disk, delays or willingness may have changed."""
+
+    def new_lags(self, apps: Iterable[str], now: int) -> None: ...
 
     def trouble(self) -> Reason | None:
         """What stops the link from taking orders, that only this role knows."""

@@ -1,5 +1,7 @@
 """The following end of a link: it passes its wishes to the lead, and takes its decisions."""
 
+from collections.abc import Iterable
+
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
@@ -8,7 +10,7 @@ from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import Order
 from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
 from entlink.model.orders import Reason
-from entlink.model.time import MS, NEVER
+from entlink.model.time import NEVER
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Pace
@@ -51,7 +53,7 @@ class Follower:
         """Only the lead moves an order on."""
 
     def heralded(self, order: Order, hold: Hold, now: int) -> None:
-        self._report_timing(order.app, Pace.LATER, now)
+        self._report_timing((order.app,), Pace.LATER, now)
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
@@ -71,23 +73,28 @@ class Follower:
             moved.keys(),
         ):
             end.peer.send(self._condition)
-        self._report_timing(None, Pace.TWICE, now)
+        if self._timed_at == -NEVER:
+            self.new_lags(end.host.lags.by_app, now)
+        self._report_timing((), Pace.TWICE, now)
 
     def trouble(self) -> Reason | None:
         return None
 
-    def _report_timing(self, app: str | None, pace: Pace, now: int) -> None:
-        """For one application, or for all. A slow herald is told again before it is forgotten."""
+    def new_lags(self, apps: Iterable[str], now: int) -> None:
+        """The lead hears of the applications that use this link, and of any that are far away."""
+        lags, told = self._end.host.lags.by_app, self._lags
+        if apps := [app for app in apps if app in told or lags[app].is_far]:
+            self._report_timing(apps, Pace.TWICE, now)
+
+    def _report_timing(self, apps: Iterable[str], pace: Pace, now: int) -> None:
+        """A slow herald is told again before it is forgotten."""
         end, load, told = self._end, self._end.host.load, self._lags
         lags = end.host.lags.by_app
-        names = (
-            [app] if app else [*told, *(n for n, lag in lags.items() if lag.taking.slow_ns > MS)]
-        )
-        news = {n: lag for n in names if (lag := lags.get(n, Lag())) != told.get(n, Lag())}
+        news = {app: lags[app] for app in apps if lags.get(app) != told.get(app)}
         grace_ns = coarse(end.hardware.grace_ns)
         busy = load.queueing_ns(now), load.gap_ns(now)
         timing = load.syncs.delay, *busy, end.herald_delays.delay, grace_ns
-        if news or timing != self._timing or (app and now - self._timed_at > MEMORY_NS // 2):
+        if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
             end.peer.send(peer.Timing(*timing, news), pace)
@@ -97,7 +104,7 @@ class Follower:
     def _retime_device(self, _: None, now: int) -> None:
         """Little else is answered on that channel, so nothing would show a slow spell's end."""
         self._end.hardware.device.probe()
-        self._report_timing(None, Pace.TWICE, now)
+        self._report_timing((), Pace.TWICE, now)
 
     def _on_serve(self, serve: peer.Serve, now: int) -> None:
         if order := self._end.replica.receive(serve.fact):

@@ -1,7 +1,7 @@
 """What one end of a link needs from the node that it is in."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from entlink.link.hardware.qubits import Hold
@@ -35,6 +35,8 @@ class Host:
     """For every open order."""
     random_bytes: Callable[[int], bytes]
     draining: bool = False
+    link_of_request: dict[str, str] = field(default_factory=dict)
+    """For every order of this node's that a lead has yet to answer."""
 
 
 class Applications(Protocol):

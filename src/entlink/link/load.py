@@ -7,12 +7,12 @@ from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND
 
-LATE_NS = 3 * MS // 2
+LATE_NS = MS
 """A process whose timers run no later than this, on average, limits nobody."""
-SETTLING_NS = SECOND // 4
-"""The limit changes by a factor of e in this time, for each `LATE_NS` too much or too little."""
-_LEAST_GAP_NS, _MOST_PRESSURE = SECOND // 2000, 8.0
-_LONGEST_SAMPLE_NS = 50 * MS
+RATE_WHEN_LATE, HALVING_NS = 500, MS // 5
+"""At that point a flow may place so many orders a second, and half for each step later."""
+_MOST_HALVINGS = 10
+_SMOOTHING_NS, _LONGEST_SAMPLE_NS = 300 * MS, 50 * MS
 BURST = 3
 _REMEMBERED_FLOWS = 16_384
 
@@ -37,7 +37,7 @@ class Load:
         self.in_line: dict[Arming, int] = {}
         """The links that wait to be armed, and since when."""
         self._waits = Samples(in_spells=True)
-        self._pressure = 0.0
+        self._late_ns = 0.0
         self._at = 0
         self._paid_until = Recent[str, tuple[int, int]](_REMEMBERED_FLOWS)  # and as of when
 
@@ -62,15 +62,14 @@ class Load:
 
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
-        if self._pressure or ns > LATE_NS:
-            excess = min(ns / LATE_NS - 1, 3) * min(now - self._at, _LONGEST_SAMPLE_NS)
-            self._pressure = min(max(self._left(now) + excess / SETTLING_NS, 0), _MOST_PRESSURE)
-        self._at = now
+        late_ns, weight = self._late(now), min(now - self._at, _LONGEST_SAMPLE_NS) / _SMOOTHING_NS
+        self._late_ns, self._at = late_ns + (min(ns, 6 * LATE_NS) - late_ns) * weight, now
 
     def gap_ns(self, now: int) -> int:
         """The least mean time between one flow's orders, for each unit of weight; or 0."""
-        pressure = self._pressure and self._left(now)
-        return _LEAST_GAP_NS << round(pressure * math.log2(math.e)) if pressure > 1 else 0
+        if self._late_ns < LATE_NS or (excess_ns := self._late(now) - LATE_NS) < 0:
+            return 0
+        return SECOND // RATE_WHEN_LATE << min(int(excess_ns / HALVING_NS), _MOST_HALVINGS)
 
     def wait_ns(self, flow: str, weight: float, elsewhere_ns: int, now: int) -> int:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
@@ -83,8 +82,7 @@ class Load:
         self._paid_until.put(flow, (paid_until + cost_ns, now), now)
         return 0
 
-    def _left(self, now: int) -> float:
+    def _late(self, now: int) -> float:
         """With no timers, it is taken to run on time."""
-        return max(
-            self._pressure - max(now - self._at - 4 * _LONGEST_SAMPLE_NS, 0) / SETTLING_NS, 0
-        )
+        idle_ns = now - self._at - 2 * _LONGEST_SAMPLE_NS
+        return self._late_ns * math.exp(-idle_ns / _SMOOTHING_NS) if idle_ns > 0 else self._late_ns

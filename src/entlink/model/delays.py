@@ -35,6 +35,11 @@ class Lag(NamedTuple):
     overstay: Delay = Delay(400 * US, 3000 * US)
     """From the same time until its node has their qubits back, less the hold that it ordered."""
 
+    @property
+    def is_far(self) -> bool:
+        """Even by its pings, and so before any link has handed it a pair."""
+        return self.taking.usual_ns > 1500 * US
+
 
 def coarse(ns: float) -> int:
     """The nearest step."""

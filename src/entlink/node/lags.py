@@ -43,8 +43,8 @@ class Lags:
     def __init__(self, connections: dict[str, dict[str, Connection]]) -> None:
         """`connections` are by application, then by client."""
         self.by_app: dict[str, Lag] = {}
-        self.has_news = False
-        """Whether every lead should hear of a change at once. The node clears it."""
+        self.news: list[str] = []
+        """The applications whose change the leads should hear of at once. The node clears it."""
         self.wake_at = NEVER
         self._connections = connections
         self._apps: dict[str, _Application] = {}
@@ -65,7 +65,7 @@ class Lags:
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
-            self.has_news |= not in_time
+            self.news += [app] * (not in_time)
 
     def freed(self, app: str, late_ns: int, now: int) -> None:
         """`late_ns` is from the herald and the hold that was ordered."""
@@ -120,7 +120,7 @@ class Lags:
             state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
-            self.has_news |= self.by_app[app] != before
+            self.news += [app] * (self.by_app[app] != before)
 
     def _publish(self, app: str, state: _Application) -> None:
         overstay = state.overstay.delay if state.overstay.delay.slow_ns else Lag().overstay

@@ -46,10 +46,13 @@ class Links:
 
     def asked_on(self, name: str) -> Link | None:
         """The link whose lead has yet to answer for an order of this name."""
-        for link in self._by_name.values():
-            if name in link.placing.asked:
-                return link
-        return None
+        return self._by_name.get(self._host.link_of_request.get(name, ""))
+
+    def tell_lags(self, apps: list[str], now: int) -> None:
+        for link in self:
+            link.end.role.new_lags(apps, now)
+            if link.end.peer.wake_at <= now:
+                self.stirred[link] = None
 
     def tell_condition(self, now: int) -> None:
         """Something that all links share has changed."""
@@ -100,6 +103,8 @@ class Links:
         self.wake_at.pop(link, None)
         for channel in link.end.channels:
             del self.by_channel[channel.id]
+        for order in link.placing.asked:
+            del self._host.link_of_request[order]
         for order in link.end.book.open:
             self._host.link_of_order.pop(order, None)
 

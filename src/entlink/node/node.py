@@ -115,9 +115,9 @@ class Node:
             self._note_herald(self._heralded, now)
         if now >= self._timers_at:
             self._run_timers(now)
-        if clients.lags.has_news:
-            clients.lags.has_news = False
-            links.tell_condition(now)
+        if clients.lags.news:
+            links.tell_lags(clients.lags.news, now)
+            clients.lags.news.clear()
         load = self._host.load
         if load.in_line and not load.turn_is_taken:
             links.use(load.next_in_line(now))

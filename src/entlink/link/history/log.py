@@ -35,6 +35,7 @@ class Log:
         self.retry_at = 0
         self.syncs = 0
         self._times = times
+        self._told_ns = 0
         self._sync_at = now  # The first is only to be timed.
         self._began_at: int | None = None
         self._taken: dict[str, None] = {}
@@ -91,7 +92,7 @@ class Log:
         return self.ledger.begin_sync()
 
     def end_sync(self, error: DiskError | None, now: int) -> bool:
-        """Returns whether the disk's speed has changed."""
+        """Returns whether the disk's speed has changed by much."""
         assert self._began_at is not None
         took_ns, self._began_at = now - self._began_at, None
         self.ledger.end_sync(error is None)
@@ -107,8 +108,11 @@ class Log:
         self._times.add(took_ns, now)
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             self._sync_at = min(self._sync_at, now + max(_RETIME_NS, 4 * took_ns))
-        is_slow = max(slow_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS // 4
-        return is_slow and self._times.delay.slow_ns != slow_ns
+        lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
+        if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
+            return False
+        self._told_ns = self._times.delay.slow_ns
+        return True
 
     def keep_house(self, now: int) -> None:
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS

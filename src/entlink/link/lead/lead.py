@@ -1,5 +1,7 @@
 """The leading end of a link. It admits both ends' orders, and makes every decision about them."""
 
+from collections.abc import Iterable
+
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
@@ -97,6 +99,9 @@ class Lead:
         self._epochs.open_if_due()
         if self._end.clock.known:
             self._retime(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
+
+    def new_lags(self, apps: Iterable[str], now: int) -> None:
+        """It looks them up for each order."""
 
     def trouble(self) -> Reason | None:
         if self._epochs.follower.trouble:

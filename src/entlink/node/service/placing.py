@@ -48,6 +48,7 @@ class Placing:
             patience_ns = min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
             end.alarms[self._give_up, ticket.name] = now + patience_ns
             self.asked[ticket.name] = asked
+            end.host.link_of_request[ticket.name] = end.link
             if not earlier:
                 end.role.tell(request, now)
 
@@ -103,6 +104,7 @@ class Placing:
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
+        del self._end.host.link_of_request[name]
         return self.asked.pop(name)
 
     def _tell(self, asked: _Asked, quote: Quote, now: int) -> None:
