@@ -353,7 +353,7 @@ class End:
             if stamp in self.grants.queue:
                 self._to_arm.append(stamp)
         if self._to_arm:
-            self.host.load.take_turn(self, now)
+            self.host.load.in_line.setdefault(self, now)
         if self.epoch_is_due:
             self.role.new_condition(now)
 

@@ -11,9 +11,12 @@ LATE_NS = MS
 """A process whose timers run no later than this, on average, limits nobody."""
 RATE_WHEN_LATE, HALVING_NS = 500, MS // 5
 """At that point a flow may place so many orders a second, and half for each step later."""
-_MOST_HALVINGS = 10
+_MOST_HALVINGS = 15
 _SMOOTHING_NS, _LONGEST_SAMPLE_NS = 300 * MS, 50 * MS
 BURST = 3
+_LONGEST_PAUSE_NS = 2 * SECOND
+"""A longer one earns no more, so that a crowd of rare flows is thinned too."""
+_CALM_LINKS, _LONGEST_IN_LINE_NS = 3, 60 * MS
 _REMEMBERED_FLOWS = 16_384
 
 
@@ -27,31 +30,27 @@ class Load:
     """A full machine limits each flow's rate, and so cuts its heaviest users first. Its processes
     all run about as late, and so come to about the same limit.
 
-    An armed link's herald may come at once, and must not wait for others. So in a burst, one link
-    is armed in each turn.
+    An armed link's herald may come at once, and must not wait for others. So in a burst, links
+    are armed one at a time, in turns that have little else to do.
     """
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
-        self.turn_is_taken = False
         self.in_line: dict[Arming, int] = {}
         """The links that wait to be armed, and since when."""
         self._waits = Samples(in_spells=True)
         self._late_ns = 0.0
         self._at = 0
-        self._paid_until = Recent[str, tuple[int, int]](_REMEMBERED_FLOWS)  # and as of when
+        self._credits = Recent[str, tuple[float, int]](_REMEMBERED_FLOWS)  # and as of when
 
-    def take_turn(self, end: Arming, now: int) -> None:
-        if self.turn_is_taken:
-            self.in_line.setdefault(end, now)
-        else:
-            self.turn_is_taken = True
-            end.arm(now)
-
-    def next_in_line(self, now: int) -> str:
-        """Returns the link that it armed."""
-        end = next(iter(self.in_line))
-        self._waits.add(now - self.in_line.pop(end), now)
+    def arm_next(self, links_with_news: int, now: int) -> str:
+        """Returns the link that it armed, if any."""
+        end, since = next(iter(self.in_line.items()))
+        if links_with_news > _CALM_LINKS and now - since < _LONGEST_IN_LINE_NS:
+            return ""
+        del self.in_line[end]
+        if now - since > LATE_NS:
+            self._waits.add(now - since, now)
         end.arm(now)
         return end.link
 
@@ -73,14 +72,12 @@ class Load:
 
     def wait_ns(self, flow: str, weight: float, elsewhere_ns: int, now: int) -> int:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
-        if not (cost_ns := int(max(self.gap_ns(now), elsewhere_ns) / weight)):
+        if not (gap_ns := max(self.gap_ns(now), elsewhere_ns) / weight):
             return 0
-        paid_until, at = self._paid_until.get(flow) or (now, now)
-        paid_until = max(min(paid_until, at + BURST * cost_ns), now)
-        if (wait_ns := paid_until - now - (BURST - 1) * cost_ns) > 0:
-            return wait_ns
-        self._paid_until.put(flow, (paid_until + cost_ns, now), now)
-        return 0
+        credit, at = self._credits.get(flow) or (now % 997 / 997, 0)
+        credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)
+        self._credits.put(flow, (credit - (credit >= 1), now), now)
+        return 0 if credit >= 1 else min(math.ceil((1 - credit) * gap_ns), _LONGEST_PAUSE_NS)
 
     def _late(self, now: int) -> float:
         """With no timers, it is taken to run on time."""

@@ -119,8 +119,8 @@ class Node:
             links.tell_lags(clients.lags.news, now)
             clients.lags.news.clear()
         load = self._host.load
-        if load.in_line and not load.turn_is_taken:
-            links.use(load.next_in_line(now))
+        if load.in_line:
+            links.use(load.arm_next(len(links.stirred), now))
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
             while stirred:
@@ -137,7 +137,6 @@ class Node:
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
-        load.turn_is_taken = False
         if load.in_line:
             output.wake_at = now + _NEXT_TURN_NS
         return output
