@@ -10,8 +10,11 @@ from random import Random
 from entlink.audit.check import audit_folder
 from entlink.scenario import Link, Order
 from entlink.virtual.replay import replay
+from entlink.virtual.timing import as_measured
 
 FRESH = 0.98
+USUAL = as_measured(0.75, 2.2, 2.6)
+"""Real processes on an idle 32-core virtual machine."""
 
 
 def hardware(qubits, emitters, life_ms, success=1e-4, km=10):

@@ -145,8 +145,13 @@ class Qubits:
         for operation in self._pending.values():
             self._device.send(operation.command)
 
-    def release(self, app: str, pairs: Iterable[str], now: int) -> None:
-        if halves := self._forget(pairs, app, now):
+    def release(self, app: str, pairs: list[str], now: int) -> None:
+        hold = self.by_pair.get(pairs[0]) if pairs else None
+        if hold and hold.sent_to and hold.order.app == app and pairs == [*hold.halves]:
+            halves = self._forget_all(hold, now)
+        else:
+            halves = self._forget(pairs, app, now)
+        if halves:
             self._device.send(Release(halves, True), _TWICE)
 
     def waive(self, order: Order, lost: Runs, client: str, now: int) -> bool:
@@ -175,7 +180,7 @@ class Qubits:
         is_there = far.through >= hold.end and not covers(far.lost, hold.position)
         reclaim_at = max(used_until, 0 if is_there or hold.waived_there else limit)
         if now >= reclaim_at:
-            self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
+            self._device.send(Release(self._forget_all(hold, now), False), _TWICE)
             return
         if now >= used_until:
             self._overdue()
@@ -256,8 +261,16 @@ class Qubits:
                 del by_pair[pair]
                 halves.append(hold.halves.pop(pair))
                 if not hold.halves:
-                    self._alarms.pop((self.reclaim, hold), None)
-                    self._freed(hold, now)
+                    self._forget_all(hold, now)
+        return halves
+
+    def _forget_all(self, hold: Hold, now: int) -> list[int]:
+        halves = [*hold.halves.values()]
+        for pair in hold.halves:
+            del self.by_pair[pair]
+        hold.halves.clear()
+        self._alarms.pop((self.reclaim, hold), None)
+        self._freed(hold, now)
         return halves
 
 

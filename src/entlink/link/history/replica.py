@@ -6,8 +6,10 @@ Each session between the ends starts by catching up, and serves once an epoch is
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from enum import Enum
+from operator import attrgetter
+from typing import Any
 
 from msgspec import Struct
 
@@ -41,6 +43,16 @@ class State(Enum):
 
 
 DOWN, CATCHING_UP, SERVING = State
+
+_UNWATCHED = Accepted, Filed
+"""Nobody needs to know when these are safe."""
+_OWN_STAMP = attrgetter("stamp")
+_STAMP_OF: dict[type, Callable[[Any], int]] = {
+    Known: attrgetter("record.opened"),
+    Committed: attrgetter("commit.stamp"),
+    Granted: attrgetter("grant.stamp"),
+    Epoch: lambda epoch: epoch.number << STAMP_BITS,
+}
 
 
 class _Facts:
@@ -165,22 +177,13 @@ class Replica:
 
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1
-        stamp, awaited = 0, True
-        match fact:
-            case Acked(settled=None) | Accepted() | Filed():
-                return self.save(fact)
-            case Decided():
-                awaited = fact.hurry
-            case Known():
-                stamp = fact.record.opened
-            case Committed():
-                stamp = fact.commit.stamp
-            case Granted():
-                stamp = fact.grant.stamp
-            case Epoch():
-                stamp = fact.number << STAMP_BITS
-            case _ if not isinstance(fact, Acked):
-                stamp = fact.stamp
+        kind, stamp, awaited = type(fact), 0, True
+        if kind in _UNWATCHED or (type(fact) is Acked and fact.settled is None):
+            return self.save(fact)
+        if type(fact) is Decided:
+            awaited = fact.hurry
+        elif kind is not Acked:
+            stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
         if awaited:
             facts.awaited, self.awaits_peer = facts.count, True
