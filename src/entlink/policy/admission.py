@@ -154,7 +154,7 @@ class Admission(Schedule):
         """Where the queue is short, the link would often idle before the next order came.
 
         So this one waits for the job in front to end, which holds no place and promises nothing.
-        Of the flows over their share, only the newest order does.
+        Of the flows over their share, only the two newest orders do.
         """
         shares, queued = self._shares, len(self.queue.entries)
         job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
@@ -163,14 +163,15 @@ class Admission(Schedule):
             return False
         if not shares.is_modest(flow):
             rivals = [other for other, whose in self.waiting.items() if not shares.is_modest(whose)]
-            if queued > SHORT_QUEUE or any(other.deadline > job.deadline for other in rivals):
+            displaced = sorted([*rivals, job], key=lambda other: other.deadline)[:-2]
+            if queued > SHORT_QUEUE or job in displaced:
                 return False
-            for other in rivals:
+            for other in displaced:
                 other.judge_at = now
         elif len(self.waiting) > SHORT_QUEUE:
             return False
         waiting = [*self.waiting.items(), (job, flow)]
-        waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), -entry[0].deadline))
+        waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), entry[0].deadline))
         self.waiting = dict(waiting)
         return True
 
