@@ -14,8 +14,8 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import explanations
 from entlink.policy.bookings import pace_of
 from entlink.policy.duration import risk
-from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import BARE, EASY, MOST_CONFIDENT, TIGHT, Plan, plan_for, worth_at
+from entlink.policy.interface import Job
+from entlink.policy.plans import BARE, EASY, MOST_CONFIDENT, TIGHT, Plan, worth_at
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds, measured_work
@@ -119,7 +119,7 @@ class Admission(Schedule):
 
     def _note(self, job: Job, now: int) -> Flow:
         """An order is charged its time at the head of the queue, and its part of the memory's."""
-        plan = plan_for(self.link, self.rate, job.terms, Delays(), TIGHT)
+        plan = self.plan(job, worth_at(self._shares.load))
         cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
             plan.recipe
         )

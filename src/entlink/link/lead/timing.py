@@ -20,7 +20,7 @@ class Timings:
         self._follower = Timing()
         self._heard_at = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
-        self._grace_ns = 0
+        self._grace_ns = self._retime_at = 0
 
     def restart(self) -> None:
         self._follower, self._lags = Timing(), {}
@@ -68,7 +68,12 @@ class Timings:
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
+        if now < self._retime_at:
+            return
         here, there = self._apps(ticket)
+        self._retime_at = now + RETIME_EVERY_NS // 4
+        self._end.hardware.station.probe()
+        self._end.hardware.device.probe()
         self._end.host.lags.retime(here, now)
         if there in self._lags:
             self._end.peer.send(Retime(there), Pace.TWICE)
