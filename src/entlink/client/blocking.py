@@ -14,8 +14,8 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import Concatenate, ParamSpec, Self
 
-from entlink.client import calls
-from entlink.client.calls import DEFAULT_TIMEOUT_S, BaseClient
+from entlink.client.calls import orders, qubits, questions
+from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
@@ -82,25 +82,25 @@ class Client(BaseClient):
     _closing: asyncio.Event
     _thread_id: int
 
-    create = _order_method(calls.create)
-    create_keep = _order_method(calls.create_keep)
-    create_measure = _order_method(calls.create_measure)
-    resume = _order_method(calls.resume)
-    accept = _method(calls.accept)
-    receive = _order_method(calls.receive)
-    receive_keep = _order_method(calls.receive_keep)
-    receive_measure = _order_method(calls.receive_measure)
-    operate = _method(calls.operate)
-    measure = _method(calls.measure)
-    rotate = _method(calls.rotate)
-    correct = _method(calls.correct)
-    quote = _method(calls.quote)
-    look_up = _method(calls.look_up)
-    open_orders = _method(calls.open_orders)
-    cancel = _method(calls.cancel)
-    links = _method(calls.links)
-    inspect = _method(calls.inspect)
-    drain = _method(calls.drain)
+    create = _order_method(orders.create)
+    create_keep = _order_method(orders.create_keep)
+    create_measure = _order_method(orders.create_measure)
+    resume = _order_method(orders.resume)
+    accept = _method(orders.accept)
+    receive = _order_method(orders.receive)
+    receive_keep = _order_method(orders.receive_keep)
+    receive_measure = _order_method(orders.receive_measure)
+    operate = _method(qubits.operate)
+    measure = _method(qubits.measure)
+    rotate = _method(qubits.rotate)
+    correct = _method(qubits.correct)
+    quote = _method(questions.quote)
+    look_up = _method(questions.look_up)
+    open_orders = _method(questions.open_orders)
+    cancel = _method(questions.cancel)
+    links = _method(questions.links)
+    inspect = _method(questions.inspect)
+    drain = _method(questions.drain)
 
     def __init__(
         self,

@@ -1,0 +1,1 @@
+"""Every call of the two clients, written once as `Steps`. See `reader`."""

@@ -1,0 +1,113 @@
+"""What the two clients share."""
+
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable, Iterable
+
+from entlink.client import events
+from entlink.client.blocks import StoredBlock, StoredPair
+from entlink.client.connection import Connection
+from entlink.client.credential import Credential, CredentialSource
+from entlink.client.errors import (
+    ClientClosed,
+    InvalidRequest,
+)
+from entlink.client.order import Order
+from entlink.client.session import Session
+from entlink.clock import now_ns
+
+DEFAULT_TIMEOUT_S = 5.0
+MAX_UNRECEIVED = 4_096
+"""Incoming orders that wait for `receive`. Past this, the oldest is forgotten."""
+
+Pairs = StoredPair | Iterable[StoredPair]
+
+
+class BaseClient(ABC):
+    """The state behind the calls, and those that do not wait."""
+
+    _connection: Connection
+
+    def __init__(
+        self,
+        credential: CredentialSource,
+        timeout_s: float,
+        on_event: Callable[[events.Event], object] | None,
+    ) -> None:
+        """`timeout_s` bounds connecting and each question. `on_event` sees every report."""
+        self.timeout_s = timeout_s
+        self._source = credential
+        self._on_event = on_event
+        self._session: Session | None = None
+        self._answers: dict[int, events.Answer | None] = {}
+        self._incoming: deque[Order] = deque(maxlen=MAX_UNRECEIVED)
+        self._accepting = False
+        self._waiters: dict[object, list[Callable[[], object]]] = {}
+        """By subject, what wakes each call that waits for news of it."""
+
+    @property
+    def session(self) -> Session:
+        if self._session is None:
+            raise ClientClosed("the client is not connected: use `with`, or call `connect`")
+        return self._session
+
+    @property
+    def credential(self) -> Credential:
+        return self.session.credential
+
+    def release(self, pairs: Pairs) -> None:
+        """Free these qubits for other orders. Lost pairs are skipped."""
+        if isinstance(pairs, StoredBlock):
+            ids = [] if pairs.lost else pairs.ids
+        else:
+            ids = [pair.id for pair in as_list(pairs) if not pair.lost]
+        self._act(lambda: self.session.release(ids, now_ns()))
+
+    @abstractmethod
+    def _act(self, action: Callable[[], object]) -> None:
+        """Use the session, then send what that produced."""
+
+    def _wake(self, subject: object) -> None:
+        for wake in self._waiters.pop(subject, ()):
+            wake()
+
+    def _wake_all(self) -> None:
+        for subject in list(self._waiters):
+            self._wake(subject)
+
+    def _stop_waiting(self, subject: object, wake: Callable[[], object]) -> None:
+        """For a call that went on without having been woken."""
+        if wake in (waiters := self._waiters.get(subject, [])):
+            waiters.remove(wake)
+            if not waiters:
+                del self._waiters[subject]
+
+    def _dispatch(self, event: events.Event) -> None:
+        if type(event) is events.PairsReady:
+            order = event.order
+            if order in self._waiters:
+                self._connection.leave_timer()
+                self._wake(order)
+            if order.is_over and order.context:
+                order.context.collect_late()
+        elif type(event) is events.OrderIncoming:
+            self._incoming.append(event.order)
+            self._wake(self)
+        elif isinstance(event, events.OrderEvent):
+            if type(event) is not events.PairsReported:
+                self._wake(event.order)
+        elif type(event) is events.Answered and event.ref in self._answers:
+            self._answers[event.ref] = event.answer
+            self._wake(event.ref)
+        elif type(event) is events.Rejected:
+            self._wake_all()
+        if self._on_event:
+            self._on_event(event)
+
+
+def as_list(pairs: Pairs) -> list[StoredPair]:
+    listed = [pairs] if isinstance(pairs, StoredPair) else list(pairs)
+    for pair in listed:
+        if not isinstance(pair, StoredPair):
+            raise InvalidRequest(f"expected stored pairs, not a {type(pair).__name__}")
+    return listed

@@ -1,0 +1,78 @@
+"""The calls that act on stored qubits."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+from entlink.client.blocks import StoredPair
+from entlink.client.calls.base import BaseClient, Pairs, as_list
+from entlink.client.calls.waiting import (
+    ask,
+)
+from entlink.client.errors import (
+    InvalidRequest,
+)
+from entlink.client.frame import CORRECTION, Axis, corrected_basis
+from entlink.client.reader import Steps
+from entlink.model.physics import Basis, Z
+from entlink.wire import client_messages as wire
+
+ACTIONS_PER_LINE = 200
+"""So many fit in a request, even with the longest names."""
+
+
+def operate(
+    client: BaseClient, /, actions: Iterable[wire.Rotation | wire.Measurement]
+) -> Steps[list[int | None]]:
+    """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone."""
+    listed, results = list(actions), []
+    for start in range(0, len(listed), ACTIONS_PER_LINE):
+        some = listed[start : start + ACTIONS_PER_LINE]
+        results += (yield from ask(client, wire.Operate, wire.Results, actions=some)).results
+    return results
+
+
+def measure(
+    client: BaseClient,
+    /,
+    pairs: Pairs,
+    basis: Basis | Sequence[Basis] = Z,
+    *,
+    phi_plus: bool = False,
+) -> Steps[list[int | None]]:
+    """Measure and free qubits, in one basis or one each. None stands for a reclaimed qubit.
+
+    With `phi_plus` at both ends, unrotated pairs give the outcomes of Φ+, in any bases.
+    """
+    held = _held(pairs)
+    bases = [basis] * len(held) if isinstance(basis, Basis) else list(basis)
+    if len(bases) != len(held):
+        raise InvalidRequest(f"{len(bases)} bases were given for {len(held)} pairs")
+    actions = [
+        wire.Measurement(p.id, corrected_basis(b, p.bell) if phi_plus and p.at_requester else b)
+        for p, b in zip(held, bases, strict=True)
+    ]
+    return operate(client, actions)
+
+
+def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Steps[bool]:
+    """Turn each qubit by `angle` radians. False if any had already been reclaimed."""
+    results = yield from operate(client, [wire.Rotation(p.id, axis, angle) for p in _held(pairs)])
+    return None not in results
+
+
+def correct(client: BaseClient, /, pairs: Pairs) -> Steps[bool]:
+    """Turn each pair into Φ+, before any other rotation. At the receiver it does nothing."""
+    turns = [
+        wire.Rotation(pair.id, CORRECTION[pair.bell], math.pi)
+        for pair in _held(pairs)
+        if pair.at_requester and pair.bell in CORRECTION
+    ]
+    return None not in (yield from operate(client, turns))
+
+
+def _held(pairs: Pairs) -> list[StoredPair]:
+    listed = as_list(pairs)
+    for pair in listed:
+        if pair.lost:
+            raise InvalidRequest(f"pair {pair.id} was lost: this end has no qubit to act on")
+    return listed

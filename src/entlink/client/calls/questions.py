@@ -1,0 +1,60 @@
+"""The calls that ask the node something."""
+
+from functools import partial
+from typing import Any
+
+from entlink.client.calls.base import BaseClient
+from entlink.client.calls.waiting import ask, patiently
+from entlink.client.reader import BaseOrder, Steps
+from entlink.model.orders import Quote, Terms
+from entlink.wire import client_messages as wire
+
+
+def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
+    """What the link would answer now. Nothing is placed or reserved."""
+    return (yield from ask(client, wire.GetQuote, wire.Quoted, peer=peer, terms=terms)).quote
+
+
+def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.Status]:
+    """An order as this node knows it, by its name or by this application's own ID for it."""
+    return ask(client, wire.LookUp, wire.Status, order=_name_of(client, order))
+
+
+def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wire.Status]]:
+    """This application's orders that are running, or have measured pairs left for this end.
+
+    They are those on the link to `peer`, or on all. Raises `NodeBusy` if one is catching up.
+    """
+    peers = [peer] if peer else [link.peer for link in (yield from links(client))]
+    found: list[wire.Status] = []
+    for each in peers:
+        question = partial(ask, client, wire.GetOrders, wire.Orders, peer=each)
+        found += (yield from patiently(client, question)).orders
+    return found
+
+
+def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[None]:
+    """Cancel an order by its name or ID, whichever client holds it.
+
+    Nothing happens if it has ended, or is this application's own and was refused or never placed.
+    """
+    yield from ask(client, wire.Cancel, wire.Ok, order=_name_of(client, order))
+
+
+def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:
+    """The node's neighbours, with each link's calibration and state."""
+    return (yield from ask(client, wire.GetLinks, wire.Links)).links
+
+
+def inspect(client: BaseClient, /, peer: str | None = None) -> Steps[wire.Report]:
+    """For operators: the node's state, with the queue and memory of its link to `peer`."""
+    return ask(client, wire.Inspect, wire.Report, peer=peer)
+
+
+def drain(client: BaseClient, /, draining: bool = True) -> Steps[None]:
+    """For operators: make the node refuse new orders, or stop refusing them."""
+    yield from ask(client, wire.Drain, wire.Ok, draining=draining)
+
+
+def _name_of(client: BaseClient, order: str | BaseOrder[Any]) -> str:
+    return order.name if isinstance(order, BaseOrder) else client.session.name_of(order)

@@ -1,0 +1,66 @@
+"""How a call waits: for its node's answer, or for a while."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from entlink.client.calls.base import BaseClient
+from entlink.client.errors import (
+    NodeBusy,
+    NodeUnreachable,
+    ProtocolError,
+)
+from entlink.client.reader import Steps, T
+from entlink.client.session import Question, error_for
+from entlink.clock import now_ns
+from entlink.model.time import NEVER, SECOND
+from entlink.wire import client_messages as wire
+
+ASK_AGAIN_S = 0.1
+
+
+def ask(client: BaseClient, kind: type[Question], expected: type[T], **fields: Any) -> Steps[T]:
+    return (yield from answer_to(client, client.session.ask(kind, now_ns(), **fields), expected))
+
+
+def answer_to(client: BaseClient, ref: int, expected: type[T]) -> Steps[T]:
+    give_up_at = after(client.timeout_s)
+    client._answers[ref] = None
+    try:
+        while (answer := client._answers[ref]) is None:
+            client.session.ensure_open()
+            if now_ns() >= give_up_at:
+                raise no_answer(client)
+            yield ref, give_up_at
+    finally:
+        del client._answers[ref]
+        client.session.forget(ref)
+    if isinstance(answer, wire.Error):
+        raise error_for(answer)
+    if not isinstance(answer, expected):
+        raise ProtocolError(f"the node answered with {type(answer).__name__}")
+    return answer
+
+
+def patiently(client: BaseClient, question: Callable[[], Steps[T]]) -> Steps[T]:
+    """A node that has restarted with its application needs a moment to catch up."""
+    give_up_at = after(client.timeout_s)
+    while now_ns() < give_up_at:
+        with suppress(NodeBusy):
+            return (yield from question())
+        yield from pause(ASK_AGAIN_S)
+    return (yield from question())
+
+
+def pause(seconds: float) -> Steps[None]:
+    until = after(seconds)
+    while now_ns() < until:
+        yield None, until
+
+
+def after(seconds: float) -> int:
+    return now_ns() + int(min(seconds * SECOND, NEVER))
+
+
+def no_answer(client: BaseClient) -> NodeUnreachable:
+    return NodeUnreachable(f"node {client.credential.node} did not answer in {client.timeout_s} s")
