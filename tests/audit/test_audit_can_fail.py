@@ -66,6 +66,16 @@ def slow_receiver(cluster):
     sensing(cluster)
 
 
+def used_later(cluster):
+    """The receiver is slow to take its pairs, and the requester never frees its own."""
+    cluster.app("a").habits = Habits(hoard=1)
+    cluster.app("b").habits = Habits(dawdle=1, dawdle_ns=60 * MS)
+    terms = structs.replace(SENSING, hold_ms=40, use_within_ms=40, confidence=0)
+    for pairs in (4, 8) * 10:
+        cluster.app("a").order("b", structs.replace(terms, pairs=pairs))
+        cluster.run(0.3)
+
+
 def all_disks_emptied(cluster):
     sensing(cluster)
     cluster.run(SETTLE_S)
@@ -179,6 +189,18 @@ def skip_the_sync(patch):
 
 def hand_over_late(patch):
     tamper(patch, wire.StoredPairs, lambda p: structs.replace(p, deliver_by=p.deliver_by + SECOND))
+
+
+def ignore_the_time_of_use(patch):
+    patch.setattr(Terms, "min_at_delivery", lambda terms, _: terms.min_fidelity)
+
+
+def reclaim_before_the_other_end_s_use(patch):
+    def reclaim(original, qubits, hold, now):
+        hold.heard_there_at = 0
+        original(qubits, hold, now)
+
+    wrap(patch, Qubits, "reclaim", reclaim)
 
 
 def overstate_the_bound(patch):
@@ -361,6 +383,8 @@ def play(run):
         (hide_lost_pairs, slow_receiver, Kind.UNREPORTED_PAIR),
         (never_tell_of_voids, slow_receiver, Kind.VOID_NOT_TOLD),
         (hand_over_late, slow_receiver, Kind.BELOW_MINIMUM),
+        (ignore_the_time_of_use, used_later, Kind.BELOW_MINIMUM_AT_USE),
+        (reclaim_before_the_other_end_s_use, used_later, Kind.BELOW_MINIMUM_AT_USE),
         (arm_before_the_sync, power_cut_in_a_regrant, Kind.UNREPORTED_PAIR),
         (bind_on_one_arm, follower_never_arms, Kind.UNREPORTED_PAIR),
         (hand_over_after_a_fence, cancels_with_heralds_on_their_way, Kind.UNREPORTED_PAIR),
@@ -392,10 +416,10 @@ def test_the_audit_catches(defect, run, kind, monkeypatch):
 def test_the_search_catches_a_label_that_is_not_corrected_exactly_once(times, monkeypatch):
     """Only outcomes can show it. Each half is acted on twice."""
 
-    def translate(original, qubits, app, action, operation):
+    def translate(original, qubits, action, operation):
         if times == 2 and (hold := qubits.by_pair.get(action.pair)):
             hold.corrected = frozenset()
-        original(qubits, app, action, operation)
+        original(qubits, action, operation)
         if times == 0:
             operation.command.corrections.clear()
 

@@ -145,3 +145,11 @@ def test_any_text_is_read_or_rejected_with_a_message(tmp_path_factory, text):
         assert "faults.csv" in str(error)
     else:
         assert faults[0].value >= 0
+
+
+def test_the_time_of_use_is_an_optional_column(tmp_path):
+    header, row = ORDERS.replace("\n", ",use_within_ms\n"), "0,s,x,y,keep,8,0.9,200,true,20,{}\n"
+    orders = read(tmp_path, orders=header + row.format(10) + row.format("")).orders
+    assert [order.terms.use_within_ms for order in orders] == [10, None]
+    with pytest.raises(ScenarioError, match="use_within_ms: '21' is longer than"):
+        read(tmp_path, orders=header + row.format(21))

@@ -62,7 +62,7 @@ class LibraryApplication(Application):
             if self.rng.random() < CANCELLED:
                 self.spawn(self._cancel_refused(name))
             if refusal.quote.counter_offers and self.app == "sensor":
-                offer = msgspec.structs.asdict(refusal.quote.counter_offers[0].terms)
+                offer = msgspec.to_builtins(refusal.quote.counter_offers[0].terms)
                 if offer["deadline_ms"] <= 3000 and not order_id.endswith(".offer"):
                     await self.place(f"{order_id}.offer", peer, offer)
             return
@@ -205,7 +205,7 @@ class LibraryApplication(Application):
     def _on_event(self, event) -> None:
         match type(event).__name__:
             case "OrderIncoming":
-                terms = msgspec.structs.asdict(event.order.terms)
+                terms = msgspec.to_builtins(event.order.terms)
                 self.record.write("incoming", order=event.order.name, terms=terms)
             case "PairsReported":
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))

@@ -27,6 +27,7 @@ from entlink.audit.promises.pairs import (
     check_doubts,
     check_holds,
     check_minimum_fidelity,
+    check_use,
 )
 from entlink.audit.promises.progress import ProgressChecker
 from entlink.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
@@ -82,6 +83,7 @@ def audit(
         check_agreement(story, disruptions, findings)
         check_doubts(story, disruptions, findings)
         check_minimum_fidelity(story, findings)
+        check_use(story, disruptions, findings)
         check_holds(story, disruptions, findings)
         check_outcome(story, disruptions, findings)
         orders.append(order_facts(story, clocks))

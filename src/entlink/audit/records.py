@@ -114,6 +114,7 @@ class Asked(Struct, frozen=True, omit_defaults=True, gc=False):
     together: bool = False
     hold_ms: float = 0.0
     confidence: float = 0.95
+    use_within_ms: float | None = None
 
 
 class Submitted(_AboutOrder):

@@ -31,6 +31,7 @@ class Kind(StrEnum):
     FALSE_VOID = "false_void"
 
     BELOW_MINIMUM = "below_minimum"
+    BELOW_MINIMUM_AT_USE = "below_minimum_at_use"
     BELOW_CLAIMED_BOUND = "below_claimed_bound"
     RESET_WITHIN_HOLD = "reset_within_hold"
 

@@ -5,7 +5,7 @@ Exits with 0 if the order is fulfilled, and 1 if it is refused or fails.
 
 import argparse
 
-from entlink.cli import pairs
+from entlink.cli import numbers, pairs
 from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
 from entlink.client.blocking import Client
@@ -23,6 +23,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--min-fidelity", type=float, default=0.8, metavar="F", help="default: 0.8")
     add("--deadline-ms", type=float, default=10_000, metavar="MS", help="default: 10000")
     add("--together", action="store_true", help="hand over all the stored pairs at once")
+    add(
+        "--use-within-ms",
+        type=numbers.positive,
+        metavar="MS",
+        help="stored pairs stay at the fidelity for this long after their delivery",
+    )
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
     add("--id", help="lets a repeated command carry on with the order (default: random)")
     add("--quote", action="store_true", help="only ask what the link would answer")
@@ -32,7 +38,10 @@ def run(args: argparse.Namespace) -> int:
     if args.bases != DEFAULT_BASES and not args.measure:
         raise CommandError("--bases applies only with --measure")
     asked = args.pairs, args.min_fidelity, args.deadline_ms, args.together
-    terms = Terms("measure" if args.measure else "keep", *asked, confidence=args.confidence)
+    if args.use_within_ms and args.measure:
+        raise CommandError("--use-within-ms applies only to stored pairs")
+    holding = args.use_within_ms or 0.0, args.confidence, args.use_within_ms
+    terms = Terms("measure" if args.measure else "keep", *asked, *holding)
     with pairs.connected(args) as client:
         return _order(client, terms, args)
 

@@ -37,6 +37,8 @@ class Printer:
         lines = [f"{verdict}, with a chance of {quote.chance:.4g}"]
         if quote.reason:
             lines[0] += f": {MEANINGS[quote.reason]}"
+        if quote.cause:
+            lines[0] += f" (cause: {quote.cause})"
         if quote.retry_after_ms is not None:
             lines.append(f"  try again in {quote.retry_after_ms:.0f} ms")
         for offer in quote.counter_offers:

@@ -1,17 +1,21 @@
 """Pairs as the application gets them: in blocks, whose columns cost nothing until they are read."""
 
 from collections.abc import Iterator
+from math import exp
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
 
 from entlink.client.frame import outcome_flips
+from entlink.clock import now_ns
 from entlink.model.names import pair_ids
 from entlink.model.physics import Basis, Bell
+from entlink.model.time import MAX_DRIFT, MS
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+DECAY_PER_NS = -(1 + MAX_DRIFT) / MS
 _BELLS = tuple(Bell)
 
 
@@ -28,6 +32,21 @@ class StoredPair(Struct, frozen=True, gc=False):
     lost: bool
     at_requester: bool
     in_doubt: bool = False
+    born_ns: int = 0
+    """When it was made, or a little earlier."""
+    decay_ms: float = 0.0
+
+    def age_ms(self, at_ns: int | None = None) -> float:
+        """At a reading of `now_ns`, or now. It errs on the old side, and is 0 if lost."""
+        return 0.0 if self.lost else ((now_ns() if at_ns is None else at_ns) - self.born_ns) / MS
+
+    def fidelity_at(self, at_ns: int | None = None) -> float:
+        """A lower bound at a reading of `now_ns`, or now, if both halves are still stored then."""
+        if self.lost:
+            return 0.0
+        held_ns = max((now_ns() if at_ns is None else at_ns) - self.delivered_ns, 0)
+        decayed = 0.25 + (self.fidelity - 0.25) * exp(DECAY_PER_NS * held_ns / self.decay_ms)
+        return min(decayed, self.fidelity)
 
 
 class MeasuredPair(Struct, frozen=True, gc=False):
@@ -77,12 +96,16 @@ class Block(_Doubt, frozen=True):
 class StoredBlock(Block, frozen=True):
     fidelities: list[float]
     """Lower bounds at delivery; empty if lost."""
+    born_ns: list[int] = []
+    decay_ms: float = 0.0
+    heralded_ns: int | None = None
+    """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
 
     def __iter__(self) -> Iterator[StoredPair]:
-        fidelities = self.fidelities or [0.0] * len(self)
+        fidelities, births = self.fidelities or [0.0] * len(self), self.born_ns or [0] * len(self)
         order, at_ns, lost, at_requester = self.order, self.at_ns, self.lost, self.at_requester
-        columns = zip(self.ids, self.bells, fidelities, strict=True)
-        for position, (id_, bell, fidelity) in enumerate(columns, self.position):
+        columns = zip(self.ids, self.bells, fidelities, births, strict=True)
+        for position, (id_, bell, fidelity, born_ns) in enumerate(columns, self.position):
             yield StoredPair(
                 id_,
                 order,
@@ -93,6 +116,8 @@ class StoredBlock(Block, frozen=True):
                 lost,
                 at_requester,
                 self.in_doubt,
+                born_ns,
+                self.decay_ms,
             )
 
 

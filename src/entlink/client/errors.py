@@ -44,9 +44,11 @@ class Refused(EntlinkError):
         self.order = order
         self.quote = quote
         self.reason = quote.reason
+        self.cause = quote.cause
 
     def __str__(self) -> str:
-        return f"{self.order} was refused: {self.reason} (chance {self.quote.chance:.3g})"
+        cause = f"cause: {self.quote.cause}, " if self.quote.cause else ""
+        return f"{self.order} was refused: {self.reason} ({cause}chance {self.quote.chance:.3g})"
 
 
 class Unanswered(EntlinkError):

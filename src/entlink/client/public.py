@@ -20,13 +20,13 @@ from entlink.client.errors import (
 from entlink.client.events import Outcome
 from entlink.client.stream import Cursor
 from entlink.clock import now_ns
-from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
+from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Bell, Calibration, X, Y, Z
 from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Status
 
 __all__ = [
-    "AsyncClient", "AsyncOrder", "Basis", "Bell", "Block", "BlockingOrder", "Calibration", "Client",
-    "ClientClosed", "CounterOffer", "Credential", "CredentialError", "Cursor", "Denied",
+    "AsyncClient", "AsyncOrder", "Basis", "Bell", "Block", "BlockingOrder", "Calibration", "Cause",
+    "Client", "ClientClosed", "CounterOffer", "Credential", "CredentialError", "Cursor", "Denied",
     "EntlinkError", "HeldElsewhere", "InvalidRequest", "Lost", "MeasuredBlock", "MeasuredPair",
     "Measurement", "Neighbour", "NodeBusy", "NodeUnreachable", "Outcome", "ProtocolError", "Quote",
     "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair", "Terms", "Unanswered",

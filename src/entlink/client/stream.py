@@ -10,13 +10,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
+from entlink.client.blocks import DECAY_PER_NS, Block, MeasuredBlock, StoredBlock
 from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs, reaching, room_in, union
-from entlink.model.time import MAX_DRIFT, MS, NEVER
+from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
 Pairs = wire.StoredPairs | wire.MeasuredPairs | wire.LostPairs
@@ -27,7 +27,6 @@ _COLUMNS = {
     wire.MeasuredPairs: attrgetter("seqs", "bells", "bases", "outcomes"),
     wire.LostPairs: attrgetter("seqs", "bells"),
 }
-_DECAY_PER_NS = -(1 + MAX_DRIFT) / MS
 
 
 class Cursor(Struct, frozen=True):
@@ -139,9 +138,9 @@ class PairStream(Struct, eq=False, gc=False):
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
         assert type(pairs) is wire.StoredPairs and now < pairs.deliver_by
         self.acknowledged = self.reported
-        return StoredBlock(
-            *head, _fidelities(pairs, now, self.terms.min_fidelity if self.terms else 0)
-        )
+        least = self.terms.min_at_delivery(pairs.decay_ms) if self.terms else 0
+        bounds = _fidelities(pairs, now, least)
+        return StoredBlock(*head, bounds, pairs.born, pairs.decay_ms, pairs.heralded)
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""
@@ -188,7 +187,7 @@ class PairStream(Struct, eq=False, gc=False):
 
 def _fidelities(pairs: wire.StoredPairs, now: int, least: float) -> list[float]:
     """`deliver_by` promises the least, and a pair's age may show more, as in `werner_fidelity`."""
-    excess, rate, now = pairs.fidelity - 0.25, _DECAY_PER_NS / pairs.decay_ms, max(now, *pairs.born)
+    excess, rate, now = pairs.fidelity - 0.25, DECAY_PER_NS / pairs.decay_ms, max(now, *pairs.born)
     bounds = [0.25 + excess * exp(rate * (now - born)) for born in pairs.born]
     return bounds if min(bounds) >= least else [max(bound, least) for bound in bounds]
 

@@ -1,12 +1,13 @@
 """What an application asks for, and the ways in which the answer can be no."""
 
+import math
 from enum import StrEnum
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from entlink.model.physics import Basis
-from entlink.model.time import MS
+from entlink.model.time import MAX_DRIFT, MS
 
 MAX_PAIRS = 1_000_000_000
 MIN_DEADLINE_MS = 6
@@ -19,23 +20,29 @@ Mode = Literal["keep", "measure"]
 Bases = Annotated[tuple[Basis, ...], Meta(min_length=1, max_length=MAX_BASES)]
 
 
-class Terms(Struct, frozen=True, forbid_unknown_fields=True):
+class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The part of an order that decides whether a link can serve it."""
 
+    # Earlier releases expect the fields with a factory, which are always written, and no others.
     mode: Mode
     pairs: Annotated[int, Meta(ge=1, le=MAX_PAIRS)]
     min_fidelity: Annotated[float, Meta(ge=0, le=1)]
     deadline_ms: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_MS)]
-    together: bool = False
-    hold_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
-    confidence: Annotated[float, Meta(ge=0, le=1)] = 0.95
+    together: bool = field(default_factory=bool)
+    hold_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = field(default_factory=int)
+    confidence: Annotated[float, Meta(ge=0, le=1)] = field(default_factory=lambda: 0.95)
+    use_within_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] | None = None
+    """Stored pairs stay at `min_fidelity` for this long after their delivery."""
 
     def __str__(self) -> str:
         kind = "measured" if self.mode == "measure" else "stored"
         pairs = f"{self.pairs} {kind} {'pairs' if self.pairs > 1 else 'pair'}"
         if self.together:
             pairs += " together"
-        return f"{pairs} of fidelity {self.min_fidelity:g} within {self.deadline_ms:g} ms"
+        pairs += f" of fidelity {self.min_fidelity:g}"
+        if self.use_within_ms:
+            pairs += f" for {self.use_within_ms:g} ms,"
+        return f"{pairs} within {self.deadline_ms:g} ms"
 
     @property
     def objection(self) -> str | None:
@@ -44,7 +51,16 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True):
             return (
                 f"`deadline_ms` must be at least {MIN_DEADLINE_MS}, or no outcome would be in time"
             )
+        if self.use_within_ms and not (self.mode == "keep" and self.use_within_ms <= self.hold_ms):
+            return "`use_within_ms` needs stored pairs, and a `hold_ms` that is at least as long"
         return None
+
+    def min_at_delivery(self, decay_ms: float) -> float:
+        """The fidelity that leaves a pair `min_fidelity` when it is used. It can be above 1."""
+        if not self.use_within_ms or self.min_fidelity <= 0.25:
+            return self.min_fidelity
+        decays = min(self.use_within_ms * (1 + 2 * MAX_DRIFT) / decay_ms, 100)
+        return 0.25 + (self.min_fidelity - 0.25) * math.exp(decays)
 
     @property
     def deadline_ns(self) -> int:

@@ -36,7 +36,7 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
 @lru_cache(maxsize=1024)
 def _objection(link: Calibration, terms: Terms) -> Quote | None:
     """What no state of the link could change: this takes it to be idle, warm and instant."""
-    if link.life_ns(terms.min_fidelity) < (
+    if link.life_ns(terms.min_at_delivery(link.decay_ms)) < (
         0 if terms.mode == "measure" else link.herald_delay_ns + 1
     ):
         return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
@@ -171,6 +171,7 @@ def _idle_offers(
 def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     """The nearest terms whose pairs the link can make, hand over and hold."""
     needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
+    needs_ns += int((terms.use_within_ms or 0) * MS)
     best = werner_fidelity(link.fidelity, link.decay_ms, needs_ns * (terms.mode == "keep"))
     pairs = (
         min(terms.pairs, link.qubits) if terms.together and terms.mode == "keep" else terms.pairs
@@ -201,7 +202,8 @@ def _nearby(
     yield (replace(terms, pairs=pairs) for pairs in _counting_down(most))
     if terms.mode == "keep" and terms.together and terms.pairs > 1:
         yield iter([replace(terms, together=False)])
-        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, terms.deadline_ns))
+        age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
+        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, age_ns))
         if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
             yield iter([replace(terms, min_fidelity=fidelity)])
 

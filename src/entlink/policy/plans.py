@@ -8,6 +8,8 @@ import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from entlink.model.delays import coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
@@ -152,6 +154,10 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = delays.grace_ns
+    if terms.use_within_ms:  # If it is little longer, it has the cut-off of orders without.
+        plain = replace(terms, use_within_ms=None)
+        longer_ns = _life_to_use(link, source, plain, at_once, hand_over) - life_ns
+        grace_ns += longer_ns * (longer_ns < life_ns / 4)
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
@@ -182,7 +188,8 @@ def _life_to_use(
     filling_ns = sum(1 / source.rate_beside(taken) for taken in range(1, at_once))
     needed_ns = power_of_two(8 * filling_ns + 40 * max(hand_over.slow_ns, MS))
     enough_ns = min(max(int(link.decay_ms * MS * FRESH_DECAYS), needed_ns), LONGEST_LIFE_NS)
-    return max(min(int(link.life_ns(terms.min_fidelity) * (1 - MAX_DRIFT)), enough_ns), 1)
+    life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
+    return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
 
 
 @lru_cache(maxsize=256)

@@ -73,6 +73,7 @@ def order(rng: random.Random, at_s: float, kind: str, link: Link, terms: Terms) 
         terms.deadline_ms,
         terms.together,
         terms.hold_ms,
+        terms.use_within_ms,
     )
 
 

@@ -80,7 +80,7 @@ def read_links(path: Path) -> list[Link]:
 
 
 def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
-    table = Table(path, Order.__struct_fields__)
+    table = Table(path, Order.__struct_fields__, optional=("use_within_ms",))
     nodes = {end for link in links for end in (link.a, link.b)}
     modes = table.column("mode", partial(cells.word, _MODES))
 
@@ -89,8 +89,11 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
             raise ValueError("is not a node in links.csv")
         return cell
 
+    def optional(column: str, parse: Callable[[str], Value]) -> list[Value | None]:
+        return table.column(column, lambda cell: parse(cell) if cell else None)
+
     def for_stored_pairs(column: str, parse: Callable[[str], Value], unused: Value) -> list[Value]:
-        values = table.column(column, lambda cell: parse(cell) if cell else None)
+        values = optional(column, parse)
         for index, value in enumerate(values):
             if value is None and modes[index] == "keep":
                 table.complain(index, column, "needs a value in a keep order")
@@ -111,12 +114,18 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
             ),
             for_stored_pairs("together", cells.truth, False),
             for_stored_pairs("hold_ms", partial(cells.number, table, 0, MAX_HOLD_MS), 0.0),
+            optional("use_within_ms", partial(cells.number, table, 0, MAX_HOLD_MS)),
         )
     )
     joined = {ends for link in links for ends in ((link.a, link.b), (link.b, link.a))}
     for index, order in enumerate(orders):
         if (order.node, order.peer) not in joined and table.sound(index, "node"):
             table.complain(index, "peer", f"has no link to {order.node} in links.csv")
+        if order.use_within_ms and table.sound(index, "mode", "hold_ms"):
+            if order.mode != "keep":
+                table.complain(index, "use_within_ms", "applies only to a keep order")
+            elif order.use_within_ms > order.hold_ms:
+                table.complain(index, "use_within_ms", "is longer than the order's hold_ms")
     table.check()
     return orders
 

@@ -51,6 +51,7 @@ class Order(Struct, frozen=True, gc=False):
     deadline_ms: float
     together: bool
     hold_ms: float
+    use_within_ms: float | None = None
 
     @property
     def link(self) -> str:
@@ -65,9 +66,8 @@ class Order(Struct, frozen=True, gc=False):
     def terms(self) -> Terms:
         if self.mode == "measure":
             return Terms("measure", self.pairs, self.min_fidelity, self.deadline_ms)
-        return Terms(
-            "keep", self.pairs, self.min_fidelity, self.deadline_ms, self.together, self.hold_ms
-        )
+        asked = self.pairs, self.min_fidelity, self.deadline_ms, self.together, self.hold_ms
+        return Terms("keep", *asked, use_within_ms=self.use_within_ms)
 
 
 class Scenario(Struct, frozen=True):

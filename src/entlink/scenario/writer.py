@@ -1,11 +1,10 @@
 """Writes a scenario folder."""
 
 import csv
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from entlink.runtime.faults import Fault
 from entlink.scenario.rows import Link, Order, Scenario
@@ -18,9 +17,13 @@ def write_scenario(scenario: Scenario, folder: Path) -> None:
     _write(folder / "faults.csv", Fault.__struct_fields__, scenario.faults)
 
 
-def _write(path: Path, header: Sequence[str], rows: Iterable[Struct]) -> None:
+def _write(path: Path, header: Sequence[str], rows: Sequence[Struct]) -> None:
+    """Without the optional columns that no row uses."""
+    unused = {name for name in header if rows and all(getattr(r, name) is None for r in rows)}
+    header = [name for name in header if name not in unused]
     with path.open("w", newline="", encoding="utf-8") as file:
         out = csv.writer(file, lineterminator="\n")
         out.writerow(header)
         for row in rows:
-            out.writerow([str(v).lower() if isinstance(v, bool) else v for v in astuple(row)])
+            values = [getattr(row, name) for name in header]
+            out.writerow([str(v).lower() if isinstance(v, bool) else v for v in values])

@@ -168,6 +168,8 @@ class Operate(_Question):
     """Act on stored qubits, in order. Repeating a `ref` after a reconnection is safe."""
 
     actions: Annotated[list[Rotation | Measurement], Meta(min_length=1, max_length=256)]
+    after_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
+    """Wait until this long after the latest of these pairs' heralds, on the link's clock."""
 
 
 class Release(_Request):
@@ -272,6 +274,8 @@ class StoredPairs(_Pairs):
     """About each pair's attempt time: its fidelity bound decays from here."""
     fidelity: float
     decay_ms: float
+    heralded: int | None = None
+    """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
 
 
 class MeasuredPairs(_Pairs):

@@ -30,6 +30,9 @@ class LinkPhysics(Struct, frozen=True):
     def fidelity_at(self, age_ns: int) -> float:
         return MIXED + (self.fidelity - MIXED) * math.exp(-max(age_ns, 0) / (self.decay_ms * MS))
 
+    def decayed(self, fidelity: float, ms: float) -> float:
+        return MIXED + (fidelity - MIXED) * math.exp(-ms / self.decay_ms)
+
     def life_s(self, min_fidelity: float) -> float:
         """How long a new pair stays that good."""
         if min_fidelity >= self.fidelity:

@@ -30,6 +30,7 @@ def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     stored, rate = terms.mode == "keep", link.emitter_pairs_per_s
     risk = min(1 - terms.confidence, MAX_RISK) / 2
     usable_s = link.life_s(terms.min_fidelity) - (delay_s if stored else 0)
+    usable_s -= (terms.use_within_ms or 0) / 1000
     never = Need(terms.deadline_ms / 1000 + hold_s, math.inf)
     if usable_s <= 0 or risk <= 0 or qubits < (terms.pairs if stored and terms.together else 1):
         return never

@@ -67,6 +67,8 @@ class End(Struct, gc=False):
     """The same on the harshest."""
     resets: list[tuple[int, int, int]] | None = None
     """For each delivered half that the service ended: its key, its delivery and that end."""
+    discards: list[tuple[int, int, int]] | None = None
+    """The same for each delivered pair of which it ended either half."""
 
     def kept(self) -> set[int]:
         """The pairs that the application has."""

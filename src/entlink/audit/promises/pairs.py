@@ -2,7 +2,7 @@
 
 from operator import itemgetter, lt
 
-from entlink.audit.evidence.clocks import Clocks
+from entlink.audit.evidence.clocks import FOREVER, Clocks
 from entlink.audit.evidence.disruptions import Disruptions
 from entlink.audit.evidence.links import MIXED, MS
 from entlink.audit.evidence.stories import End, Story
@@ -91,6 +91,9 @@ class PairChecker:
         if (reset_at := epoch.link.resets.get((epoch.key_base + seq, end.node))) is not None:
             end.resets = end.resets or []
             end.resets.append((epoch.key_base + seq, at, reset_at))
+        if epoch.discarded[seq] < FOREVER:
+            end.discards = end.discards or []
+            end.discards.append((epoch.key_base + seq, at, epoch.origin + epoch.discarded[seq]))
         intact_for = epoch.discarded[seq] - born
         at_least = at_most = physics.fidelity_at(youngest) if youngest < intact_for else MIXED
         if oldest != youngest:
@@ -151,6 +154,32 @@ def check_minimum_fidelity(story: Story, findings: Findings) -> None:
             findings.violation(Kind.BELOW_MINIMUM, detail, story.name)
         elif end.fidelity_at_least < minimum:
             findings.doubt(Doubt.FIDELITY)
+
+
+def check_use(story: Story, disruptions: Disruptions, findings: Findings) -> None:
+    """Promise 2, until `use_within_ms` after delivery. The service may reset a void pair sooner."""
+    assert story.terms is not None
+    if not (use_ms := story.terms.use_within_ms):
+        return
+    minimum = story.terms.min_fidelity - ROUNDING
+    shared = set.intersection(*(end.kept() for end in story.ends)) if story.receiver else set()
+    for end in story.ends:
+        if end.link is None or not end.modes & STORED or minimum <= MIXED:
+            continue
+        if (fidelity := end.link.physics.decayed(end.fidelity_at_most, use_ms)) < minimum:
+            detail = (
+                f"{end.link.pair_id(end.worst_pair)} had fidelity {fidelity:.6f} "
+                f"{use_ms:g} ms after {end.node} got it, below {story.terms.min_fidelity}"
+            )
+            findings.violation(Kind.BELOW_MINIMUM_AT_USE, detail, story.name)
+        elif end.link.physics.decayed(end.fidelity_at_least, use_ms) < minimum:
+            findings.doubt(Doubt.FIDELITY)
+        for key, at, reset_at in end.discards or ():
+            after_ms = disruptions.clocks.elapsed(at, reset_at)[1] / MS
+            upsets = (disruptions.memory_upset(story.link, n, at, reset_at) for n in end.link.nodes)
+            if after_ms < use_ms and key in shared and not any(upsets):
+                detail = f"{end.link.pair_id(key)} was reset {after_ms} ms after {end.node} got it"
+                findings.violation(Kind.BELOW_MINIMUM_AT_USE, detail, story.name)
 
 
 def check_doubts(story: Story, disruptions: Disruptions, findings: Findings) -> None:

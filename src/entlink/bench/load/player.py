@@ -201,4 +201,5 @@ def _asked(terms: Terms) -> records.Asked:
         terms.together,
         float(terms.hold_ms),
         float(terms.confidence),
+        terms.use_within_ms,
     )

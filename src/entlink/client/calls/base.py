@@ -8,10 +8,7 @@ from entlink.client import events
 from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
-from entlink.client.errors import (
-    ClientClosed,
-    InvalidRequest,
-)
+from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.order import Order
 from entlink.client.session import Session
 from entlink.clock import now_ns

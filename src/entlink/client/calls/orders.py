@@ -9,13 +9,7 @@ from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.questions import cancel, look_up
 from entlink.client.calls.waiting import ASK_AGAIN_S, after, answer_to, no_answer, patiently, pause
-from entlink.client.errors import (
-    HeldElsewhere,
-    InvalidRequest,
-    NodeBusy,
-    Refused,
-    Unanswered,
-)
+from entlink.client.errors import HeldElsewhere, InvalidRequest, NodeBusy, Refused, Unanswered
 from entlink.client.order import Order
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
@@ -40,14 +34,17 @@ def create_keep(
     deadline_ms: float,
     together: bool = False,
     hold_ms: float = 50,
+    use_within_ms: float | None = None,
     confidence: float = 0.95,
     id: str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
     """Order stored pairs with the application `receiver` at the neighbouring node `peer`.
 
     Returns once the order is acknowledged, or raises `Refused`. Start reading it at once.
+    With `use_within_ms`, the pairs keep `min_fidelity` for that long after their delivery.
     """
-    terms = Terms("keep", pairs, min_fidelity, deadline_ms, together, hold_ms, confidence)
+    holding = together, hold_ms, confidence, use_within_ms
+    terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding)
     return create(client, peer, receiver, terms, id=id)
 
 

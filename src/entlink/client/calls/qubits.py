@@ -5,14 +5,11 @@ from collections.abc import Iterable, Sequence
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient, Pairs, as_list
-from entlink.client.calls.waiting import (
-    ask,
-)
-from entlink.client.errors import (
-    InvalidRequest,
-)
+from entlink.client.calls.waiting import answer_to
+from entlink.client.errors import InvalidRequest
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
 from entlink.client.reader import Steps
+from entlink.clock import now_ns
 from entlink.model.physics import Basis, Z
 from entlink.wire import client_messages as wire
 
@@ -21,13 +18,21 @@ ACTIONS_PER_LINE = 200
 
 
 def operate(
-    client: BaseClient, /, actions: Iterable[wire.Rotation | wire.Measurement]
+    client: BaseClient,
+    /,
+    actions: Iterable[wire.Rotation | wire.Measurement],
+    *,
+    after_ms: float = 0,
 ) -> Steps[list[int | None]]:
-    """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone."""
+    """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone.
+
+    With `after_ms`, the node acts that long after the pairs' herald: one instant at both ends.
+    """
     listed, results = list(actions), []
     for start in range(0, len(listed), ACTIONS_PER_LINE):
         some = listed[start : start + ACTIONS_PER_LINE]
-        results += (yield from ask(client, wire.Operate, wire.Results, actions=some)).results
+        ref = client.session.ask(wire.Operate, now_ns(), actions=some, after_ms=after_ms)
+        results += (yield from answer_to(client, ref, wire.Results, after_ms / 1000)).results
     return results
 
 
@@ -38,10 +43,12 @@ def measure(
     basis: Basis | Sequence[Basis] = Z,
     *,
     phi_plus: bool = False,
+    after_ms: float = 0,
 ) -> Steps[list[int | None]]:
     """Measure and free qubits, in one basis or one each. None stands for a reclaimed qubit.
 
     With `phi_plus` at both ends, unrotated pairs give the outcomes of Φ+, in any bases.
+    `after_ms` is as in `operate`.
     """
     held = _held(pairs)
     bases = [basis] * len(held) if isinstance(basis, Basis) else list(basis)
@@ -51,7 +58,7 @@ def measure(
         wire.Measurement(p.id, corrected_basis(b, p.bell) if phi_plus and p.at_requester else b)
         for p, b in zip(held, bases, strict=True)
     ]
-    return operate(client, actions)
+    return operate(client, actions, after_ms=after_ms)
 
 
 def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Steps[bool]:

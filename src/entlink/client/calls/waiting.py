@@ -5,11 +5,7 @@ from contextlib import suppress
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.errors import (
-    NodeBusy,
-    NodeUnreachable,
-    ProtocolError,
-)
+from entlink.client.errors import NodeBusy, NodeUnreachable, ProtocolError
 from entlink.client.reader import Steps, T
 from entlink.client.session import Question, error_for
 from entlink.clock import now_ns
@@ -23,8 +19,8 @@ def ask(client: BaseClient, kind: type[Question], expected: type[T], **fields: A
     return (yield from answer_to(client, client.session.ask(kind, now_ns(), **fields), expected))
 
 
-def answer_to(client: BaseClient, ref: int, expected: type[T]) -> Steps[T]:
-    give_up_at = after(client.timeout_s)
+def answer_to(client: BaseClient, ref: int, expected: type[T], takes_s: float = 0) -> Steps[T]:
+    give_up_at = after(client.timeout_s + takes_s)
     client._answers[ref] = None
     try:
         while (answer := client._answers[ref]) is None:

@@ -5,7 +5,7 @@
 The device's own timer is the backstop: it frees a qubit once T and the hold are both over.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec import msgpack
@@ -66,12 +66,17 @@ class Hold:
     """The application has lost them, and none of its clients can yet hand them over."""
     waived_there: bool = False
     corrected: frozenset[int] = frozenset()
+    heard_there_at: int = NEVER
+    """When this end first found that the other application has them."""
 
 
 @dataclass(slots=True, eq=False)
 class _Operation:
     """One request's rotations and measurements."""
 
+    app: str
+    request: client.Operate | None
+    """Until it is started."""
     digest: int
     """Of the actions that were asked for."""
     command: Operate
@@ -103,6 +108,7 @@ class Qubits:
         self._overdue = overdue
         self._last_operation = first_operation
         self._pending: dict[int, _Operation] = {}
+        self._timed: dict[_Operation, None] = {}  # those that wait for their instant
         self._recent = Recent[tuple[str, str, int], _Operation](_REMEMBERED_OPERATIONS)
 
     def held(self) -> list[int]:
@@ -174,10 +180,15 @@ class Qubits:
         far = hold.order.far_cursor
         is_there = far.through >= hold.end and not covers(far.lost, hold.position)
         reclaim_at = max(used_until, 0 if is_there or hold.waived_there else limit)
+        use_ms = hold.order.record.ticket.terms.use_within_ms
+        if use_ms and hold.sent_to and not (hold.waived_here or hold.waived_there):
+            # The other application may have got its halves later, and has its time to use them.
+            hold.heard_there_at = min(hold.heard_there_at, now if is_there else limit)
+            reclaim_at = max(used_until, hold.heard_there_at + int(use_ms * MS * (1 + MAX_DRIFT)))
         if now >= reclaim_at:
             self._device.send(Release(self._forget([*hold.halves], None, now), False), _TWICE)
             return
-        if now >= used_until:
+        if now >= used_until and not is_there:
             self._overdue()
         again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
         self._alarms[self.reclaim, hold] = min(reclaim_at, max(again_at, hold.since + hold.hold_ns))
@@ -185,12 +196,12 @@ class Qubits:
     def operate(
         self,
         key: tuple[str, str, int],
-        actions: Sequence[client.Rotation | client.Measurement],
+        request: client.Operate,
         answer: Callable[[Results], None],
         now: int,
     ) -> client.Error | None:
         """`key` is (application, client, ref): a repeat is answered, not done again."""
-        (app, _, ref), digest = key, hash(msgpack.encode(actions))
+        (app, _, ref), digest = key, hash(msgpack.encode((request.actions, request.after_ms)))
         if earlier := self._recent.get(key):
             if earlier.digest != digest:
                 return client.Error("invalid", "this `ref` was used for other actions", ref)
@@ -198,15 +209,23 @@ class Qubits:
             if earlier.results is not None:
                 answer(earlier.results)
             return None
-        if len(self._pending) >= _MAX_PENDING_OPERATIONS:
+        holds = {self._hold_of(app, a.pair) for a in request.actions} if request.after_ms else ()
+        if any(h and request.after_ms > h.order.record.ticket.terms.hold_ms for h in holds):
+            return client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref)
+        heralds = [hold.herald.bound_at for hold in holds if hold]
+        waiting = sum([each.app == app for each in self._timed]) if heralds else len(self._pending)
+        if waiting >= _MAX_PENDING_OPERATIONS:
             return client.Error("busy", "the device has too many actions waiting", ref)
         self._last_operation += 1
-        operation = _Operation(digest, Operate(self._last_operation, [], {}), [], answer)
-        for action in actions:
-            self._translate(app, action, operation)
-        self._pending[self._last_operation] = operation
+        command = Operate(self._last_operation, [], {})
+        operation = _Operation(app, request, digest, command, [], answer)
         self._recent.put(key, operation, now)
-        self._device.send(operation.command)
+        if heralds:
+            after_ns = int(request.after_ms * MS)
+            at = min(self._clock.local_after(max(heralds) + after_ns), now + after_ns)
+            self._timed[operation], self._alarms[self._start, operation] = None, at
+        else:
+            self._start(operation, now)
         return None
 
     def done(self, done: Done, now: int) -> None:
@@ -217,6 +236,12 @@ class Qubits:
 
     def fail_operations(self, now: int) -> None:
         """The device's answers will not come, and its qubits are about to be reset."""
+        for operation in self._timed:
+            assert operation.request is not None
+            del self._alarms[self._start, operation]
+            operation.results = [None] * len(operation.request.actions)
+            operation.answer(operation.results)
+        self._timed.clear()
         for number, operation in list(self._pending.items()):
             self.done(Done(number, [None] * len(operation.command.actions)), now)
 
@@ -229,11 +254,26 @@ class Qubits:
         self._alarms |= {(self.reclaim, hold): now for hold in holds}
         return holds
 
+    def _hold_of(self, app: str, pair: str) -> Hold | None:
+        hold = self.by_pair.get(pair)
+        return hold if hold and hold.sent_to and hold.order.app == app else None
+
+    def _start(self, operation: _Operation, now: int) -> None:
+        assert operation.request is not None
+        if len(self._pending) >= _MAX_PENDING_OPERATIONS:
+            self._alarms[self._start, operation] = now + _OVERDUE_NS
+            return
+        self._timed.pop(operation, None)
+        for action in operation.request.actions:
+            self._translate(action, operation)
+        self._pending[operation.command.operation], operation.request = operation, None
+        self._device.send(operation.command)
+
     def _translate(
-        self, app: str, action: client.Rotation | client.Measurement, operation: _Operation
+        self, action: client.Rotation | client.Measurement, operation: _Operation
     ) -> None:
         command, half = operation.command, _NO_HALF
-        if (hold := self.by_pair.get(action.pair)) and hold.sent_to and hold.order.app == app:
+        if hold := self._hold_of(operation.app, action.pair):
             half = hold.halves[action.pair]
             if self._corrects and half not in hold.corrected:  # to the label that was granted
                 index, grant = hold.herald.halves.index(half), hold.grant

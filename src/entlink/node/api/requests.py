@@ -207,7 +207,7 @@ class Requests:
             connection.send(client.Results(ref, [None] * len(request.actions)))
         elif error := link.end.qubits.operate(
             (connection.app, connection.client, ref),
-            request.actions,
+            request,
             lambda results: connection.send(client.Results(ref, results)),
             now,
         ):

@@ -22,9 +22,10 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     clock, first = connection.clock, hold.position - grant.position
     oldest = end.clock.local_before(halves[0])
     born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
-    steady = 1 - clock.drift
-    life_ns = int(calibration.life_ns(hold.order.record.ticket.terms.min_fidelity) * steady)
-    return StoredPairs(
+    steady, terms = 1 - clock.drift, hold.order.record.ticket.terms
+    decay_ms = calibration.decay_ms * steady
+    life_ns = int(calibration.life_ns(terms.min_at_delivery(decay_ms)) * steady)
+    pairs = StoredPairs(
         hold.order.name,
         hold.position,
         hold.prefix,
@@ -33,8 +34,11 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
         min(clock.at_least(hold.limit), born[0] + life_ns),
         born,
         calibration.fidelity,
-        calibration.decay_ms * steady,
+        decay_ms,
     )
+    if terms.use_within_ms:
+        pairs.heralded = clock.at_least(end.clock.local_before(hold.herald.bound_at))
+    return pairs
 
 
 def measured_pairs(

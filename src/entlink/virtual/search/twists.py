@@ -146,6 +146,16 @@ def _crowded_queue(rng: Random, case: Case) -> Case:
     return replace(case, requests=(*case.requests, *requests))
 
 
+def _used_later(rng: Random, case: Case) -> Case:
+    """Stored pairs must stay good for a part of their hold."""
+
+    def changed(request: Request) -> Request:
+        use_ms = request.terms.hold_ms * rng.choice((0.2, 1)) or None
+        return replace(request, terms=replace(request.terms, use_within_ms=use_ms))
+
+    return replace(case, requests=tuple(map(changed, case.requests)))
+
+
 def _meddling_operators(rng: Random, case: Case) -> Case:
     def meddled(request: Request) -> Request:
         after_s, by = round(log_uniform(rng, 0.0001, 1), 5), rng.choice(_OPERATORS)
@@ -167,5 +177,5 @@ def _soon_after(rng: Random, request: Request) -> float:
 
 TWISTS: tuple[Callable[[Random, Case], Case], ...] = (
     _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes, _slews,
-    _long_grants, _crowded_queue,
+    _long_grants, _crowded_queue, _used_later,
 )  # fmt: skip
