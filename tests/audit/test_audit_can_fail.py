@@ -67,13 +67,17 @@ def slow_receiver(cluster):
 
 
 def used_later(cluster):
-    """The receiver is slow to take its pairs, and the requester never frees its own."""
-    cluster.app("a").habits = Habits(hoard=1)
-    cluster.app("b").habits = Habits(dawdle=1, dawdle_ns=60 * MS)
     terms = structs.replace(SENSING, hold_ms=40, use_within_ms=40, confidence=0)
     for pairs in (4, 8) * 10:
         cluster.app("a").order("b", structs.replace(terms, pairs=pairs))
         cluster.run(0.3)
+
+
+def used_later_by_a_slow_receiver(cluster):
+    """The requester never frees its own halves."""
+    cluster.app("a").habits = Habits(hoard=1)
+    cluster.app("b").habits = Habits(dawdle=1, dawdle_ns=60 * MS)
+    used_later(cluster)
 
 
 def all_disks_emptied(cluster):
@@ -195,7 +199,7 @@ def ignore_the_time_of_use(patch):
     patch.setattr(Terms, "min_at_delivery", lambda terms, _: terms.min_fidelity)
 
 
-def reclaim_before_the_other_end_s_use(patch):
+def reclaim_too_soon_for_use(patch):
     def reclaim(original, qubits, hold, now):
         hold.heard_there_at = 0
         original(qubits, hold, now)
@@ -384,7 +388,7 @@ def play(run):
         (never_tell_of_voids, slow_receiver, Kind.VOID_NOT_TOLD),
         (hand_over_late, slow_receiver, Kind.BELOW_MINIMUM),
         (ignore_the_time_of_use, used_later, Kind.BELOW_MINIMUM_AT_USE),
-        (reclaim_before_the_other_end_s_use, used_later, Kind.BELOW_MINIMUM_AT_USE),
+        (reclaim_too_soon_for_use, used_later_by_a_slow_receiver, Kind.BELOW_MINIMUM_AT_USE),
         (arm_before_the_sync, power_cut_in_a_regrant, Kind.UNREPORTED_PAIR),
         (bind_on_one_arm, follower_never_arms, Kind.UNREPORTED_PAIR),
         (hand_over_after_a_fence, cancels_with_heralds_on_their_way, Kind.UNREPORTED_PAIR),
