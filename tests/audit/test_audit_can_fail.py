@@ -196,6 +196,10 @@ def hand_over_late(patch):
 
 
 def ignore_the_time_of_use(patch):
+    def plain(job, flow, weight, terms, *rest):
+        return job(flow, weight, structs.replace(terms, use_within_ms=None), *rest)
+
+    wrap(patch, admissions, "Job", plain)
     patch.setattr(Terms, "min_at_delivery", lambda terms, _: terms.min_fidelity)
 
 
