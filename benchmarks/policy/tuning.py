@@ -13,10 +13,12 @@ from functools import partial
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.policy.gathering import WORKERS, compare, report
+from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
-from entlink.policy.tuning import Rounds, Tunable, tune
+from entlink.policy.tuning import Rounds, tune
 
 PAIRS, MIN_FIDELITY, LIMIT_NS, HOLD_NS = 8, 0.9, 195 * MS, 5 * MS
 CONSTANTS = {"good": {1: 4.1, 3: 4.0}, "weak": {1: 2.9, 3: 2.7}}
@@ -33,21 +35,21 @@ TABLES = {
 """The best that a search found, by link and margin in ms. Settings are capped at the highest."""
 
 
-def hardware(emitters, life_ms):
-    return Tunable(emitters, 100_000, 1e-4, 0.98, 1.0, life_ms / math.log(0.73 / 0.65))
+def hardware(qubits, life_ms):
+    return Calibration(qubits, qubits, 10, 100_000, 1e-4, 0.98, life_ms / math.log(0.73 / 0.65), 1)
 
 
 def by_count(link, table, margin_ns):
     """A rule gives the setting and expiry of a success, from the halves alive and the oldest."""
     settings = np.minimum(table, link.highest_setting(MIN_FIDELITY, margin_ns))
-    lives = np.array([link.life_ns(m, MIN_FIDELITY) - margin_ns for m in settings])
+    lives = np.array([link.at(m).life_ns(MIN_FIDELITY) - margin_ns for m in settings])
     return lambda now, alive, _: (settings[alive], now + np.maximum(lives[alive], 1))
 
 
 def by_ramp(ramp):
     def rule(now, alive, oldest):
-        expiry = np.where(alive > 0, oldest, now + ramp.usable_ns)
-        left = (expiry - now) / ramp.usable_ns
+        expiry = np.where(alive > 0, oldest, now + ramp.rise_ns)
+        left = (expiry - now) / ramp.rise_ns
         return np.where(left > 0, ramp.last - (ramp.last - ramp.first) * left, 0), expiry
 
     return rule
@@ -83,8 +85,8 @@ def rules(runs, case):
         ("by count", by_count(link, TABLES[name][margin_ms], margin_ns), 0, ""),
     ]
     for label, dead_ns in ("ramp", 0), ("ramp, reset a margin late", margin_ns):
-        ramp, model = tune(link, free, PAIRS, MIN_FIDELITY, margin_ns, dead_ns)
-        note = f"{ramp.first:.2f} to {ramp.last:.2f} in {ramp.usable_ns / MS:.1f} ms"
+        ramp, model = tune(link, PAIRS, MIN_FIDELITY, margin_ns, dead_ns)
+        note = f"{ramp.first:.2f} to {ramp.last:.2f} in {ramp.rise_ns / MS:.1f} ms"
         tried.append((label, by_ramp(ramp), dead_ns, f"{note}, {1 - model.risk(LIMIT_NS):.4f}"))
     lines = []
     for label, rule, dead_ns, note in tried:
@@ -99,17 +101,18 @@ def accuracy(runs, seed):
     while True:
         pairs = rng.randint(2, rng.choice((4, 10, 20, 40)))
         free = pairs + rng.choice((0, 1, rng.randint(0, pairs), rng.randint(0, 2 * pairs)))
-        link = hardware(rng.choice((1, rng.randint(1, free), free, free)), rng.uniform(5, 90))
-        link = link._replace(success_prob=10 ** rng.uniform(-4.5, -2.5))
+        emitters = rng.choice((1, rng.randint(1, free), free, free))
+        link = hardware(free, rng.uniform(5, 90))
+        link = replace(link, emitters=emitters, success_prob=10 ** rng.uniform(-4.5, -2.5))
         min_fidelity, margin_ns = rng.choice((0.7, 0.8, 0.9, 0.9, 0.95)), rng.uniform(1, 3) * MS
         dead_ns = rng.choice((0, margin_ns))
-        ramp, model = tune(link, free, pairs, min_fidelity, margin_ns, dead_ns)
+        ramp, model = tune(link, pairs, min_fidelity, margin_ns, dead_ns)
         draws = model.left()[0] / SECOND * link.emitters * link.attempt_hz * link.success_prob
         if isinstance(model, Rounds) and draws * ramp.last * free < 3000:
             break
     rng = np.random.default_rng(seed)
     waits = partial(simulate, link, free, pairs, by_ramp(ramp), ramp.last, runs, rng)
-    return compare(model, partial(waits, dead_ns=dead_ns), ramp.usable_ns, rng)
+    return compare(model, partial(waits, dead_ns=dead_ns), ramp.rise_ns, rng)
 
 
 def main():
@@ -118,11 +121,11 @@ def main():
     parser.add_argument("--runs", type=int, default=100_000)
     args = parser.parse_args()
     for free, life_ms, pairs in (20, 80, 8), (12, 40, 8), (1024, 80, 500):
-        choose = partial(tune, hardware(free, life_ms), free, pairs, MIN_FIDELITY, 3 * MS)
+        choose = partial(tune, hardware(free, life_ms), pairs, MIN_FIDELITY, 3 * MS)
         print(f"{pairs} of {free}: chosen in {min(timeit.repeat(choose, number=10)) * 100:.2f} ms")
     for margin_ms in 1, 3:
         kinds = [(free, life_ms) for free in range(4, 21) for life_ms in range(30, 91, 10)]
-        tuned = [tune(hardware(n, life), n, PAIRS, 0.9, margin_ms * MS) for n, life in kinds]
+        tuned = [tune(hardware(n, life), PAIRS, 0.9, margin_ms * MS) for n, life in kinds]
         able = sum(bool(found) and found[1].risk(LIMIT_NS) <= 0.05 for found in tuned)
         print(f"{margin_ms} ms: {able} of the metro's {len(kinds)} kinds of link can sense")
     cases = [(*kind, margin) for kind in (("good", 20, 80), ("weak", 12, 40)) for margin in (1, 3)]

@@ -4,12 +4,13 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.policy.gathering import limit_for
 from benchmarks.policy.tuning import by_ramp, hardware, simulate
-from entlink.model.physics import werner_fidelity
+from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
-from entlink.policy.tuning import Tunable, tune
+from entlink.policy.tuning import tune
 
 
 def waits(link, free, pairs, ramp, idle_ns=0.0, **more):
@@ -19,12 +20,12 @@ def waits(link, free, pairs, ramp, idle_ns=0.0, **more):
 
 def test_a_good_link_makes_over_68_sets_a_second():
     link = hardware(20, 80)
-    ramp, _ = tune(link, 20, 8, 0.9, 3 * MS)
+    ramp, _ = tune(link, 8, 0.9, 3 * MS)
     assert SECOND / waits(link, 20, 8, ramp, hold_ns=5 * MS).mean() > 68
 
 
 def test_a_weak_link_can_serve_the_sensing_order():
-    _, model = tune(hardware(12, 40), 12, 8, 0.9, 3 * MS)
+    _, model = tune(hardware(12, 40), 8, 0.9, 3 * MS)
     assert model.risk(195 * MS) < 0.012
 
 
@@ -33,13 +34,13 @@ def test_a_weak_link_can_serve_the_sensing_order():
 )
 @pytest.mark.parametrize("dead_ns", [0, 3 * MS])
 def test_stated_times_are_those_of_a_simulation(free, emitters, life_ms, pairs, dead_ns):
-    link = hardware(emitters, life_ms)
-    ramp, model = tune(link, free, pairs, 0.9, 3 * MS, dead_ns)
+    link = replace(hardware(free, life_ms), emitters=emitters)
+    ramp, model = tune(link, pairs, 0.9, 3 * MS, dead_ns)
     assert waits(link, free, pairs, ramp, dead_ns=dead_ns).mean() == pytest.approx(
         model.left()[0], rel=0.03
     )
     for rounds, least in (0, 0.088), (0.5, 0.088), (1.5, 0):
-        idle_ns = rounds * ramp.usable_ns
+        idle_ns = rounds * ramp.rise_ns
         limit = limit_for(partial(model.risk, idle_ns=idle_ns), 0.1)
         true = np.mean(waits(link, free, pairs, ramp, idle_ns, dead_ns=dead_ns) > limit)
         assert least < true < 0.11
@@ -48,23 +49,25 @@ def test_stated_times_are_those_of_a_simulation(free, emitters, life_ms, pairs, 
 def test_single_pairs_get_the_highest_setting_that_lasts_the_margin():
     link = hardware(20, 80)
     assert link.highest_setting(0.9, 0) == pytest.approx(5)
-    ramp, _ = tune(link, 20, 1, 0.9, 3 * MS)
+    ramp, _ = tune(link, 1, 0.9, 3 * MS)
     assert ramp.first == ramp.last == pytest.approx(link.highest_setting(0.9, 3 * MS))
-    assert link.life_ns(ramp.last, 0.9) == pytest.approx(3 * MS, abs=10)
+    assert link.at(ramp.last).life_ns(0.9) == pytest.approx(3 * MS, abs=10)
 
 
 def test_no_setting_serves_an_impossible_order():
     link = hardware(20, 80)
-    assert tune(link, 7, 8, 0.9, MS) is None
-    assert tune(link, 20, 8, 1.0, MS) is None
-    assert tune(link, 20, 8, 0.9, SECOND) is None
+    assert tune(link, 21, 0.9, MS) is None
+    assert tune(link, 8, 1.0, MS) is None
+    assert tune(link, 8, 0.9, SECOND) is None
 
 
 def test_any_link_gets_a_safe_ramp_and_sound_times():
     rng = Random(3)
     for _ in range(1500):
         free, best = round(2 ** rng.uniform(0, rng.choice((5, 5, 10)))), rng.uniform(0.9, 1)
-        link = Tunable(
+        link = Calibration(
+            qubits=free,
+            km=1,
             emitters=rng.choice((1, rng.randint(1, free), free)),
             attempt_hz=10 ** rng.uniform(0, 6),
             success_prob=10 ** rng.uniform(-6, 0),
@@ -73,7 +76,7 @@ def test_any_link_gets_a_safe_ramp_and_sound_times():
             decay_ms=10 ** rng.uniform(0, 9),
         )
         least, margin_ns = rng.choice((0, 0.25, 0.3, 0.6, 0.9)), rng.choice((0, MS))
-        found = tune(link, free, rng.randint(1, free), least, margin_ns, rng.choice((0, MS)))
+        found = tune(link, rng.randint(1, free), least, margin_ns, rng.choice((0, MS)))
         if found is None:
             continue
         ramp, model = found
@@ -81,7 +84,7 @@ def test_any_link_gets_a_safe_ramp_and_sound_times():
         for part in 0, rng.random(), 1:
             setting = ramp.first + part * (ramp.last - ramp.first)
             fresh = best - setting * (best - link.fidelity)
-            age_ns = (1 - part) * ramp.usable_ns + margin_ns
+            age_ns = (1 - part) * ramp.rise_ns + margin_ns
             assert fresh > 0.5
             assert werner_fidelity(fresh, link.decay_ms, age_ns) >= least
         elapsed, idle_ns = (rng.choice((0, 10 ** rng.uniform(0, 19))) for _ in range(2))

@@ -43,6 +43,13 @@ def test_the_overloaded_links_capacity_is_the_published_one():
     assert limit.sets_per_s == pytest.approx(19.2, abs=0.05)
 
 
+def test_the_tunable_scenario_is_the_published_one_and_has_the_models_capacity():
+    good, *_, weak = build("tunable", seconds=1).links
+    assert (good.qubits, weak.qubits, weak.best_fidelity) == (20, 12, 1)
+    assert physical_limit(good.calibration, SENSING).sets_per_s == pytest.approx(73.6, abs=1)
+    assert physical_limit(weak.calibration, SENSING).chance > 0.99
+
+
 def test_capacity_with_one_qubit_matches_the_closed_form():
     link = Calibration(1, 1, 1, 100_000, 1e-4, 0.98, 500)
     limit = physical_limit(link, Terms("keep", 1, 0.9, 200, together=True, hold_ms=50))

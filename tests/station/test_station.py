@@ -239,3 +239,15 @@ def test_the_lead_hears_of_the_light_at_each_session_and_change():
     assert bound_after(rig) == 3
     rig.redial("station", LEAD)
     assert [light.lit for light in rig.messages(Light)] == [False, True, True]
+
+
+@pytest.mark.parametrize("discards", [False, True])
+def test_a_failed_orders_halves_pass_to_the_next_unless_its_slot_discards_them(discards):
+    rig = Rig(qubits=8)
+    arm = rig.grant(9, for_ns=SECOND)
+    rig.command(Rule(HOUR))
+    rig.arm(replace(arm, slot=replace(arm.slot, discards=discards)))
+    following = rig.order(1)
+    rig.run(2 * SECOND)
+    assert bool(rig.messages(Dropped)) == discards
+    assert len(rig.halves(following)) == (not discards)

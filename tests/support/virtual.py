@@ -1,5 +1,7 @@
 """Shorthand for tests on the virtual cluster."""
 
+from msgspec.structs import replace
+
 from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
@@ -12,6 +14,11 @@ ONE_PAIR = Terms("keep", 1, 0.9, 1000, hold_ms=5)
 def link(a="a", b="b", *, qubits=20, emitters=None, success_prob=2e-4, decay_ms=700, fidelity=0.98):
     """By default 400 pairs a second, each above fidelity 0.9 for 81 ms."""
     return Link(a, b, qubits, emitters or qubits, 10, 100_000, success_prob, fidelity, decay_ms)
+
+
+def tunable(*, qubits=20, decay_ms=689.2):
+    """By default `overload`'s link: 200 pairs a second of 0.98 at the setting 1."""
+    return replace(link(qubits=qubits, success_prob=1e-4, decay_ms=decay_ms), best_fidelity=1.0)
 
 
 def key(pairs, deadline_ms=60_000):

@@ -71,7 +71,9 @@ def test_other_hardware_is_refused_in_a_network_and_in_a_file(wrong, limit, tmp_
     (column,), row = wrong, replace(link(), **wrong)
     with pytest.raises(NetworkError, match=f"{column}.*{limit}"):
         Cluster([row])
-    lines = (",".join(map(str, cells)) for cells in (Link.__struct_fields__, astuple(row)))
+    lines = (
+        ",".join(map(str, cells)) for cells in (Link.__struct_fields__[:-1], astuple(row)[:-1])
+    )
     (tmp_path / "links.csv").write_text("\n".join(lines))
     with pytest.raises(ScenarioError, match=f"{column}.*{limit}"):
         read_links(tmp_path / "links.csv")

@@ -259,6 +259,8 @@ class Born(_Record):
     so_far: Yield | None = None
     fidelity: float | None = None
     """When it was new, if that was not the calibration's."""
+    setting: float | None = None
+    """On a tunable link."""
 
 
 class Attempted(_Record):
@@ -294,6 +296,8 @@ class MeasuredBatch(_Record):
     late_ns: Nanoseconds = 0
     fidelity: float | None = None
     """If it was not the calibration's."""
+    setting: float | None = None
+    """On a tunable link."""
 
 
 class Down(_Record):

@@ -19,6 +19,7 @@ def links_of(scenario: Scenario) -> dict[str, LinkPhysics]:
             row.fidelity,
             row.decay_ms,
             row.km,
+            row.best_fidelity,
         )
         for row in scenario.links
     }

@@ -34,11 +34,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     if args.action == "list":
+        links = load_network(layout_of(args)).links
+        shown = None if any(link.calibration.best_fidelity for link in links.values()) else -1
         rows = [
-            [name, link.station, *map(numbers.plain, astuple(link.calibration))]
-            for name, link in sorted(load_network(layout_of(args)).links.items())
+            [name, link.station, *map(numbers.plain, astuple(link.calibration)[:shown])]
+            for name, link in sorted(links.items())
         ]
-        headings = ["link", "station", *Calibration.__struct_fields__]
+        headings = ["link", "station", *Calibration.__struct_fields__[:shown]]
         print(*columns([name.upper() for name in headings], rows), sep="\n")
     elif args.action == "add":
         announce(changes.add_links(layout_of(args), read_calibrations(args.links), args.host))

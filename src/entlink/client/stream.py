@@ -189,7 +189,11 @@ class PairStream(Struct, eq=False, gc=False):
 def _fidelities(pairs: wire.StoredPairs, now: int, least: float) -> list[float]:
     """`deliver_by` promises the least, and a pair's age may show more, as in `werner_fidelity`."""
     excess, rate, now = pairs.fidelity - 0.25, _DECAY_PER_NS / pairs.decay_ms, max(now, *pairs.born)
-    bounds = [0.25 + excess * exp(rate * (now - born)) for born in pairs.born]
+    if pairs.fidelities:  # `born` may have lost its start, as repeated.
+        each = zip(pairs.fidelities[-len(pairs.born) :], pairs.born, strict=True)
+        bounds = [0.25 + (fresh - 0.25) * exp(rate * (now - born)) for fresh, born in each]
+    else:
+        bounds = [0.25 + excess * exp(rate * (now - born)) for born in pairs.born]
     return bounds if min(bounds) >= least else [max(bound, least) for bound in bounds]
 
 

@@ -15,6 +15,7 @@ from typing import Literal
 from msgspec import Struct
 
 from entlink.model.physics import Basis
+from entlink.model.slot import Ramp
 from entlink.model.time import MS
 
 MAX_BATCH = 2048
@@ -35,7 +36,7 @@ class Begin(Struct, frozen=True, array_like=True, tag=1):
     within_ns: int
 
 
-class Rule(Struct, frozen=True, array_like=True, tag=2):
+class Rule(Struct, frozen=True, array_like=True, omit_defaults=True, tag=2):
     """What the coming successes are for: measured pairs if any are due, or else stored ones."""
 
     cutoff_ns: int = 0
@@ -46,6 +47,8 @@ class Rule(Struct, frozen=True, array_like=True, tag=2):
     """Then the streams with a weight share this many successes."""
     account: int = 0
     """Rules with the same account count those successes together."""
+    ramp: Ramp | None = None
+    """For stored pairs on a tunable link. Without one, the setting is 1."""
 
 
 class Stream(Struct, frozen=True, array_like=True):
@@ -58,6 +61,8 @@ class Stream(Struct, frozen=True, array_like=True):
     """Its part of the shared successes. With 0, it is served only when it goes first."""
     batch_ns: int
     """A batch closes at this age, at `until`, or at `MAX_BATCH` pairs."""
+    setting: float = 1.0
+    """On a tunable link, of the attempts while it is this stream's turn."""
 
 
 class Streams(Struct, frozen=True, array_like=True, tag=3):

@@ -7,6 +7,8 @@ and when its halves will be reset. It cannot reach the memories, and it sees onl
 from collections.abc import Callable
 from typing import NamedTuple, Protocol
 
+from entlink.model.slot import Handicap
+
 
 class Trigger(NamedTuple):
     """When to wake the station: a coincidence counter over the stored pairs."""
@@ -19,6 +21,8 @@ class Trigger(NamedTuple):
     """A pair is usable up to this age,"""
     spare_ns: int
     """and while its timers have this long to run."""
+    handicap: Handicap | None = None
+    """It adds to a pair's age."""
 
 
 class Batch(NamedTuple):
@@ -41,7 +45,10 @@ class Optics(Protocol):
     abandoned: list[int]
     """The pairs that were unclaimed when their epoch ended. The station takes them."""
     longest_cutoff_ns: int
-    """The longest under which an unclaimed pair may have been made."""
+    """The longest under which an unclaimed pair may have been made.
+
+    One from a higher setting than the present counts as that much older.
+    """
     counting: bool
     """Whether `attempts` is to be read even while no grant waits. Real optics always say so."""
     trigger: Trigger | None
@@ -49,6 +56,9 @@ class Optics(Protocol):
 
     def usable(self, trigger: Trigger, now: int) -> list[tuple[int, int]]:
         """The epoch's unclaimed pairs that the trigger counts: (attempt, reset), oldest first."""
+
+    def settings(self, halves: list[int]) -> list[float]:
+        """At which these unclaimed pairs were made."""
 
     def claim(self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int) -> bytes:
         """Stop counting these pairs, and return their heralded Bell labels.

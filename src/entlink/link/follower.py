@@ -35,7 +35,7 @@ class Follower:
             peer.Fence: self._on_fence,
             peer.Table: self._on_table,
             peer.Retime: lambda retime, now: end.host.lags.retime(retime.app, now),
-            peer.Warm: lambda warm, _: end.grants.warm(warm.cutoff_ns),
+            peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
             records.Known: self._on_known,
             records.Committed: self._on_committed,
             records.Closed: self._on_closed,

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.time import MS, NEVER
 
@@ -57,10 +58,13 @@ LIMITS: dict[str, tuple[float, float]] = {
 """The least and the most of each value of a calibration. Beyond `km`, the chances are not true."""
 MAX_PAIRS_PER_S = 200_000
 """A node could not keep up with a faster link, and would fail the orders that it had admitted."""
+LEAST_TUNED_FIDELITY = 0.501
+"""A tunable link's new pairs stay entangled."""
+_ROUNDING = 1e-9
 
 
-class Calibration(Struct, frozen=True):
-    """One link's hardware."""
+class Calibration(Struct, frozen=True, omit_defaults=True):
+    """One link's hardware. Where it is tunable, these are its values at the setting 1."""
 
     qubits: int
     emitters: int
@@ -69,6 +73,8 @@ class Calibration(Struct, frozen=True):
     success_prob: float
     fidelity: float
     decay_ms: float
+    best_fidelity: float | None = None
+    """Of a tunable link: what a new pair's fidelity tends to as the setting falls to 0."""
 
     @property
     def emitter_rate(self) -> float:
@@ -90,6 +96,11 @@ class Calibration(Struct, frozen=True):
         yield from wrong.items()
         if wrong:
             return
+        if self.best_fidelity is not None:
+            if not self.fidelity <= self.best_fidelity <= 1:
+                yield "best_fidelity", f"is not between the link's fidelity {self.fidelity:g} and 1"
+            if self.fidelity <= 0.5:
+                yield "fidelity", "is not above 0.5, as a tunable link's must be"
         if self.emitters > self.qubits:
             yield "emitters", f"is more than the link's {self.qubits} qubits"
         elif (rate := self.emitters * self.emitter_rate) > MAX_PAIRS_PER_S:
@@ -106,3 +117,32 @@ class Calibration(Struct, frozen=True):
             return NEVER
         decays = math.log((self.fidelity - 0.25) / (min_fidelity - 0.25))
         return min(int(self.decay_ms * MS * decays), NEVER)
+
+    def reaches(self, min_fidelity: float) -> bool:
+        """Whether a new pair can be that good, at any setting."""
+        if self.best_fidelity is None:
+            return min_fidelity <= self.fidelity
+        return self.highest_setting(min_fidelity) > 0
+
+    def fresh(self, setting: float) -> float:
+        """The fidelity of a new pair."""
+        if (best := self.best_fidelity) is None:
+            return self.fidelity
+        return max(best - setting * (best - self.fidelity), 0.25)
+
+    def at(self, setting: float) -> "Calibration":
+        """The fixed link that this one is while it runs at a setting."""
+        if self.best_fidelity is None:
+            return self
+        chance, fidelity = self.success_prob * setting, self.fresh(setting)
+        return replace(self, success_prob=chance, fidelity=fidelity, best_fidelity=None)
+
+    def highest_setting(self, min_fidelity: float, life_ns: float = 0) -> float:
+        """The fastest whose pairs stay that good for `life_ns`, or 0. A fixed link has only 1."""
+        if (best := self.best_fidelity) is None:
+            return 1.0
+        growth = math.exp(min(life_ns / (self.decay_ms * MS), 700))
+        fresh = max(0.25 + (min_fidelity - 0.25) * growth + _ROUNDING, LEAST_TUNED_FIDELITY)
+        fastest = min(1 / self.success_prob, MAX_PAIRS_PER_S / self.emitters / self.emitter_rate)
+        cost = best - self.fidelity
+        return 0.0 if best <= fresh else min((best - fresh) / cost if cost else fastest, fastest)

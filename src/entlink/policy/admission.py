@@ -80,7 +80,7 @@ class Admission(Schedule):
         if self._puts_off(job, flow, judgement, now):
             return None
         if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
-            self.queue.warm_for(recipe.idle_cutoff_ns, now)
+            self.queue.warm_for(recipe.warmth, now)
         return self._answer(job, flow, judgement, now)
 
     def restore(self, job: Job, now: int) -> None:
@@ -90,7 +90,8 @@ class Admission(Schedule):
         if job.terms.mode == "measure" and job.terms.deadline_ns > BOOKING_NS:
             own, others = self.bookings.booked(job.flow)
             most = max(allowed(1, others, self.reserve) - own, 0)
-            judgement = Judgement(0, part=min(pace_of(job, now) / self.full_rate, most))
+            full_rate = self.plan(job, TIGHT).source.rate_beside(0)
+            judgement = Judgement(0, part=min(pace_of(job, now) / full_rate, most))
         else:
             entry, changes = self._place(job, self.plan(job, TIGHT), flow, 0.0, now)
             entry.allowance = 1 - job.terms.confidence
@@ -220,7 +221,9 @@ class Admission(Schedule):
         toll = bookings.toll(until, now, lenient=self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(1 - bookings.pace / self.full_rate, 0.01)
         later = round(toll_rate * (mean_ns - first_ns))
-        entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False)
+        entry = queue.forecast(
+            job, plan, rank, toll + later, now, is_warm=False, toll_setting=bookings.setting
+        )
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
         if toll and not plan.recipe:  # A measured order cannot pay one, and must wait for a gap.
             entry.risk = 1.0
@@ -241,7 +244,8 @@ class Admission(Schedule):
         )
         own += sum([count for _, count in entry.work.leaves])
         is_too_many = own >= allowed(self.link.qubits, others, self.reserve) + 1
-        return is_too_many or plan.source.rate_beside(own + others) < self.bookings.pace
+        source = plan.source.faster(self.bookings.setting / plan.setting)
+        return is_too_many or source.rate_beside(own + others) < self.bookings.pace
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.
@@ -289,15 +293,16 @@ class Admission(Schedule):
         return self.queue.ahead(len(self.queue.entries), now)[0] < job.terms.deadline_ns / 10
 
     def _judge_booking(self, job: Job, now: int) -> Judgement:
-        queue, plan, full_rate = self.queue, self.plan(job, TIGHT), self.full_rate
+        queue, plan = self.queue, self.plan(job, TIGHT)
         own, others = self.bookings.booked(job.flow)
         waits_ns = queue.ahead(len(queue.entries), now)[0] + plan.opening_ns
         limit = job.deadline - plan.closing_ns - now - waits_ns
-        source = plan.source._replace(rate=plan.source.rate * max(1 - own - others, 1e-9))
+        source = plan.source.faster(max(1 - own - others, 1e-9))
         work = measured_work(source, job.remaining, queue.holds(now + waits_ns, len(queue.entries)))
         chance = min(1 - risk(*work.time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
         if chance < job.terms.confidence or not chance:
             return Judgement(chance, Cause.QUEUE)
+        full_rate = plan.source.rate_beside(0)
         part = job.remaining / full_rate / limit
         if own + part > allowed(1, others, self.reserve):
             return Judgement(chance, Cause.RESERVE)

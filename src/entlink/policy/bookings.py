@@ -40,7 +40,11 @@ class _Booking:
 
 
 class Bookings:
-    def __init__(self) -> None:
+    def __init__(self, unit_rate: float) -> None:
+        self.unit_rate = unit_rate
+        """The link's pairs a nanosecond, at the setting 1."""
+        self.setting = 1.0
+        """The mean over the time in which they have the link."""
         self.jobs: dict[Job, _Booking] = {}
         self.pace = 0.0
         """Of all together."""
@@ -49,7 +53,7 @@ class Bookings:
 
     def clear(self) -> None:
         self.jobs.clear()
-        self.pace = 0.0
+        self.pace, self.setting = 0.0, 1.0
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow has booked, and that the others have."""
@@ -61,18 +65,18 @@ class Bookings:
             self._paid_until = now + LEAD_NS
         self.jobs[job], job.batch_ns = _Booking(part), batch_ns(job, now)
 
-    def update(self, job: Job, attended: bool, full_rate: float, most: float, now: int) -> None:
+    def update(self, job: Job, attended: bool, most: float, now: int) -> None:
         """After an outage they may need more than they booked, and get up to the part `most`."""
         booking, pace = self.jobs[job], pace_of(job, now)
         booking.pace = pace if attended else 0.0
-        booking.booked = min(booking.booked, pace / full_rate)
+        booking.booked = min(booking.booked, pace / self.unit_rate / job.setting)
         if not job.stream_weight or not 0.75 < pace / (booking.weighed or math.inf) < 1.1:
             booking.weighed, job.stream_weight = pace, int(pace * _WEIGHT_PER_RATE) + 1
-        self._add_up(full_rate, most)
+        self._add_up(most)
 
-    def remove(self, job: Job, full_rate: float, most: float) -> None:
+    def remove(self, job: Job, most: float) -> None:
         del self.jobs[job]
-        self._add_up(full_rate, most)
+        self._add_up(most)
 
     def had_gap(self, since: int, now: int, rate: float) -> None:
         if self.pace and now > since:
@@ -100,8 +104,10 @@ class Bookings:
         if self.pace:
             self._paid_until += toll / self.pace
 
-    def _add_up(self, full_rate: float, most: float) -> None:
+    def _add_up(self, most: float) -> None:
         bookings = self.jobs.values()
         allowed = min(max(most, 1.3 * sum([b.booked for b in bookings])), 1.0)
-        self.pace = min(sum([b.pace for b in bookings]), allowed * full_rate)
+        pace = sum([b.pace for b in bookings])
+        self.setting = pace / sum([b.pace / j.setting for j, b in self.jobs.items()]) if pace else 1
+        self.pace = min(pace, allowed * self.unit_rate * self.setting)
         self._soonest = min([job.deadline for job in self.jobs], default=NEVER)

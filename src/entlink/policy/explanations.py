@@ -10,7 +10,7 @@ from entlink.model.delays import Delay
 from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
-from entlink.policy.duration import quantile, risk
+from entlink.policy.duration import quantile
 from entlink.policy.interface import Delays, Job
 from entlink.policy.plans import BARE, MOST_CONFIDENT, TIGHT, Plan, plan_for
 from entlink.policy.schedule import Schedule
@@ -20,13 +20,15 @@ Trial = Callable[[Job], float | None]
 
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS = 250.0
+_SLOWEST_OFFERED = 0.25
+"""A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
 
 def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
     work = plan.alone
-    late = work.gathering.risk(limit) if work.gathering else risk(*work.time, limit)
+    late = work.risk(limit)
     if is_warm and work.gathering and plan.recipe:
         idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
         late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
@@ -36,9 +38,8 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
 @lru_cache(maxsize=1024)
 def _objection(link: Calibration, terms: Terms) -> Quote | None:
     """What no state of the link could change: this takes it to be idle, warm and instant."""
-    if link.life_ns(terms.min_fidelity) < (
-        0 if terms.mode == "measure" else link.herald_delay_ns + 1
-    ):
+    needs_ns = 0 if terms.mode == "measure" else link.herald_delay_ns + 1
+    if not link.reaches(terms.min_fidelity) or link.at(0).life_ns(terms.min_fidelity) < needs_ns:
         return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
     if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
         return Quote(0.0, Reason.TOO_FEW_QUBITS)
@@ -76,7 +77,7 @@ def refusal(
     if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
     elif cause is Cause.COLD:
-        retry_ms = math.ceil(queue.cutoff_ns / MS) * 2.0
+        retry_ms = math.ceil(queue.warmth.cutoff_ns / MS) * 2.0
     offers: tuple[CounterOffer, ...] = ()
     if cause is Cause.RESERVE and not fits_an_idle_link(
         schedule.link, schedule.reserve, terms, job.delays
@@ -171,7 +172,8 @@ def _idle_offers(
 def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     """The nearest terms whose pairs the link can make, hand over and hold."""
     needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
-    best = werner_fidelity(link.fidelity, link.decay_ms, needs_ns * (terms.mode == "keep"))
+    fresh = link.fresh(_SLOWEST_OFFERED)
+    best = werner_fidelity(fresh, link.decay_ms, needs_ns * (terms.mode == "keep"))
     pairs = (
         min(terms.pairs, link.qubits) if terms.together and terms.mode == "keep" else terms.pairs
     )

@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from entlink.model.delays import Delay
 from entlink.model.orders import Quote, Terms
-from entlink.model.slot import Slot
+from entlink.model.slot import Slot, Warmth
 
 
 class Delays(NamedTuple):
@@ -47,6 +47,8 @@ class Job:
     stream_weight: int = 0
     """Above 0, a measured order has no place in the queue, but this part of its gaps and tolls."""
     batch_ns: int = 0
+    setting: float = 1.0
+    """Of a measured order's attempts."""
     judge_at: int = 0
     """If its answer is put off: until when."""
 
@@ -55,8 +57,8 @@ class Policy(Protocol):
     """One link's admission and order of service. `policies.create` makes one by name."""
 
     @property
-    def cutoff_ns(self) -> int:
-        """What an idle memory is to be kept warm for."""
+    def warmth(self) -> Warmth:
+        """How an idle memory is to be kept warm."""
 
     @property
     def waiting(self) -> Collection[Job]:

@@ -8,11 +8,15 @@ import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from msgspec.structs import replace
+
+from entlink.hardware.device import MIN_CUTOFF_NS
 from entlink.model.delays import coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
-from entlink.model.slot import HANDOVER_LIMIT_NS, Recipe
+from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
+from entlink.policy.duration import stages
 from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
@@ -25,10 +29,12 @@ from entlink.policy.service import (
     power_of_two,
     set_work,
 )
+from entlink.policy.tuning import fastest
 
 BARE, TIGHT, FAIR, EASY = 4, 30, 200, 2000
 """How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
 not get in at all, and on a full, busy or calm link."""
+CALM_LOAD = 0.35
 MOST_CONFIDENT = 0.999
 """No chance is stated as higher. What a forecast does not need of the rest is its allowance."""
 GRANT_PAIRS = 256
@@ -65,6 +71,8 @@ class Plan:
     unevenness: float = 0.0
     """The variance that its qubits' releases add to the link's time."""
     deadline_ns: int = 0
+    setting: float = 1.0
+    """At which `source` has its rate."""
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -113,13 +121,50 @@ class HandOver:
 
 
 def worth_at(load: float) -> int:
-    return EASY if load < 0.35 else FAIR if load < 0.7 else TIGHT
+    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else TIGHT
 
 
 @lru_cache(maxsize=1024)
-def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int) -> Plan:
-    """The link must be able to make such pairs, and to hold such a set."""
-    source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND)
+def plan_for(
+    link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int, setting: float = 0
+) -> Plan:
+    """The link must be able to make such pairs, and to hold such a set.
+
+    A tunable link runs as fast as it can, unless it is given a `setting`.
+    """
+    if link.best_fidelity is None:
+        return _plan(link, rate, terms, delays, worth)
+    setting, rise = (setting, 0.0) if setting else _fastest(link, rate, terms, delays, worth)
+    plan = _plan(link.at(setting), rate, terms, delays, worth, rise)
+    plan.setting = setting
+    if recipe := plan.recipe:
+        ramp, fresh_ns = Ramp(setting, setting), recipe.fresh_ns
+        if rise:  # The oldest go first, so that each set is one round.
+            rise_ns = max(recipe.life_ns - recipe.margin_ns - plan.delay_ns, 1)
+            ramp = Ramp(setting, setting * (1 + rise * rise_ns), rise_ns, terms.pairs)
+            fresh_ns = recipe.life_ns
+        handicap = Handicap.on(link, setting)
+        plan.recipe = replace(recipe, fresh_ns=fresh_ns, ramp=ramp, handicap=handicap)
+    return plan
+
+
+def _fastest(
+    link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int
+) -> tuple[float, float]:
+    """A setting and its rise. They are chosen before the margin is, and so for a guess at it."""
+    if terms.mode == "measure":
+        return link.highest_setting(terms.min_fidelity), 0.0
+    allowed_risk = (1 - min(terms.confidence, MOST_CONFIDENT)) / 4
+    at_once = terms.pairs if terms.together else 1
+    late = min(1 / at_once / worth, allowed_risk * at_once / terms.pairs)
+    margin_ns = max(HandOver(delays).exceeded_by(late), MIN_CUTOFF_NS / 2) + link.herald_delay_ns
+    return fastest(link, at_once, terms.min_fidelity, margin_ns, margin_ns + delays.grace_ns, rate)
+
+
+def _plan(
+    link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int, rise: float = 0.0
+) -> Plan:
+    source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND, rise)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
     # Its sync may have to wait for the one before.
     opening_ns = (
@@ -132,7 +177,7 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
 
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
-    life_ns = _life_to_use(link, source, terms, at_once, hand_over)
+    life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
     # A qubit waits for the slower end, and the means themselves are unsure.
     spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
     kept_ns = terms.hold_ns + delays.overstay.usual_ns + 2 * delays.herald.usual_ns + spread_ns
@@ -177,10 +222,14 @@ def plan_for(link: Calibration, rate: float, terms: Terms, delays: Delays, worth
 
 
 def _life_to_use(
-    link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver
+    link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
 ) -> int:
-    filling_ns = sum(1 / source.rate_beside(taken) for taken in range(1, at_once))
-    needed_ns = power_of_two(8 * filling_ns + 40 * max(hand_over.slow_ns, MS))
+    filling_ns, variance, _ = stages([source.rate_beside(taken) for taken in range(1, at_once)])
+    slow_ns = max(hand_over.slow_ns, MS)
+    if worth == EASY:  # It has time to let some pairs expire.
+        needed_ns = power_of_two(filling_ns + 4 * math.sqrt(variance) + 16 * slow_ns)
+    else:
+        needed_ns = power_of_two(8 * filling_ns + 40 * slow_ns)
     enough_ns = min(max(int(link.decay_ms * MS * FRESH_DECAYS), needed_ns), LONGEST_LIFE_NS)
     return max(min(int(link.life_ns(terms.min_fidelity) * (1 - MAX_DRIFT)), enough_ns), 1)
 
@@ -197,6 +246,8 @@ def _cost_of_margin(source: Emitters, pairs: int, life_ns: int) -> tuple[float, 
     full, short = (gathering(source, 0, pairs, life_ns - cut, life_ns) for cut in (0, step_ns))
     cold = (pairs - 1) * short.risk(life_ns - step_ns) / life_ns
     warm = (short.risk(0, 0, ever) - full.risk(0, 0, ever)) / step_ns
+    if source.rise:  # Each round leaves a set that waits until its end.
+        warm = 1 / full.left()[0]
     slower_ns = max(short.left(0, idle)[0] - full.left(0, idle)[0] for idle in (0, ever))
     near_end = max(cold, warm, 1e-9 / life_ns)
     return full.left()[0], slower_ns / step_ns, near_end

@@ -6,9 +6,15 @@ from entlink.model.physics import Calibration
 from entlink.policy import rivals
 from entlink.policy.admission import Admission
 from entlink.policy.interface import Policy
+from entlink.policy.spare_time import TunableAdmission
+
+
+def _ours(link: Calibration, reserve: float) -> Policy:
+    return (Admission if link.best_fidelity is None else TunableAdmission)(link, reserve)
+
 
 _POLICIES: Mapping[str, Callable[[Calibration, float], Policy]] = {
-    "entlink": Admission,
+    "entlink": _ours,
     "short-queue": rivals.ShortQueue,
     "fcfs": rivals.FirstComeFirstServed,
     "wfq": rivals.WeightedFairQueueing,

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from operator import attrgetter
 
+from entlink.model.slot import Warmth
 from entlink.model.time import NEVER
 from entlink.policy.duration import Cumulants, risk
 from entlink.policy.interface import Job
@@ -59,15 +60,14 @@ class _Held:
 class Queue:
     def __init__(self) -> None:
         self.entries: list[Entry] = []
-        self.cutoff_ns = 0
-        """What an idle memory is kept warm for."""
+        self.warmth = Warmth()
         self.since = 0
         """When the first in line became that, or the queue empty."""
         self._warm_ns = 0.0  # how long the memory had been filling by then
         self._held: dict[int, _Held] = {}  # by first half
 
     def clear(self, now: int) -> None:
-        self.entries, self.cutoff_ns = [], 0
+        self.entries, self.warmth = [], Warmth()
         self.since, self._warm_ns = now, 0.0
 
     def forget_holds(self) -> None:
@@ -112,7 +112,15 @@ class Queue:
         return mean, variance, third
 
     def forecast(
-        self, job: Job, plan: Plan, rank: int, toll: int, now: int, *, is_warm: bool
+        self,
+        job: Job,
+        plan: Plan,
+        rank: int,
+        toll: int,
+        now: int,
+        *,
+        is_warm: bool,
+        toll_setting: float = 1.0,
     ) -> Entry:
         """The job as it would be in the queue, with its risk of not ending in time."""
         position, expires = self.position_of(rank), job.deadline - plan.closing_ns
@@ -120,7 +128,8 @@ class Queue:
         waits = max(waits, plan.opening_ns)
         holds, toll_ns = self.holds(now + waits, position), 0.0
         if toll:
-            toll_ns, toll_variance, _ = measured_work(plan.source, toll, holds).time
+            source = plan.source.faster(toll_setting / plan.setting)
+            toll_ns, toll_variance, _ = measured_work(source, toll, holds).time
             holds = [(at - toll_ns, count) for at, count in holds if at > toll_ns]
             variance += toll_variance
         work = plan.work(job.remaining, holds)
@@ -240,14 +249,14 @@ class Queue:
             self.since, self._warm_ns = now, 0.0
         self.entries.remove(entry)
 
-    def warm_for(self, cutoff_ns: int, now: int) -> None:
-        if cutoff_ns != self.cutoff_ns:
+    def warm_for(self, warmth: Warmth, now: int) -> None:
+        if warmth != self.warmth:
             self.cool(now)
-        self.cutoff_ns = cutoff_ns
+        self.warmth = warmth
 
     def _warmth_for(self, plan: Plan, now: int) -> float:
         """Qubits that were held meanwhile did not fill."""
-        if plan.recipe is None or plan.recipe.cutoff_ns != self.cutoff_ns:
+        if plan.recipe is None or plan.recipe.warmth != self.warmth or not self.warmth.cutoff_ns:
             return 0.0
         freed_at = max([self.since, *(held.free_at for held in self._held.values())])
         return max(now - freed_at + self._warm_ns, 0) if freed_at <= now else 0.0

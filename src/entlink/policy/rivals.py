@@ -9,9 +9,10 @@ from entlink.policy.schedule import Schedule
 
 
 class FirstComeFirstServed(Schedule):
-    """The published protocol's policy. Like all of these, it passes a failed order's halves on."""
+    """The published protocol's policy, in which a failed order's halves are lost with it."""
 
     places = PLACES
+    discards = True
     waiting = ()
 
     def quote(self, job: Job, now: int) -> Quote:
@@ -39,9 +40,12 @@ class ShortQueue(FirstComeFirstServed):
     """The strongest simple rival that we know of for sensing orders."""
 
     places = 3
+    discards = False
 
 
 class EarliestDeadlineFirst(FirstComeFirstServed):
+    discards = False
+
     def _rank(self, job: Job, mean_ns: float, now: int) -> int:
         return job.deadline
 

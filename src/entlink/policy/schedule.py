@@ -1,7 +1,7 @@
 """What every policy does with its admitted jobs: it follows them through the station."""
 
 from entlink.model.physics import Calibration
-from entlink.model.slot import Slot
+from entlink.model.slot import Slot, Warmth
 from entlink.model.time import SECOND
 from entlink.policy.bookings import Bookings, batch_ns
 from entlink.policy.interface import Job
@@ -10,23 +10,27 @@ from entlink.policy.queue import Change, Entry, Queue
 
 
 class Schedule:
+    discards = False
+    """For `Slot`."""
+
     def __init__(self, link: Calibration, reserve: float) -> None:
         self.link = link
         self.reserve = reserve
         self.rate = 1.0
         self.queue = Queue()
-        self.bookings = Bookings()
+        self.bookings = Bookings(link.emitters * link.emitter_rate / SECOND)
         self._entries: dict[Job, Entry] = {}
         self._clock = 0
         self._counted_until = 0  # the bookings have been credited with the gaps before this
 
     @property
-    def cutoff_ns(self) -> int:
-        return self.queue.cutoff_ns
+    def warmth(self) -> Warmth:
+        return self.queue.warmth
 
     @property
     def full_rate(self) -> float:
-        return self.link.emitters * self.link.emitter_rate * self.rate / SECOND
+        """Pairs a nanosecond, while the bookings have the link."""
+        return self.bookings.unit_rate * self.bookings.setting
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
@@ -39,6 +43,7 @@ class Schedule:
 
     def set_rate(self, rate: float) -> None:
         self.rate = rate
+        self.bookings.unit_rate = self.link.emitters * self.link.emitter_rate * rate / SECOND
 
     def plan(self, job: Job, worth: int) -> Plan:
         return plan_for(self.link, self.rate, job.terms, job.delays, worth)
@@ -54,12 +59,13 @@ class Schedule:
 
     def enter(self, entry: Entry, changes: list[Change], now: int) -> None:
         job = entry.job
-        job.rank, job.batch_ns = entry.rank, batch_ns(job, now)
+        job.rank, job.batch_ns, job.setting = entry.rank, batch_ns(job, now), entry.plan.setting
         self._entries[job] = entry
         self.bookings.paid(entry.toll)
         self.queue.insert(entry, changes, now, is_warm=not self.bookings.pace)
 
     def book(self, job: Job, part: float, now: int) -> None:
+        job.setting = self.link.highest_setting(job.terms.min_fidelity)
         self.bookings.add(job, part, now)
         self.pace(job, True, now)
 
@@ -68,7 +74,7 @@ class Schedule:
             self.queue.remove(entry, now)
         elif job in self.bookings.jobs:
             self.count_gap(now)
-            self.bookings.remove(job, self.full_rate, 1 - self.reserve)
+            self.bookings.remove(job, 1 - self.reserve)
             self.queue.cool(now)
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
@@ -79,8 +85,8 @@ class Schedule:
         if entry.toll_rate and job.remaining < job.terms.pairs:
             toll = round(entry.toll_rate * plan.alone.time[0] * count / plan.pairs)
             self.bookings.paid(toll)
-        self.queue.cutoff_ns = plan.recipe.idle_cutoff_ns
-        return count, Slot(entry.rank, entry.expires, plan.recipe, toll)
+        self.queue.warmth = plan.recipe.warmth
+        return count, Slot(entry.rank, entry.expires, plan.recipe, toll, self.discards)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         entry = self._entries[job]
@@ -94,7 +100,7 @@ class Schedule:
     def pace(self, job: Job, attended: bool, now: int) -> None:
         if job in self.bookings.jobs:
             self.count_gap(now)
-            self.bookings.update(job, attended, self.full_rate, 1 - self.reserve, now)
+            self.bookings.update(job, attended, 1 - self.reserve, now)
             self.queue.cool(now)
         elif (entry := self._entries.get(job)) and job.remaining != entry.counted:
             self.queue.progressed(entry, 0, now)

@@ -5,8 +5,10 @@ from bisect import insort
 from functools import lru_cache
 from typing import NamedTuple
 
-from entlink.policy.duration import FOREVER, Cumulants, stages
+from entlink.model.slot import Ramp
+from entlink.policy.duration import FOREVER, Cumulants, risk, stages
 from entlink.policy.gathering import Gathering
+from entlink.policy.tuning import Rounds
 
 Holds = list[tuple[float, int]]
 """When qubits are free again, and how many: soonest first."""
@@ -19,6 +21,11 @@ class Emitters(NamedTuple):
     emitters: int
     rate: float
     """Successes a nanosecond from one emitter."""
+    rise: float = 0.0
+    """Where it works in rounds, the part by which that grows in each nanosecond of one."""
+
+    def faster(self, factor: float) -> "Emitters":
+        return self._replace(rate=self.rate * factor)
 
     def rate_beside(self, held: float) -> float:
         return max(min(self.emitters, self.qubits - held), 0) * self.rate
@@ -30,15 +37,24 @@ class Work(NamedTuple):
     time: Cumulants
     leaves: Holds
     """Its own qubits, timed from its end."""
-    gathering: Gathering | None = None
+    gathering: Gathering | Rounds | None = None
     """For a set, the exact law of that time, before it is put off by `shift` and stretched."""
     shift: float = 0.0
     stretch: float = 1.0
 
+    def risk(self, limit: float) -> float:
+        """Of taking longer, on a link that has nothing else to do and an empty memory."""
+        return self.gathering.risk(limit) if self.gathering else risk(*self.time, limit)
+
 
 @lru_cache(maxsize=1024)
-def gathering(source: Emitters, held: int, pairs: int, usable_ns: int, cutoff_ns: int) -> Gathering:
+def gathering(
+    source: Emitters, held: int, pairs: int, usable_ns: int, cutoff_ns: int
+) -> Gathering | Rounds:
     rates = [source.rate_beside(busy) for busy in range(held, source.qubits)]
+    if source.rise and usable_ns > 0:
+        ramp = Ramp(1, 1 + source.rise * usable_ns, usable_ns, pairs)
+        return Rounds(rates[:pairs], ramp, cutoff_ns - usable_ns)
     return Gathering(rates[:pairs], usable_ns, cutoff_ns, rates[pairs:])
 
 

@@ -8,65 +8,27 @@ the last, which gives a closed form (benchmarks/policy/tuning.py, journal/tunabl
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
 
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.physics import Calibration
+from entlink.model.slot import Ramp
+from entlink.model.time import SECOND
 from entlink.policy import duration
 from entlink.policy.duration import FOREVER, Cumulants, Wait
 from entlink.policy.gathering import Gathering
 
-_MIN_FRESH = 0.501
-_ROUNDING = 1e-9
 _ROUNDS_TRACED = 8
 _PROBES = 12
 _GOLDEN = (math.sqrt(5) - 1) / 2
 
 
-class Tunable(NamedTuple):
-    """A link's hardware, at the setting 1."""
-
-    emitters: int
-    attempt_hz: float
-    success_prob: float
-    fidelity: float
-    best_fidelity: float
-    decay_ms: float
-
-    def life_ns(self, setting: float, min_fidelity: float) -> float:
-        """How long a pair of this setting stays at or above a `min_fidelity` that it reaches."""
-        if min_fidelity <= 0.25:
-            return NEVER
-        fresh = self.best_fidelity - setting * (self.best_fidelity - self.fidelity)
-        growth = (fresh - 0.25) / (min_fidelity - 0.25 + _ROUNDING / 2)
-        return min(self.decay_ms * MS * math.log(growth), NEVER)
-
-    def highest_setting(self, min_fidelity: float, life_ns: float) -> float:
-        """The fastest whose pairs last `life_ns`, or 0: the best for single and measured pairs."""
-        growth = math.exp(min(life_ns / (self.decay_ms * MS), 700))
-        fresh = max(0.25 + (min_fidelity - 0.25) * growth + _ROUNDING, _MIN_FRESH)
-        cost = max(self.best_fidelity - self.fidelity, _ROUNDING * self.success_prob)
-        return min(max(self.best_fidelity - fresh, 0) / cost, 1 / self.success_prob)
+def work_by(ramp: Ramp, time: float) -> float:
+    """How long the setting 1 would need for what a round has done after `time`."""
+    return time * (ramp.first + (ramp.last - ramp.first) * time / (2 * ramp.rise_ns))
 
 
-class Ramp(NamedTuple):
-    """What each end's hardware runs.
-
-    An empty memory attempts at `first`. From its first success the setting rises in a straight
-    line, to `last` after `usable_ns`, when all its halves expire. If `first` is `last` there are no
-    rounds, and each half expires `usable_ns` after its own success.
-    """
-
-    first: float
-    last: float
-    usable_ns: int
-
-    def work_by(self, time: float) -> float:
-        """How long the setting 1 would need for what a round has done after `time`."""
-        return time * (self.first + (self.last - self.first) * time / (2 * self.usable_ns))
-
-    def time_for(self, work: float) -> float:
-        rise = 2 * (self.last - self.first) * work / self.usable_ns
-        return 2 * work / (self.first + math.sqrt(self.first**2 + rise))
+def time_for(ramp: Ramp, work: float) -> float:
+    rise = 2 * (ramp.last - ramp.first) * work / ramp.rise_ns
+    return 2 * work / (ramp.first + math.sqrt(ramp.first**2 + rise))
 
 
 class Rounds:
@@ -78,12 +40,12 @@ class Rounds:
 
     def __init__(self, rates: Sequence[float], ramp: Ramp, dead_ns: float) -> None:
         self._rates, self._ramp, self._dead = rates, ramp, dead_ns
-        opening, cycle = rates[0] * ramp.first, ramp.usable_ns + dead_ns
+        opening, cycle = rates[0] * ramp.first, ramp.rise_ns + dead_ns
         steps = 12 + int(3 * math.sqrt(len(rates)))
         step, filling = cycle / steps, duration.stages(rates[1:])
-        summed = duration.stages_hazard(rates[1:], ramp.work_by(ramp.usable_ns))
+        summed = duration.stages_hazard(rates[1:], work_by(ramp, ramp.rise_ns))
         # The chance that a round has no set yet: a gamma's shape, scaled to end at the true value.
-        works = (ramp.work_by(min(step * (i + 1), ramp.usable_ns)) for i in range(steps))
+        works = (work_by(ramp, min(step * (i + 1), ramp.rise_ns)) for i in range(steps))
         shape = [-math.log(max(duration.risk(*filling, work), 1e-300)) for work in works]
         opened = [1.0, *(math.exp(-summed * (h / shape[-1] if shape[-1] else 1)) for h in shape)]
         # The same from an empty memory follows it with an exponential lag, and a failed round
@@ -116,11 +78,11 @@ class Rounds:
         """The `idle_ns` that this many halves of the running round are worth."""
         ramp, work = self._ramp, sum(1 / rate for rate in self._rates[1:halves])
         opening = min(halves, 1) / (self._rates[0] * ramp.first)
-        return min(opening + ramp.time_for(work), ramp.usable_ns)
+        return min(opening + time_for(ramp, work), ramp.rise_ns)
 
     def _state(self, elapsed: float, idle_ns: float) -> tuple[float, float, float]:
         """A delay before the wait, how far along that is, and the chance that it is not over."""
-        if idle_ns > self._ramp.usable_ns:
+        if idle_ns > self._ramp.rise_ns:
             return self._dead, 0.0, 1.0
         idle_ns = max(idle_ns, 0)
         if elapsed > 0:
@@ -129,38 +91,43 @@ class Rounds:
 
 
 def tune(
-    link: Tunable, free: int, pairs: int, min_fidelity: float, margin_ns: float, dead_ns: float = 0
+    link: Calibration,
+    pairs: int,
+    min_fidelity: float,
+    margin_ns: float,
+    dead_ns: float = 0,
+    rate: float = 1,
 ) -> tuple[Ramp, Gathering | Rounds] | None:
     """The ramp with the least mean time to a set, and that time. None if no setting will do.
 
     Each pair stays above `min_fidelity` for `margin_ns` after it expires, and keeps its qubit
     for `dead_ns`. The ramp is safe throughout, as the highest setting is concave in the life.
     """
-    last = link.highest_setting(min_fidelity, margin_ns + 1)
+    free, last = link.qubits, link.highest_setting(min_fidelity, margin_ns + 1)
     if pairs > free or last <= 0:
         return None
-    emitter_rate = link.attempt_hz * link.success_prob / SECOND
+    emitter_rate = link.emitter_rate * rate / SECOND
     every = [min(link.emitters, free - taken) * emitter_rate for taken in range(free)]
-    rates, fastest = every[:pairs], [rate * last for rate in every]
-    usable_ns = max(int(link.life_ns(last, min_fidelity) - margin_ns), 1)
+    rates, fastest = every[:pairs], [each * last for each in every]
+    usable_ns = max(int(link.at(last).life_ns(min_fidelity) - margin_ns), 1)
     constant = Gathering(fastest[:pairs], usable_ns, usable_ns + dead_ns, fastest[pairs:])
     mean, variance, _ = duration.stages(rates[1:])
     spread = math.sqrt(variance)
-    longest = min(link.life_ns(0, min_fidelity) - margin_ns, 2 * (mean + 15 * spread) / last)
+    longest = min(link.at(0).life_ns(min_fidelity) - margin_ns, 2 * (mean + 15 * spread) / last)
     if longest <= usable_ns:
         return Ramp(last, last, usable_ns), constant
 
     def probe(log_ns: float) -> tuple[float, Ramp]:
         length = int(math.exp(log_ns))
-        ramp = Ramp(link.highest_setting(min_fidelity, margin_ns + length), last, length)
+        ramp = Ramp(link.highest_setting(min_fidelity, margin_ns + length), last, length, pairs)
         if not 0 < ramp.first < last:
             return math.inf, ramp
-        work = ramp.work_by(length)
+        work = work_by(ramp, length)
         wins = max(-math.expm1(-duration.stages_hazard(rates[1:], work)), 1e-300)
         # A round ends with its set or its time. Near enough, the work that a set takes is normal.
         z = (work - mean) / spread
         cut = math.exp(-z * z / 2) / math.sqrt(2 * math.pi) - z * math.erfc(z / math.sqrt(2)) / 2
-        busy = ramp.time_for(max(mean - spread * cut, 0)) + (1 - wins) * dead_ns
+        busy = time_for(ramp, max(mean - spread * cut, 0)) + (1 - wins) * dead_ns
         return (1 / (rates[0] * ramp.first) + busy) / wins, ramp
 
     low, high = math.log(max(usable_ns, min(mean / last, longest / 8))), math.log(longest)
@@ -174,3 +141,27 @@ def tune(
     if best[0] >= min(constant.left()[0], FOREVER):
         return Ramp(last, last, usable_ns), constant
     return best[1], Rounds(rates, best[1], dead_ns)
+
+
+def fastest(
+    link: Calibration,
+    pairs: int,
+    min_fidelity: float,
+    margin_ns: float,
+    dead_ns: float,
+    rate: float,
+) -> tuple[float, float]:
+    """The first setting for sets of this size, and `Emitters.rise`, given about what margin.
+
+    The line runs on to the highest setting at the end of the first pair's life, so that it is safe
+    wherever the true margin ends the round.
+    """
+    margin_ns = min(margin_ns, link.at(0).life_ns(min_fidelity) / 4)
+    tuned = tune(link, pairs, min_fidelity, margin_ns, dead_ns, rate) if pairs > 1 else None
+    if tuned and tuned[0].first < tuned[0].last:
+        first = tuned[0].first
+        life_ns = link.at(first).life_ns(min_fidelity)
+        return first, (link.highest_setting(min_fidelity) / first - 1) / life_ns
+    # A margin takes half of a life at most.
+    setting = link.highest_setting(min_fidelity, 2 * margin_ns)
+    return setting or link.highest_setting(min_fidelity) / 2, 0.0

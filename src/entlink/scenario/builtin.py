@@ -19,6 +19,7 @@ SCENARIOS: dict[str, Callable[[random.Random, float, float, float], Scenario]] =
     "pulse": reference.pulse,
     "crowded": reference.crowded,
     "storm": reference.storm,
+    "tunable": reference.tunable,
     "hub": others.hub,
     "busy-hub": others.busy_hub,
     "fast-link": others.fast_link,

@@ -34,7 +34,7 @@ def read_scenario(folder: Path, *, virtual: bool = False) -> Scenario:
 
 
 def read_links(path: Path) -> list[Link]:
-    table = Table(path, Link.__struct_fields__)
+    table = Table(path, Link.__struct_fields__, optional=("best_fidelity",))
 
     def whole(column: str) -> list[int]:
         return table.column(column, partial(cells.count, table, int(LIMITS[column][1])))
@@ -54,6 +54,9 @@ def read_links(path: Path) -> list[Link]:
             real("success_prob"),
             real("fidelity"),
             real("decay_ms"),
+            table.column(
+                "best_fidelity", lambda cell: cells.number(table, 0, 1, cell) if cell else None
+            ),
         )
     )
     first_seen: dict[str, int] = {}

@@ -163,6 +163,23 @@ def storm(rng: random.Random, seconds: float, load: float, scale: float) -> Scen
     return Scenario(calm.links, calm.orders, faults)
 
 
+def tunable(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """Tunable links: six of overload's at 100 orders a second each, and six weak ones at one."""
+    count = scaled(6, scale)
+    good, weak = (
+        [
+            replace(blocks.make_link(i, i + 1, qubits, qubits, life_ms, 10), best_fidelity=1.0)
+            for i in range(first, first + count)
+        ]
+        for first, qubits, life_ms in ((0, 20, 80), (count, 12, 40))
+    )
+    orders = [
+        *traffic(rng, seconds, 100 * load * count, "sense", good, SENSING, skew=0),
+        *traffic(rng, seconds, load * count, "weak", weak, SENSING, skew=0),
+    ]
+    return Scenario([*good, *weak], orders)
+
+
 def _good_links(scale: float) -> tuple[list[Link], float]:
     """A chain of like links, and the sensing orders a second that they can serve in all."""
     links = [blocks.make_link(i, i + 1, 20, 20, 80, 10) for i in range(scaled(16, scale))]

@@ -20,6 +20,7 @@ class Link(Struct, frozen=True):
     success_prob: float
     fidelity: float
     decay_ms: float
+    best_fidelity: float | None = None
 
     @property
     def name(self) -> str:
@@ -35,6 +36,7 @@ class Link(Struct, frozen=True):
             self.success_prob,
             self.fidelity,
             self.decay_ms,
+            self.best_fidelity,
         )
 
 

@@ -28,15 +28,17 @@ class Table:
     Problems with rows are collected, and `check` raises them all at once.
     """
 
-    def __init__(self, path: Path, columns: Sequence[str]) -> None:
+    def __init__(self, path: Path, columns: Sequence[str], optional: Sequence[str] = ()) -> None:
+        """Those of the columns that are `optional` count as empty if they are missing."""
         self.path = path
         self._row_numbers: list[int] = []
         self._problems: dict[int, dict[str, str]] = {}  # by row number and column
         text = _read_text(path)
-        self.delimiter, header_row, header = self._find_header(text, columns)
+        self.delimiter, header_row, header = self._find_header(text, columns, optional)
         rows = self._body(text, header_row, len(header))
         self._cells = {name: [row[at] for row in rows] for at, name in enumerate(header)
                        if name in columns}  # fmt: skip
+        self._cells = {name: [""] * len(rows) for name in optional} | self._cells
 
     def column(self, name: str, parse: Callable[[str], Value]) -> list[Value]:
         """Every cell of a column. `parse` raises ValueError with what a cell should have been.
@@ -88,7 +90,9 @@ class Table:
             return "."
         return marks.pop() if len(marks) == 1 else None
 
-    def _find_header(self, text: str, columns: Sequence[str]) -> tuple[str, int, list[str]]:
+    def _find_header(
+        self, text: str, columns: Sequence[str], optional: Sequence[str]
+    ) -> tuple[str, int, list[str]]:
         """The delimiter, row number and names of the row that holds most of the columns."""
         lines = io.StringIO(text)
         top = [lines.readline() for _ in range(MAX_ROWS_ABOVE_HEADER + 1)]
@@ -103,10 +107,11 @@ class Table:
         wanted = set(columns)
         best = max(candidates, key=lambda c: len(wanted.intersection(c[2])), default=None)
         if best is None or wanted.isdisjoint(best[2]):
-            raise ScenarioError(f"{self.path} has no header row; it needs {','.join(columns)}")
+            needed = ",".join(name for name in columns if name not in optional)
+            raise ScenarioError(f"{self.path} has no header row; it needs {needed}")
         _, number, header = best
         for name in columns:
-            if header.count(name) != 1:
+            if header.count(name) > 1 or not (name in header or name in optional):
                 problem_text = "appears twice in" if name in header else "is missing from"
                 in_row = self._problems.setdefault(number, {})
                 in_row[name] = f": column {name} {problem_text} the header"

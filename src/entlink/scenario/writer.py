@@ -13,7 +13,9 @@ from entlink.scenario.rows import Link, Order, Scenario
 
 def write_scenario(scenario: Scenario, folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    _write(folder / "links.csv", Link.__struct_fields__, scenario.links)
+    is_tunable = any(link.best_fidelity for link in scenario.links)
+    columns = Link.__struct_fields__[: None if is_tunable else -1]
+    _write(folder / "links.csv", columns, scenario.links)
     _write(folder / "orders.csv", Order.__struct_fields__, scenario.orders)
     _write(folder / "faults.csv", Fault.__struct_fields__, scenario.faults)
 
@@ -23,4 +25,5 @@ def _write(path: Path, header: Sequence[str], rows: Iterable[Struct]) -> None:
         out = csv.writer(file, lineterminator="\n")
         out.writerow(header)
         for row in rows:
-            out.writerow([str(v).lower() if isinstance(v, bool) else v for v in astuple(row)])
+            values = astuple(row)[: len(header)]
+            out.writerow([str(v).lower() if isinstance(v, bool) else v for v in values])

@@ -1,6 +1,7 @@
 """What both devices do under a rule that measures: the streams, their turns and their batches."""
 
 import heapq
+from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
@@ -22,15 +23,16 @@ class Closed(NamedTuple):
     epoch: tuple[int, int]
     readings: Readings
     fidelity: float
+    setting: float
 
 
 class Measuring:
-    def __init__(self, fidelity: float, seed: int) -> None:
+    def __init__(self, fidelity: Callable[[float], float], seed: int) -> None:
         self.turns: Turns | None = None
         """Who gets the coming successes. None while they are not measured."""
         self.closed: list[Closed] = []
         """A heap of the batches that the station has yet to take."""
-        self._fidelity = fidelity
+        self._fidelity = fidelity  # of a new pair, by its setting
         self._seed = seed
         self._epoch = (0, 0)
         self._streams: dict[int, Progress] = {}
@@ -47,16 +49,16 @@ class Measuring:
         for terms, a, b in zip(lead.streams, lead.bases, follower.bases, strict=False):
             if terms.stream in self._streams or not (are_usable(a) and are_usable(b)):
                 continue
-            statistics = statistics_of(self._fidelity, a, b)
+            statistics = statistics_of(self._fidelity(terms.setting), a, b)
             progress = earlier.pop(terms.stream, None) or Progress(terms, statistics, self._close)
             progress.revise(terms, statistics, now)
             self._streams[terms.stream] = progress
         for progress in earlier.values():
             progress.close(now)
 
-    def set_fidelity(self, fidelity: float, now: int) -> None:
-        self._fidelity = fidelity
+    def follow_fidelity(self, now: int) -> None:
         for progress in self._streams.values():
+            fidelity = self._fidelity(progress.terms.setting)
             statistics = statistics_of(fidelity, *progress.statistics.bases)
             progress.revise(progress.terms, statistics, now)
 
@@ -97,7 +99,8 @@ class Measuring:
 
     def _close(self, progress: Progress, times: list[int], now: int) -> None:
         # A generator for each batch, since a late wake-up closes them in a different order.
-        statistics, stream = progress.statistics, progress.terms.stream
+        statistics, terms = progress.statistics, progress.terms
         readings = statistics.draw(len(times), Random(self._seed + times[0]))
-        batch = Closed(now, times[0], times[-1], stream, self._epoch, readings, statistics.fidelity)
+        made = readings, statistics.fidelity, terms.setting
+        batch = Closed(now, times[0], times[-1], terms.stream, self._epoch, *made)
         heapq.heappush(self.closed, batch)

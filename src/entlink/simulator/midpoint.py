@@ -12,6 +12,7 @@ from entlink.simulator.device import Device
 from entlink.simulator.nature import Nature
 from entlink.simulator.store import NatureStore, Snapshot
 from entlink.simulator.truth import Truth, WriteTruth
+from entlink.simulator.tunable import TunableNature
 from entlink.station.station import Station
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
@@ -68,7 +69,8 @@ class Midpoint:
 
         stream = f"{seed}/{config.link}/{self._state.starts}"
         memory = self._state.pairs, self._state.timers
-        self._nature = Nature(
+        kind = Nature if config.calibration.best_fidelity is None else TunableNature
+        self._nature = kind(
             config.link, config.calibration, *memory, self._truth, stream, self._now
         )
         self._station = Station(config, self._nature, random_bytes)

@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import chain
+from itertools import chain, repeat
 from random import Random
 
 from entlink.hardware.device import (
@@ -40,6 +40,7 @@ _DIMMEST = 1e-30
 _FASTEST = 0.1
 """Successes a nanosecond. Attempt times are whole nanoseconds."""
 _LABELS = bytes(byte & 3 for byte in range(256))
+_AS_CALIBRATED: tuple[Iterable[float | None], Iterable[float]] = repeat(None), repeat(1.0)
 
 
 @dataclass(slots=True)
@@ -52,6 +53,8 @@ class _Orders:
 
 
 class Nature:
+    """Of a fixed link. tunable.py has the other kind."""
+
     def __init__(
         self,
         link: str,
@@ -81,8 +84,8 @@ class Nature:
         self._delay_ns = calibration.herald_delay_ns
         self._truth = truth
         self._random = Random(seed_for("timed"))
-        self._successes = Successes(Random(seed_for("arrivals")))
-        self._measuring = Measuring(calibration.fidelity, seed_for("batches") - now)
+        self._successes = self._new_successes(Random(seed_for("arrivals")))
+        self._measuring = Measuring(self._fresh, seed_for("batches") - now)
         self._ends = _Orders(), _Orders()
         self._timed: dict[int, int] = {}  # unclaimed pairs' resets by attempt time, oldest first
         self._held: list[int] = []  # the memory's busy qubits, as the successes reckon with them
@@ -90,7 +93,9 @@ class Nature:
         self._storing = False
         self._now = now  # every success up to this time has happened
         self._brightness = 1.0
-        self._fidelities: list[tuple[int, float | None]] = [(0, None)]  # of new pairs, from when
+        self._losses = [(0, 0.0)]  # from when new pairs lack how much fidelity
+        # Later pairs have the calibration's fidelity.
+        self._calibrated_since = 0 if calibration.best_fidelity is None else NEVER
         self._expected = (0.0, 0.0)  # before the conditions changed: truly, and as calibrated
         self._rates = self._rates_by_busy_qubits()
 
@@ -98,17 +103,20 @@ class Nature:
 
     def usable(self, trigger: Trigger, now: int) -> list[tuple[int, int]]:
         self.run(now)
-        self.trigger = _, _, usable_ns, spare_ns = trigger
+        self.trigger = _, _, usable_ns, spare_ns, _ = trigger
         oldest, newest, reset_after = now - usable_ns, now - self._delay_ns, now + spare_ns
         return [p for p in self._timed.items() if oldest <= p[0] <= newest and p[1] >= reset_after]
 
+    def settings(self, halves: list[int]) -> list[float]:
+        return [1.0] * len(halves)
+
     def claim(self, halves: list[int], prefix: str, seq: int, bells: bytes, now: int) -> bytes:
         heralded = self._random.randbytes(len(halves)).translate(_LABELS)
-        since, fidelity = self._fidelities[-1]
-        fidelities = [fidelity] * len(halves)
-        if halves[0] <= since:
-            fidelities = [self._fidelities[self._fidelity_index(at)][1] for at in halves]
-        names = self._truth.born(halves, prefix, seq, bells, fidelities, now)
+        fidelities, settings = _AS_CALIBRATED
+        if halves[0] <= self._calibrated_since:
+            settings, usual = self.settings(halves), self._calibration.fidelity
+            fidelities = [None if f == usual else f for f in map(self._fresh, settings, halves)]
+        names = self._truth.born(halves, prefix, seq, bells, fidelities, settings, now)
         self._truth.attempted(now, self.so_far)
         pairs = map(Pair, names, heralded, [(Half(), Half()) for _ in halves], fidelities)
         self._hold(halves, pairs)
@@ -192,11 +200,12 @@ class Nature:
         self._successes.spent = 0.0
         self.lit, self._brightness = lit, max(brightness, _DIMMEST)
         self._rates = self._rates_by_busy_qubits()
-        fidelity = max(self._calibration.fidelity - fidelity_loss, 0.25) if fidelity_loss else None
-        if fidelity != self._fidelities[-1][1]:
-            del self._fidelities[: self._fidelity_index(min(self._timed, default=now))]
-            self._fidelities.append((now, fidelity))
-            self._measuring.set_fidelity(fidelity or self._calibration.fidelity, now)
+        if fidelity_loss != self._losses[-1][1]:
+            del self._losses[: self._loss_index(min(self._timed, default=now))]
+            self._losses.append((now, fidelity_loss))
+            if self._calibration.best_fidelity is None:
+                self._calibrated_since = NEVER if fidelity_loss else now
+            self._measuring.follow_fidelity(now)
         self._choose(now)
 
     def is_awaited(self) -> bool:
@@ -230,13 +239,21 @@ class Nature:
             at = self._triggered_at(self.trigger, at, until)
         return at + self._delay_ns
 
+    def _new_successes(self, random: Random) -> Successes:
+        return Successes(random)
+
     def _rates_by_busy_qubits(self) -> list[float]:
         link = self._calibration
         rate = min(link.emitter_rate / SECOND, _FASTEST / link.emitters) * self._brightness
         return [min(link.emitters, free) * rate for free in range(link.qubits, -1, -1)]
 
-    def _fidelity_index(self, attempt: int) -> int:
-        return max(bisect_left(self._fidelities, (attempt,)) - 1, 0)
+    def _fresh(self, setting: float, attempt: int = NEVER) -> float:
+        """The true fidelity of a new pair."""
+        loss = self._losses[self._loss_index(attempt)][1]
+        return max(self._calibration.fresh(setting) - loss, 0.25)
+
+    def _loss_index(self, attempt: int) -> int:
+        return max(bisect_left(self._losses, (attempt,)) - 1, 0)
 
     def _hold(self, halves: list[int], pairs: Iterable[Pair]) -> None:
         """Their qubits stay busy for as long as before, so the successes are as foreseen."""
@@ -325,11 +342,11 @@ class Nature:
 
     def _triggered_at(self, trigger: Trigger, soonest: int, until: int) -> int:
         """The attempt whose herald fires it, or a time to look again, or `soonest`."""
-        count, patience_ns, usable_ns, spare_ns = trigger
+        count, patience_ns, usable_ns, spare_ns, _ = trigger
         delay_ns = self._delay_ns
         patience_ns = max(patience_ns - delay_ns, 0)
         last_chances: list[int] = []  # for each pair, the last attempt with which it can be bound
-        for at, reset in chain(self._timed.items(), self._foreseen(count, until)):
+        for at, reset in self._coming(trigger, until):
             if at >= soonest:
                 break
             last_chance = min(at + usable_ns, reset - spare_ns) - delay_ns
@@ -342,8 +359,11 @@ class Nature:
         times = self._successes.times
         return min(soonest, times[-1]) if len(times) >= _FORESEEN else soonest
 
+    def _coming(self, trigger: Trigger, until: int) -> Iterable[tuple[int, int]]:
+        """The attempt and reset times of the stored pairs, present and to come."""
+        return chain(self._timed.items(), self._foreseen(trigger.pairs, until))
+
     def _foreseen(self, count: int, until: int) -> Iterator[tuple[int, int]]:
-        """The coming stored pairs' attempt and reset times."""
         successes, known = self._successes, 0
         while self._storing and known < count + _FORESEEN:
             successes.work_out(max(known + 4, count - len(self._timed)), until)

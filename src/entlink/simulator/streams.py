@@ -70,27 +70,27 @@ class Turns:
     """Some streams that share the coming successes, until one of them has its count."""
 
     def __init__(self, streams: list[Progress], limit: int) -> None:
-        self._streams = streams
+        self.streams = streams
         self._shares = [progress.share for progress in streams]
         self.left = min(limit, self._until_any([progress.room for progress in streams]))
 
     def deal(self, times: list[int]) -> None:
         self.left -= len(times)
-        if len(self._streams) == 1:
-            self._streams[0].add(times)
+        if len(self.streams) == 1:
+            self.streams[0].add(times)
             return
-        for progress, turns in zip(self._streams, deal(self._shares, len(times)), strict=True):
+        for progress, turns in zip(self.streams, deal(self._shares, len(times)), strict=True):
             progress.add([times[turn] for turn in turns])
 
     def until_full(self) -> int:
         """How many successes it takes until a batch is full, or these turns are over."""
-        return min(self.left, self._until_any([p.room_in_batch for p in self._streams]))
+        return min(self.left, self._until_any([p.room_in_batch for p in self.streams]))
 
     def openings(self) -> list[tuple[int, int]]:
         """For each stream with no open batch: the successes until it has one, and its age limit."""
         return [
             (turns_until_any(self._shares, [(member, 1)]), progress.terms.batch_ns)
-            for member, progress in enumerate(self._streams)
+            for member, progress in enumerate(self.streams)
             if progress.ripe_at == NEVER
         ]
 

@@ -23,6 +23,7 @@ class Truth:
         self._link = config.link
         self._ends = config.ends
         self._fidelity = config.calibration.fidelity
+        self._is_tunable = config.calibration.best_fidelity is not None
         self._host_time = clock.host_time
         self._write = write
         self._unwritten: list[TruthRecord] = []
@@ -37,6 +38,7 @@ class Truth:
         seq: int,
         bells: bytes,
         fidelities: Iterable[float | None],
+        settings: Iterable[float],
         now: int,
     ) -> list[int]:
         """The station has bound the pairs of these attempt times. Returns their names here."""
@@ -44,7 +46,9 @@ class Truth:
         if self._write:
             timing = repeat(self.late_ns), map(now.__sub__, halves)
             columns = names, repeat(prefix), count(seq), bells, *timing, repeat(None), fidelities
-            self._unwritten += map(records.Born, *columns)
+            self._unwritten += map(
+                records.Born, *columns, settings if self._is_tunable else repeat(None)
+            )
         return names
 
     def attempted(self, at: int, so_far: Callable[[], Yield]) -> None:
@@ -61,10 +65,11 @@ class Truth:
         if self._write:
             t, until = self._host_time(batch.first_at), self._host_time(batch.last_at)
             seqs = list(range(seq, seq + len(batch.readings.bells)))
+            setting = batch.setting if self._is_tunable else None
             fidelity = None if batch.fidelity == self._fidelity else batch.fidelity
             self._unwritten.append(
                 records.MeasuredBatch(
-                    t, until, prefix, seqs, *batch.readings, self.late_ns, fidelity
+                    t, until, prefix, seqs, *batch.readings, self.late_ns, fidelity, setting
                 )
             )
 

@@ -3,6 +3,7 @@
 from bisect import bisect, insort
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import sub
 
 import msgspec
 
@@ -43,6 +44,10 @@ class _Open:
     awaited: int | None
     """The end that is still to arm it."""
     bound: int = 0
+
+    @property
+    def is_complete(self) -> bool:
+        return self.bound == len(self.arm.grant.bells)
 
 
 class Station:
@@ -163,7 +168,10 @@ class Station:
     def _finish(self, stamp: int, now: int) -> None:
         grant = self._open.pop(stamp)
         if grant.awaited is None:
-            self._queue.remove((grant.arm.slot.rank, stamp))
+            slot = grant.arm.slot
+            if slot.discards and self._queue[0][1] == stamp and not grant.is_complete:
+                self._drop(now)
+            self._queue.remove((slot.rank, stamp))
         self._finished.put(stamp, grant.bound, now)
 
     def _number(self, nonce: int, count: int) -> int:
@@ -196,6 +204,7 @@ class Station:
                 recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
                 recipe.life_ns - recipe.margin_ns,
                 recipe.margin_ns + recipe.grace_ns,
+                recipe.handicap,
             )
             usable = optics.usable(trigger, now)
             if usable and (
@@ -217,16 +226,21 @@ class Station:
         halves, resets = map(list, zip(*pairs, strict=True))
         reset = min(resets)  # The devices may have run several cut-offs.
         limit = min(halves[0] + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
+        settings = None
+        if handicap := recipe.handicap:
+            settings = self._optics.settings(halves)
+            oldest = min(map(sub, halves, map(handicap.age_ns, settings)))
+            limit = min(limit, oldest + recipe.life_ns)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
         first.bound += len(halves)
         self._is_news = False
-        herald = Herald(grant.stamp, halves, bells, now, limit, spare)
+        herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings)
         for channel in self.channels:
             channel.send(herald)
 
     def _drop(self, now: int) -> None:
-        """Halves from under a longer cut-off would only keep their qubits from attempting."""
+        """Halves that no order is to have would only keep their qubits from attempting."""
         if self._optics.forget(now):
             for channel in self.channels:
                 channel.send(Dropped(now))

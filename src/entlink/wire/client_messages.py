@@ -271,7 +271,10 @@ class StoredPairs(_Pairs):
     born: list[int]
     """About each pair's attempt time: its fidelity bound decays from here."""
     fidelity: float
+    """When they were new: the lowest, if they differ."""
     decay_ms: float
+    fidelities: list[float] | None = None
+    """On a tunable link, each pair's own."""
 
 
 class MeasuredPairs(_Pairs):

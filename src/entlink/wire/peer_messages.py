@@ -5,7 +5,7 @@ from msgspec import Struct
 from entlink.hardware.device import Stream
 from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
-from entlink.model.slot import Slot
+from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.records import Fact, Filed, Forgotten, Granted, Known, Marks, Ticket
 
@@ -147,9 +147,9 @@ class Retime(Struct, frozen=True, array_like=True, tag=54):
 
 
 class Warm(Struct, frozen=True, array_like=True, tag=55):
-    """Keep an idle memory filled under this cut-off, as after a grant that has it."""
+    """Keep an idle memory filled in this way, as after a grant whose recipe does."""
 
-    cutoff_ns: int
+    warmth: Warmth
 
 
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing

@@ -20,7 +20,7 @@ class Withdraw(Struct, frozen=True, array_like=True, tag=2):
     asks_count: bool = False
 
 
-class Herald(Struct, frozen=True, array_like=True, tag=3):
+class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     """To both ends: these pairs are the grant's next."""
 
     stamp: int
@@ -33,6 +33,8 @@ class Herald(Struct, frozen=True, array_like=True, tag=3):
     """T: they are handed over before this time, and no service touches them first."""
     spare: int
     """How many usable pairs are left for the next order."""
+    settings: list[float] | None = None
+    """On a tunable link, each pair's."""
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag=4):

@@ -2,12 +2,13 @@
 
 import math
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 MS = 1_000_000
 SECOND = 1_000_000_000
 MIXED = 0.25
 """The fidelity of a pair that has fully decayed, or lost a half."""
+MAX_PAIRS_PER_S = 200_000
 
 
 class LinkPhysics(Struct, frozen=True):
@@ -18,6 +19,26 @@ class LinkPhysics(Struct, frozen=True):
     fidelity: float
     decay_ms: float
     km: float = 0
+    best_fidelity: float | None = None
+
+    def at(self, setting: float) -> "LinkPhysics":
+        """A tunable link, fixed at one setting."""
+        if (best := self.best_fidelity) is None:
+            return self
+        return structs.replace(
+            self,
+            success_prob=min(self.success_prob * setting, 1),
+            fidelity=best - setting * (best - self.fidelity),
+            best_fidelity=None,
+        )
+
+    def setting_for(self, min_fidelity: float) -> float:
+        """At which new pairs are just that good, but no more than the service need offer."""
+        if (best := self.best_fidelity) is None:
+            return 1.0
+        most = min(1 / self.success_prob, MAX_PAIRS_PER_S / self.pairs_per_s)
+        spare = best - max(min_fidelity, 0.51)
+        return min(max(spare / max(best - self.fidelity, 1e-12), 0), most)
 
     @property
     def emitter_pairs_per_s(self) -> float:

@@ -13,6 +13,7 @@ FIBRE_S_PER_KM = 4 * 5e-6
 """An answer and a hand-over are each allowed `SOFTWARE_S` and two round trips."""
 MAX_RISK = 0.05
 
+_PARTS_OF_THE_TOP_SETTING = 0.9, 0.7, 0.5, 0.25
 _NORMAL = NormalDist()
 
 
@@ -26,6 +27,10 @@ class Need(NamedTuple):
 @lru_cache(maxsize=4096)
 def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     """With only `qubits` of the link's. What cannot be done takes all of its time."""
+    if link.best_fidelity is not None:
+        top = link.setting_for(terms.min_fidelity) or 1
+        needs = (need(link.at(top * part), terms, qubits) for part in _PARTS_OF_THE_TOP_SETTING)
+        return min(needs, key=lambda each: (each.sure_s, each.work_s))
     delay_s, hold_s = SOFTWARE_S + link.km * FIBRE_S_PER_KM, terms.hold_ms / 1000
     stored, rate = terms.mode == "keep", link.emitter_pairs_per_s
     risk = min(1 - terms.confidence, MAX_RISK) / 2

@@ -50,6 +50,8 @@ class Epoch:
         self.halves_ended = bytearray()
         self.owners = array("i")
         """The number of the order that reported the pair, or 0."""
+        self.settings = array("d")
+        """Only on a tunable link."""
 
     def make_room(self, seq: int) -> None:
         size = len(self.modes)
@@ -63,6 +65,12 @@ class Epoch:
         self.born.extend(array("q", [0]) * extra)
         self.discarded.extend(array("q", [FOREVER]) * extra)
         self.owners.extend(array("i", [0]) * extra)
+        if self.link.physics.best_fidelity:
+            self.settings.extend(array("d", [1]) * extra)
+
+    def physics(self, seq: int) -> LinkPhysics:
+        """As it was for this pair."""
+        return self.link.physics.at(self.settings[seq]) if self.settings else self.link.physics
 
     def pair_id(self, seq: int) -> str:
         return pair_id(self.prefix, seq)
@@ -162,6 +170,8 @@ class Truth:
         elif epoch.origin == self._origin:
             epoch.modes[seq], epoch.bells[seq], epoch.born[seq] = STORED, record.bell, record.t
             link.in_memory[self._origin + record.t] = epoch, seq
+            if epoch.settings:
+                epoch.settings[seq] = record.setting or 1
         if self._origin not in link.births:
             link.births[self._origin] = array("q")
         link.births[self._origin].append(record.t + record.timed_ns)
@@ -203,6 +213,8 @@ class Truth:
             modes[seq], bells[seq], born[seq] = MEASURED, bell, batch.t
             bases_a[seq], bits_a[seq] = basis_a, bit_a
             bases_b[seq], bits_b[seq] = basis_b, bit_b
+        for seq in batch.seqs if epoch.settings else ():
+            epoch.settings[seq] = batch.setting or 1
         origin = self._origin
         epoch.link.batches.append((origin + batch.t, origin + batch.until, len(batch.seqs)))
         self.late_ns.append(batch.late_ns)

@@ -24,7 +24,7 @@ def check_noise(
     epoch = truth.epoch(batch.prefix)
     if isinstance(batch, Lost) or story.terms is None or epoch is None or epoch.origin is None:
         return
-    physics, clocks, at = epoch.link.physics, disruptions.clocks, origin + batch.t
+    clocks, at = disruptions.clocks, origin + batch.t
     for i, seq in enumerate(batch.seqs):
         if seq >= len(epoch.modes) or not epoch.modes[seq]:
             continue
@@ -38,6 +38,7 @@ def check_noise(
         )
         if not any(losses):
             continue
+        physics = epoch.physics(seq)
         worst, unexcused = (
             structs.replace(physics, fidelity=max(physics.fidelity - loss, MIXED)).fidelity_at(
                 age_ns

@@ -49,8 +49,10 @@ class PairChecker:
         self._waiting_for_clocks.clear()
 
     def _compare(self, story: Story, end: End, batch: Batch, at: int, epoch: Epoch) -> None:
-        if isinstance(batch, Measured) and _matches_in_bulk(story, end, batch, epoch):
-            return
+        if isinstance(batch, Measured):
+            _note_poorest(end, batch, epoch)
+            if _matches_in_bulk(story, end, batch, epoch):
+                return
         modes, owners = epoch.modes, epoch.owners
         for i, seq in enumerate(batch.seqs):
             if seq >= len(modes) or not modes[seq]:
@@ -83,7 +85,7 @@ class PairChecker:
         self, story: Story, end: End, epoch: Epoch, seq: int, claimed: float, at: int
     ) -> None:
         assert epoch.origin is not None
-        born, physics = epoch.born[seq], epoch.link.physics
+        born, physics = epoch.born[seq], epoch.physics(seq)
         end.last_born = epoch.origin + born
         youngest, oldest = self._clocks.elapsed(end.last_born, at)
         if oldest < 0:
@@ -140,10 +142,7 @@ def check_minimum_fidelity(story: Story, findings: Findings) -> None:
     for end in story.ends:
         if end.link is None or not end.modes:
             continue
-        if end.modes & MEASURED and end.link.physics.fidelity < minimum:
-            detail = f"measured at {end.link.physics.fidelity}, below {story.terms.min_fidelity}"
-            findings.violation(Kind.BELOW_MINIMUM, detail, story.name)
-        elif end.fidelity_at_most < minimum:
+        if end.fidelity_at_most < minimum:
             detail = (
                 f"{end.link.pair_id(end.worst_pair)} had fidelity {end.fidelity_at_most:.6f} "
                 f"at {end.node}, below {story.terms.min_fidelity}"
@@ -210,6 +209,17 @@ def _note(end: End, batch: Batch, at: int, epoch: Epoch) -> None:
     if end.progress is None:
         end.progress = []
     end.progress.append((at, len(keys)))
+
+
+def _note_poorest(end: End, batch: Measured, epoch: Epoch) -> None:
+    """Of the pairs whose setting is known, as all are on a fixed link."""
+    seqs = batch.seqs[:1]
+    if settings := epoch.settings:
+        seqs = [seq for seq in batch.seqs if seq < len(settings) and epoch.modes[seq]]
+        seqs = seqs and [max(seqs, key=settings.__getitem__)]
+    for seq in seqs:
+        if (fidelity := epoch.physics(seq).fidelity) < end.fidelity_at_most:
+            end.fidelity_at_most, end.worst_pair = fidelity, epoch.key_base + seq
 
 
 def _matches_in_bulk(story: Story, end: End, batch: Measured, epoch: Epoch) -> bool:

@@ -118,7 +118,13 @@ class ProgressChecker:
         loss, _ = self._disruptions.fidelity_loss(story.link, start, end)
         if loss and self._physics.fidelity - loss < story.terms.min_fidelity:
             return 0
-        return self._disruptions.rate_factor(story.link, start, end)
+        return self._disruptions.rate_factor(story.link, start, end) * self._setting
+
+    @cached_property
+    def _setting(self) -> float:
+        """The lowest that any measured order needs."""
+        terms = filter(None, (story.terms for story in self._measured))
+        return min(self._physics.setting_for(each.min_fidelity) for each in terms)
 
     def _was_abandoned(self, story: Story) -> bool:
         verdict, clocks = story.verdict, self._clocks

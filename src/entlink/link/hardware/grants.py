@@ -14,7 +14,7 @@ from entlink.link.hardware.channels import Hardware
 from entlink.link.order import Order
 from entlink.model.physics import Basis
 from entlink.model.recent import Recent
-from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
+from entlink.model.slot import HANDOVER_LIMIT_NS, Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Fenced, Table
@@ -54,7 +54,7 @@ class Grants:
         self._hardware = hardware
         self._table = _NO_TABLE
         self._rule = Rule()
-        self._warm_ns = 0  # the cut-off while the queue is empty
+        self._warmth = Warmth()  # for while the queue is empty
 
     def __contains__(self, order: Order) -> bool:
         return any(queued.order is order for queued in self.queue.values())
@@ -66,7 +66,7 @@ class Grants:
     def begin(self, epoch: Epoch, held: list[int]) -> None:
         """Both ends have fenced all earlier grants, so their T is at most the limit away."""
         self.generation = self._hardware.generation
-        self._table, self._rule, self._warm_ns = _NO_TABLE, Rule(), 0
+        self._table, self._rule, self._warmth = _NO_TABLE, Rule(), Warmth()
         self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
         self._retune()
 
@@ -82,10 +82,10 @@ class Grants:
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.witnessed_from = min(order.witnessed_from, grant.position)
         self.queue[grant.stamp] = _Queued(order, grant, slot)
-        self.warm(slot.recipe.idle_cutoff_ns)
+        self.warm(slot.recipe.warmth)
 
-    def warm(self, cutoff_ns: int) -> None:
-        self._warm_ns = cutoff_ns
+    def warm(self, warmth: Warmth) -> None:
+        self._warmth = warmth
         self._retune()
 
     def arm(self, stamp: int) -> Slot | None:
@@ -142,11 +142,11 @@ class Grants:
         if self.queue:
             rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in self.queue.items()])
             slot = self.queue[stamp].slot
-            first = bisect_left(table.ranks, rank)
-            rule = Rule(slot.recipe.cutoff_ns, first, slot.toll, stamp if slot.toll else 0)
+            first, recipe, toll = bisect_left(table.ranks, rank), slot.recipe, slot.toll
+            rule = Rule(recipe.cutoff_ns, first, toll, toll and stamp, recipe.ramp)
         else:  # An idle link attempts too, or its station could not see the rate change.
-            cutoff_ns = self._warm_ns or MIN_CUTOFF_NS
-            rule = Rule(cutoff_ns, len(table.ranks), NEVER if table.streams else 0)
+            warmth, shared = self._warmth, NEVER if table.streams else 0
+            rule = Rule(warmth.cutoff_ns or MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
         if rule != self._rule and self.generation:
             self._rule = rule
             self._hardware.device.send(rule, _TWICE)

@@ -83,11 +83,11 @@ class Admissions:
         if request.holder is None:
             self._answer(ticket, self.policy.quote(job, link_now), now)
             return
-        cutoff_ns = self.policy.cutoff_ns
+        warmth = self.policy.warmth
         quote = self.policy.admit(job, link_now)
-        if self.policy.cutoff_ns != cutoff_ns:
-            end.grants.warm(self.policy.cutoff_ns)
-            end.peer.send(Warm(self.policy.cutoff_ns), Pace.TWICE)
+        if self.policy.warmth != warmth:
+            end.grants.warm(self.policy.warmth)
+            end.peer.send(Warm(self.policy.warmth), Pace.TWICE)
         if quote is None:
             self._waiting[job] = request
             self._watch_the_waiting()

@@ -156,7 +156,7 @@ class Lead:
     def _serve(self, order: Order, attended: bool, now: int) -> None:
         """An order that has no open grant, or is measured."""
         end, record = self._end, order.record
-        if end.config.calibration.life_ns(record.ticket.terms.min_fidelity) < 0:
+        if not end.config.calibration.reaches(record.ticket.terms.min_fidelity):
             order.failing = Reason.FIDELITY_UNREACHABLE  # the link has been calibrated anew
             self._run(order, now)
             return

@@ -50,7 +50,7 @@ class Streams:
             until = earlier if running.count + credit // 2 < earlier <= until else until
         is_resuming = not running.count and record.opened >> STAMP_BITS != self._end.book.epoch
         batch_ns = min(job.batch_ns, FIRST_BATCH_NS) if is_resuming else job.batch_ns
-        row = job.rank, Stream(record.opened, until, job.stream_weight, batch_ns)
+        row = job.rank, Stream(record.opened, until, job.stream_weight, batch_ns, job.setting)
         if row != running.row:
             running.row = row
             self._end.alarms[self._publish, None] = now

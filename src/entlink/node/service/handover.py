@@ -23,17 +23,28 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     oldest = end.clock.local_before(halves[0])
     born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
     steady = 1 - clock.drift
-    life_ns = int(calibration.life_ns(hold.order.record.ticket.terms.min_fidelity) * steady)
+    least, fidelities = hold.order.record.ticket.terms.min_fidelity, None
+    if settings := hold.herald.settings:
+        made_by = [calibration.at(setting) for setting in settings]
+        ends = [
+            at + int(made.life_ns(least) * steady) for at, made in zip(born, made_by, strict=True)
+        ]
+        fidelities = [made.fidelity for made in made_by]
+        fidelity, good_until = min(fidelities), min(ends)
+    else:
+        fidelity = calibration.fidelity
+        good_until = born[0] + int(calibration.life_ns(least) * steady)
     return StoredPairs(
         hold.order.name,
         hold.position,
         hold.prefix,
         list(range(grant.seq + first, grant.seq + first + len(halves))),
         list(grant.bells[first : first + len(halves)]),
-        min(clock.at_least(hold.limit), born[0] + life_ns),
+        min(clock.at_least(hold.limit), good_until),
         born,
-        calibration.fidelity,
+        fidelity,
         calibration.decay_ms * steady,
+        fidelities,
     )
 
 
@@ -44,7 +55,9 @@ def measured_pairs(
     skip, pairs = start - commit.position, _pairs(end, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        return MeasuredPairs(*pairs, *readings, end.config.calibration.fidelity)
+        link = end.config.calibration
+        fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
+        return MeasuredPairs(*pairs, *readings, fidelity)
     return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
 

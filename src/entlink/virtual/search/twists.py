@@ -155,6 +155,26 @@ def _meddling_operators(rng: Random, case: Case) -> Case:
     return replace(case, requests=tuple(map(meddled, case.requests)))
 
 
+def _tunable(rng: Random, case: Case) -> Case:
+    """The links trade rate against fidelity, and some orders ask for much less or much more."""
+
+    def tuned(link: Link) -> Link:
+        best = rng.choice((1.0, 1.0, (1 + link.fidelity) / 2, link.fidelity))
+        # With nothing to lose, a link would run as fast as a node can, which takes long to play.
+        hz = link.attempt_hz * link.success_prob * 4 if best == link.fidelity else link.attempt_hz
+        chance = link.success_prob * link.attempt_hz / hz
+        return replace(link, attempt_hz=hz, success_prob=chance, best_fidelity=best)
+
+    def varied(request: Request) -> Request:
+        if request.patient or rng.random() < 0.6:
+            return request
+        least = rng.choice((0, 0.6, 0.8, 0.95, 0.985))
+        return replace(request, terms=replace(request.terms, min_fidelity=least))
+
+    links, requests = map(tuned, case.links), map(varied, case.requests)
+    return replace(case, links=tuple(links), requests=tuple(requests))
+
+
 def _pick(rng: Random, case: Case) -> tuple[Link, Request]:
     request = rng.choice(case.requests)
     ends = {request.node, request.peer}
@@ -167,5 +187,5 @@ def _soon_after(rng: Random, request: Request) -> float:
 
 TWISTS: tuple[Callable[[Random, Case], Case], ...] = (
     _burst, _odd_orders, _meddling_operators, _blackout, _flapping, _planned_changes, _slews,
-    _long_grants, _crowded_queue,
+    _long_grants, _crowded_queue, _tunable,
 )  # fmt: skip
