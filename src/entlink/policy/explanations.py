@@ -38,8 +38,9 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
 @lru_cache(maxsize=1024)
 def _objection(link: Calibration, terms: Terms) -> Quote | None:
     """What no state of the link could change: this takes it to be idle, warm and instant."""
+    least = terms.min_at_delivery(link.decay_ms)
     needs_ns = 0 if terms.mode == "measure" else link.herald_delay_ns + 1
-    if not link.reaches(terms.min_fidelity) or link.at(0).life_ns(terms.min_fidelity) < needs_ns:
+    if not link.reaches(least) or link.at(0).life_ns(least) < needs_ns:
         return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
     if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
         return Quote(0.0, Reason.TOO_FEW_QUBITS)
@@ -172,6 +173,7 @@ def _idle_offers(
 def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     """The nearest terms whose pairs the link can make, hand over and hold."""
     needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
+    needs_ns += int((terms.use_within_ms or 0) * MS)
     fresh = link.fresh(_SLOWEST_OFFERED)
     best = werner_fidelity(fresh, link.decay_ms, needs_ns * (terms.mode == "keep"))
     pairs = (
@@ -203,7 +205,8 @@ def _nearby(
     yield (replace(terms, pairs=pairs) for pairs in _counting_down(most))
     if terms.mode == "keep" and terms.together and terms.pairs > 1:
         yield iter([replace(terms, together=False)])
-        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, terms.deadline_ns))
+        age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
+        fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, age_ns))
         if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
             yield iter([replace(terms, min_fidelity=fidelity)])
 

@@ -158,7 +158,8 @@ def _fastest(
     at_once = terms.pairs if terms.together else 1
     late = min(1 / at_once / worth, allowed_risk * at_once / terms.pairs)
     margin_ns = max(HandOver(delays).exceeded_by(late), MIN_CUTOFF_NS / 2) + link.herald_delay_ns
-    return fastest(link, at_once, terms.min_fidelity, margin_ns, margin_ns + delays.grace_ns, rate)
+    least = terms.min_at_delivery(link.decay_ms)
+    return fastest(link, at_once, least, margin_ns, margin_ns + delays.grace_ns, rate)
 
 
 def _plan(
@@ -197,6 +198,11 @@ def _plan(
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = delays.grace_ns
+    # If it is little longer, it has the cut-off of orders without. Rounds share nothing.
+    if terms.use_within_ms and not rise:
+        plain = replace(terms, use_within_ms=None)
+        longer_ns = _life_to_use(link, source, plain, at_once, hand_over, worth) - life_ns
+        grace_ns += longer_ns * (longer_ns < life_ns / 4)
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
@@ -231,7 +237,8 @@ def _life_to_use(
     else:
         needed_ns = power_of_two(8 * filling_ns + 40 * slow_ns)
     enough_ns = min(max(int(link.decay_ms * MS * FRESH_DECAYS), needed_ns), LONGEST_LIFE_NS)
-    return max(min(int(link.life_ns(terms.min_fidelity) * (1 - MAX_DRIFT)), enough_ns), 1)
+    life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
+    return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
 
 
 @lru_cache(maxsize=256)

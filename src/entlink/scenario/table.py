@@ -29,7 +29,7 @@ class Table:
     """
 
     def __init__(self, path: Path, columns: Sequence[str], optional: Sequence[str] = ()) -> None:
-        """Those of the columns that are `optional` count as empty if they are missing."""
+        """Of the `columns`, those that are `optional` read as empty cells if they are missing."""
         self.path = path
         self._row_numbers: list[int] = []
         self._problems: dict[int, dict[str, str]] = {}  # by row number and column

@@ -156,7 +156,8 @@ class Lead:
     def _serve(self, order: Order, attended: bool, now: int) -> None:
         """An order that has no open grant, or is measured."""
         end, record = self._end, order.record
-        if not end.config.calibration.reaches(record.ticket.terms.min_fidelity):
+        link = end.config.calibration
+        if not link.reaches(record.ticket.terms.min_at_delivery(link.decay_ms)):
             order.failing = Reason.FIDELITY_UNREACHABLE  # the link has been calibrated anew
             self._run(order, now)
             return

@@ -22,19 +22,17 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     clock, first = connection.clock, hold.position - grant.position
     oldest = end.clock.local_before(halves[0])
     born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
-    steady = 1 - clock.drift
-    least, fidelities = hold.order.record.ticket.terms.min_fidelity, None
+    steady, terms = 1 - clock.drift, hold.order.record.ticket.terms
+    decay_ms = calibration.decay_ms * steady
+    least, fidelities = terms.min_at_delivery(decay_ms), None
     if settings := hold.herald.settings:
-        made_by = [calibration.at(setting) for setting in settings]
-        ends = [
-            at + int(made.life_ns(least) * steady) for at, made in zip(born, made_by, strict=True)
-        ]
-        fidelities = [made.fidelity for made in made_by]
-        fidelity, good_until = min(fidelities), min(ends)
+        each = list(zip(born, map(calibration.at, settings), strict=True))
+        good_until = min([at + int(link.life_ns(least) * steady) for at, link in each])
+        fidelity = min(fidelities := [link.fidelity for _, link in each])
     else:
-        fidelity = calibration.fidelity
         good_until = born[0] + int(calibration.life_ns(least) * steady)
-    return StoredPairs(
+        fidelity = calibration.fidelity
+    pairs = StoredPairs(
         hold.order.name,
         hold.position,
         hold.prefix,
@@ -43,9 +41,13 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
         min(clock.at_least(hold.limit), good_until),
         born,
         fidelity,
-        calibration.decay_ms * steady,
+        decay_ms,
+        None,
         fidelities,
     )
+    if terms.use_within_ms:
+        pairs.heralded = clock.at_least(end.clock.local_before(hold.herald.bound_at))
+    return pairs
 
 
 def measured_pairs(
