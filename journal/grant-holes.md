@@ -10,6 +10,7 @@ version, and how each was mended. Most have a script in `tests/link/test_grants.
 | A restarted end believed any acknowledgement of a grant that was still open. That closed it in full, so the other end reported pairs that were never made, or the two records parted. | review | The grants that are open at the first catch-up are *inherited*. Requests about their orders wait until they are closed. |
 | A holder had heard `complete` but not yet taken its pairs, and both disks went back. Its resumption counted as lacking pairs, so its `fulfilled` was recorded as `failed`. | search | What the holder has *seen* counts. |
 | Two old disks close a grant anew, so even their first return can give a stored order another past. A client then got lower pair IDs after higher ones. | search | A client names its last stored pair in every resumption, and passes over pairs whose IDs do not rise. |
+| The lead took an order that came by catching up to have its reader at the follower. After two old disks, the receiver of a fulfilled order got new pairs. | search | Only a newly admitted order is presumed to have one. |
 | A take-over that acknowledged the last pair was sealed out, as the lead now acts on the acknowledgement at once. | `test_live.py` | The take-over goes first. |
 | A client's clock that stepped back was taken for a line that had waited for company, and went unnoticed. | `test_slew.py` | Only a line in the same read can have waited. |
 | A cancel that crossed a herald ended as `handover_missed`. | new test | The holder's own cancel is the reason. Someone else's can still end so, which is true too. |
@@ -20,6 +21,7 @@ version, and how each was mended. Most have a script in `tests/link/test_grants.
 | Hole | Mend |
 |---|---|
 | A running end that met a grant only in a catch-up asked the station, which had never heard of it. | Only inherited grants can have been armed. Any other is fenced at its start. |
+| A grant whose arms had not reached the station was in doubt after a restart, as the station could not tell it from one of an earlier run. | A grant names the station's run. That run counts 0 for one that it has neither seen nor can have forgotten. |
 | After its node's restart, a holder's lost pairs were all in doubt. | Only a receiver can have had an earlier client. |
 
 ## Standing still
@@ -52,8 +54,6 @@ Halves that were bound towards an end that was down still wait out those 200 ms,
 - A restarted end's bound could come from its surviving client, where the station's count is higher or
   lost. That needs the receiving client's name in every grant, and a wait for it to reconnect. Without it
   a stored order fails if the station bound pairs while both ends were down, or restarted with one end.
-- A grant that neither end armed is in doubt if both restart, since the station cannot tell it from one of
-  its earlier run.
 
 ## What the search and the audit gained
 

@@ -7,6 +7,7 @@ from entlink.audit import records
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
+from entlink.station import station
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
@@ -286,3 +287,37 @@ def test_a_qubit_is_kept_before_its_pair_is_sent(cluster):
     assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
     (hand_over,) = (out for out in outputs if any(b"stored_pairs" in w for _, w in out.writes))
     assert hand_over.commands and all(route.classical for route, _ in hand_over.datagrams)
+
+
+@ENDS
+def test_an_order_that_comes_by_catching_up_is_not_served_before_its_holder_is_back(
+    requester, receiver
+):
+    """Two old disks have brought back an order that was fulfilled."""
+    cluster = Cluster([link(success_prob=0.1)])
+    order = acknowledged(cluster, requester, receiver, key(20))
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(5)
+    cluster.inject("kill_app", "*", for_s=0.01)  # Their successors have never heard of it.
+    cluster.run(1)
+    cluster.inject("cut", "a>b", for_s=1)  # until the receiver is back
+    cluster.inject("disk_slow", "a", for_s=2, value=5)  # so the follower is the last to speak
+    restart(cluster, {"a": None, "b": disks["b"]})
+    cluster.run(5)
+    assert len(delivered(cluster, receiver)) == 20
+
+
+def test_a_station_cannot_count_a_grant_that_it_has_forgotten(monkeypatch):
+    monkeypatch.setattr(station, "REMEMBERED_GRANTS", 2)
+    cluster = Cluster([link()], ("app", "other"))
+    order = acknowledged(cluster, "a", "b", PATIENT)
+    cluster.inject("pause_app", "a/app", for_s=5)
+    cluster.inject("disconnect", "a/app", for_s=5)
+    disks = copy_disks(cluster)
+    for _ in range(3):
+        run_to_end(cluster, cluster.app("b", "other").order("a", PATIENT))
+    assert delivered(cluster, "b", order)
+    restart(cluster, disks)
+    cluster.run(6)
+    assert [lost.in_doubt for lost in recorded(cluster, records.Lost, "a", order)] == [True]

@@ -98,11 +98,8 @@ def test_a_refusal_after_admission_outlives_a_kill_and_a_lost_disk():
     assert cluster.app("a").ask(wire.LookUp, order=order.name).refusal.reason == "not_accepting"
 
 
-@pytest.mark.parametrize(
-    ("terms", "reason"), [(key(1), "cancelled"), (ONE_PAIR, "handover_missed")]
-)
-def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepting(terms, reason):
-    """Nobody knows that the stored order's grant was never armed, so its pair is in doubt."""
+@pytest.mark.parametrize("terms", [ONE_PAIR, key(1)])
+def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepting(terms):
     cluster = Cluster([link()])
     cluster.inject("kill", "b", for_s=0.05)
     cluster.inject("kill_app", "b", for_s=5)
@@ -111,7 +108,7 @@ def test_so_does_the_failure_of_an_order_that_both_ends_restarted_before_accepti
     cluster.run(0.3)
     cluster.app("a").cancel(order)
     cluster.run_until(lambda: order.is_over)
-    assert str(order.outcome) == f"failed: {reason}"
+    assert str(order.outcome) == "failed: cancelled"
     cluster.inject("wipe", "b", for_s=0.05)
     cluster.inject("kill", "a", for_s=0.05)
     cluster.run(8)
@@ -163,11 +160,12 @@ def test_a_new_client_is_told_of_lost_pairs_once_the_order_has_failed(requester,
 
 
 def test_pairs_that_an_earlier_client_was_sent_are_left_alone_whatever_a_later_one_loses():
-    cluster = Cluster([link(emitters=1, success_prob=5e-4, decay_ms=1e9)])
+    links = [link(emitters=1, success_prob=5e-4, decay_ms=1e9)]
+    cluster = Cluster(links, policy="admit-all")  # which keeps no qubits in reserve
     cluster.app("b").kill()
     earlier, later = (RawClient(cluster, "b", "app", name) for name in ("earlier", "later"))
     earlier.answer_to(earlier.line("accept", ref=1, senders=["*"]))
-    order = cluster.app("a").order("b", Terms("keep", 15, 0.9, 2000, hold_ms=1000))
+    order = cluster.app("a").order("b", Terms("keep", 20, 0.9, 2000, hold_ms=1000))
     cluster.run_until(lambda: earlier.of_type("stored_pairs"))
     later.send("resume", order=order.name, peer="a", through=0)
     cluster.run_until(lambda: later.of_type("stored_pairs"))

@@ -158,6 +158,18 @@ def test_a_new_holder_cannot_call_time_early_either(parties):
     assert parties.verdict("failed", "deadline") == ("failed", "cancelled")
 
 
+def test_a_slow_disk_loses_no_pairs(parties):
+    cluster = parties.cluster
+    parties.order(terms("keep", 8, 5000, together=True))
+    cluster.run_until(lambda: parties.receiver.of_type("incoming"))
+    cluster.inject("disk_slow", "*", for_s=1, value=300)  # longer than the pairs live
+    cluster.run(2)
+    for client in (parties.requester, parties.receiver):
+        assert len(pair_ids(client)) == 8 and not client.of_type("lost_pairs")
+        parties.ack(client, 8)
+    assert parties.verdict("fulfilled") == ("fulfilled", None)
+
+
 def test_pairs_that_the_node_called_lost_cannot_be_acknowledged_as_received(parties):
     cluster = parties.cluster
     parties.order(terms("keep", 8, 5000, together=True))

@@ -108,7 +108,10 @@ def test_a_doubted_order_that_fails_early_is_not_unconfirmed_before_its_deadline
     assert states(cluster, order) == {"running", "unconfirmed"}
 
 
-def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(cluster):
+@pytest.mark.parametrize(("killed_after_s", "is_complete"), [(0.001, True), (0.0002, False)])
+def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(
+    cluster, killed_after_s, is_complete
+):
     """Seed 20211683 of the turmoil: a slow start leaves a node unsure of the link's clock."""
     cluster.inject("kill", "b", for_s=0.1)
     cluster.inject("disk_slow", "b", for_s=0.3, value=30)
@@ -118,11 +121,13 @@ def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(cluster)
     order = acknowledged(cluster, "b", "a", key(1, deadline_ms=8000))
     deadline = order.submitted_ns + 8000 * MS
     cluster.run_until(lambda: recorded(cluster, records.Measured, "b"))
-    cluster.run(0.0002)  # so that it has acknowledged the pair, but not heard `complete`
+    cluster.run(killed_after_s)
     cluster.inject("kill_app", "b", for_s=20)
     cluster.run(10)
     (told,) = recorded(cluster, records.Outcome, "a", order)
-    assert told.state == "unconfirmed" and told.t > deadline
+    assert (told.state, told.t > deadline) == (
+        ("fulfilled", False) if is_complete else ("unconfirmed", True)
+    )
 
 
 @ENDS

@@ -73,7 +73,7 @@ class Order:
     """When housekeeping first found that it had ended."""
 
     # At the lead
-    attended_there: bool = True
+    attended_there: bool = False
     asked_to_fence: int = 0
     """The stamp of the last grant that the follower was asked to fence."""
     fenced_there: Fenced | None = None

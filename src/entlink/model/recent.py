@@ -22,12 +22,15 @@ class Recent(Generic[K, V]):
         entry = self._entries.get(key)
         return entry[1] if entry else None
 
-    def put(self, key: K, value: V, at: int) -> None:
+    def put(self, key: K, value: V, at: int) -> K | None:
+        """Returns the key that this crowds out, if any."""
         entries = self._entries
         entries.pop(key, None)
         entries[key] = at, value
         if len(entries) > self._limit:
-            del entries[next(iter(entries))]
+            del entries[oldest := next(iter(entries))]
+            return oldest
+        return None
 
     def forget_before(self, at: int) -> None:
         entries = self._entries

@@ -78,6 +78,8 @@ class Station:
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
+        self._forgotten_through = 0
+        self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
@@ -116,7 +118,7 @@ class Station:
             self._read_meter_at = meter.next_reading(now)
         light = self._light
         if light is None or light.lit != optics.lit or light.rate != meter.rate:
-            self._light = Light(optics.lit, meter.rate)
+            self._light = Light(optics.lit, meter.rate, self._run)
             lead.send(self._light)
         self.serve_at = min(expires, self._read_meter_at)
 
@@ -158,13 +160,17 @@ class Station:
             self._finish(stamp, now)
             self.serve_at = now
         if withdraw.asks_count:
-            self.channels[end].send(Counted(stamp, self._finished.get(stamp)))
+            count = self._finished.get(stamp)
+            if count is None and withdraw.run == self._run and stamp > self._forgotten_through:
+                count = 0  # Neither end has armed it.
+            self.channels[end].send(Counted(stamp, count))
 
     def _finish(self, stamp: int, now: int) -> None:
         grant = self._open.pop(stamp)
         if grant.awaited is None:
             self._queue.remove((grant.arm.slot.rank, stamp))
-        self._finished.put(stamp, grant.bound, now)
+        if forgotten := self._finished.put(stamp, grant.bound, now):
+            self._forgotten_through = max(self._forgotten_through, forgotten)
 
     def _number(self, nonce: int, count: int) -> int:
         before = self._numbered[1] if self._numbered[0] == nonce else 0

@@ -37,6 +37,8 @@ class Grant(Struct, frozen=True, array_like=True):
     seq: int
     """The first one's number in its epoch."""
     bells: bytes
+    run: int = 0
+    """The station's that the lead had last heard of. No earlier run can have bound any."""
 
     @property
     def end(self) -> int:

@@ -18,6 +18,8 @@ class Withdraw(Struct, frozen=True, array_like=True, tag=2):
 
     stamp: int
     asks_count: bool = False
+    run: int = 0
+    """As the grant has it."""
 
 
 class Herald(Struct, frozen=True, array_like=True, tag=3):
@@ -74,6 +76,8 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
     lit: bool = True
     rate: float = 1.0
     """The success chance that is seen, over the calibration's."""
+    run: int = 0
+    """Names this run of the station."""
 
 
 ToStation = Arm | Withdraw

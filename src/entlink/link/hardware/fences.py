@@ -38,8 +38,8 @@ class Fences:
         self.ask_station()
 
     def ask_station(self) -> None:
-        for stamp in self._uncounted:
-            self._station.send(Withdraw(stamp, asks_count=True))
+        for _, grant in self._uncounted.values():
+            self._station.send(Withdraw(grant.stamp, asks_count=True, run=grant.run))
 
     def counted(self, counted: Counted, now: int) -> None:
         if (uncounted := self._uncounted.pop(counted.stamp, None)) is None:

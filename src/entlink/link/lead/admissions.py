@@ -139,6 +139,7 @@ class Admissions:
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
+        order.attended_there = True  # A follower says so if it finds no reader.
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)
 

@@ -27,6 +27,7 @@ class Epochs:
         self.current: Epoch | None = None
         self.active = False
         """The lead decides only in an epoch that is safe, so a stamp is never used twice."""
+        self.station_run = 0
         self._end = end
         self._random = Random(end.host.random_bytes(8))
         self._hardware = (0, 0)  # each end's generation when the epoch was opened
@@ -75,7 +76,9 @@ class Epochs:
         assert epoch is not None
         self._seq += count
         bells = self._random.randbytes(count).translate(_LABELS)
-        return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells)
+        return Grant(
+            self.stamp(), position, epoch.number, epoch.nonce, seq, bells, self.station_run
+        )
 
     def _generations(self) -> tuple[int, int]:
         return self._end.hardware.generation, self.follower.hardware

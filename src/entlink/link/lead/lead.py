@@ -260,7 +260,7 @@ class Lead:
         self._end.watch.answered()
 
     def _on_light(self, light: station.Light, now: int) -> None:
-        self._lit = light.lit
+        self._lit, self._epochs.station_run = light.lit, light.run
         self._policy.set_rate(light.rate)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:
