@@ -3,6 +3,7 @@
 from bisect import bisect, insort
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import sub
 
 import msgspec
 
@@ -44,6 +45,10 @@ class _Open:
     """The end that is still to arm it."""
     bound: int = 0
 
+    @property
+    def is_complete(self) -> bool:
+        return self.bound == len(self.arm.grant.bells)
+
 
 class Station:
     """Ends are numbered, the lead being 0. It keeps nothing on disk.
@@ -78,6 +83,8 @@ class Station:
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
+        self._forgotten_through = 0
+        self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
@@ -116,7 +123,7 @@ class Station:
             self._read_meter_at = meter.next_reading(now)
         light = self._light
         if light is None or light.lit != optics.lit or light.rate != meter.rate:
-            self._light = Light(optics.lit, meter.rate)
+            self._light = Light(optics.lit, meter.rate, self._run)
             lead.send(self._light)
         self.serve_at = min(expires, self._read_meter_at)
 
@@ -158,13 +165,20 @@ class Station:
             self._finish(stamp, now)
             self.serve_at = now
         if withdraw.asks_count:
-            self.channels[end].send(Counted(stamp, self._finished.get(stamp)))
+            count = self._finished.get(stamp)
+            if count is None and withdraw.run == self._run and stamp > self._forgotten_through:
+                count = 0  # Neither end has armed it.
+            self.channels[end].send(Counted(stamp, count))
 
     def _finish(self, stamp: int, now: int) -> None:
         grant = self._open.pop(stamp)
         if grant.awaited is None:
-            self._queue.remove((grant.arm.slot.rank, stamp))
-        self._finished.put(stamp, grant.bound, now)
+            slot = grant.arm.slot
+            if slot.discards and self._queue[0][1] == stamp and not grant.is_complete:
+                self._drop(now)
+            self._queue.remove((slot.rank, stamp))
+        if forgotten := self._finished.put(stamp, grant.bound, now):
+            self._forgotten_through = max(self._forgotten_through, forgotten)
 
     def _number(self, nonce: int, count: int) -> int:
         before = self._numbered[1] if self._numbered[0] == nonce else 0
@@ -196,6 +210,7 @@ class Station:
                 recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
                 recipe.life_ns - recipe.margin_ns,
                 recipe.margin_ns + recipe.grace_ns,
+                recipe.handicap,
             )
             usable = optics.usable(trigger, now)
             if usable and (
@@ -217,16 +232,21 @@ class Station:
         halves, resets = map(list, zip(*pairs, strict=True))
         reset = min(resets)  # The devices may have run several cut-offs.
         limit = min(halves[0] + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
+        settings = None
+        if handicap := recipe.handicap:
+            settings = self._optics.settings(halves)
+            oldest = min(map(sub, halves, map(handicap.age_ns, settings)))
+            limit = min(limit, oldest + recipe.life_ns)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
         first.bound += len(halves)
         self._is_news = False
-        herald = Herald(grant.stamp, halves, bells, now, limit, spare)
+        herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings)
         for channel in self.channels:
             channel.send(herald)
 
     def _drop(self, now: int) -> None:
-        """Halves from under a longer cut-off would only keep their qubits from attempting."""
+        """Halves that no order is to have would only keep their qubits from attempting."""
         if self._optics.forget(now):
             for channel in self.channels:
                 channel.send(Dropped(now))

@@ -273,9 +273,12 @@ class StoredPairs(_Pairs):
     born: list[int]
     """About each pair's attempt time: its fidelity bound decays from here."""
     fidelity: float
+    """When they were new: the lowest, if they differ."""
     decay_ms: float
     heralded: int | None = None
     """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
+    fidelities: list[float] | None = None
+    """On a tunable link, each pair's own."""
 
 
 class MeasuredPairs(_Pairs):

@@ -18,9 +18,11 @@ class Withdraw(Struct, frozen=True, array_like=True, tag=2):
 
     stamp: int
     asks_count: bool = False
+    run: int = 0
+    """As the grant has it."""
 
 
-class Herald(Struct, frozen=True, array_like=True, tag=3):
+class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     """To both ends: these pairs are the grant's next."""
 
     stamp: int
@@ -33,6 +35,8 @@ class Herald(Struct, frozen=True, array_like=True, tag=3):
     """T: they are handed over before this time, and no service touches them first."""
     spare: int
     """How many usable pairs are left for the next order."""
+    settings: list[float] | None = None
+    """On a tunable link, each pair's."""
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag=4):
@@ -74,6 +78,8 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
     lit: bool = True
     rate: float = 1.0
     """The success chance that is seen, over the calibration's."""
+    run: int = 0
+    """Names this run of the station."""
 
 
 ToStation = Arm | Withdraw

@@ -83,11 +83,11 @@ class Admissions:
         if request.holder is None:
             self._answer(ticket, self.policy.quote(job, link_now), now)
             return
-        cutoff_ns = self.policy.cutoff_ns
+        warmth = self.policy.warmth
         quote = self.policy.admit(job, link_now)
-        if self.policy.cutoff_ns != cutoff_ns:
-            end.grants.warm(self.policy.cutoff_ns)
-            end.peer.send(Warm(self.policy.cutoff_ns), Pace.TWICE)
+        if self.policy.warmth != warmth:
+            end.grants.warm(self.policy.warmth)
+            end.peer.send(Warm(self.policy.warmth), Pace.TWICE)
         if quote is None:
             self._waiting[job] = request
             self._watch_the_waiting()
@@ -139,6 +139,7 @@ class Admissions:
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
+        order.attended_there = True  # A follower says so if it finds no reader.
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)
 

@@ -157,7 +157,7 @@ class Lead:
         """An order that has no open grant, or is measured."""
         end, record = self._end, order.record
         link = end.config.calibration
-        if link.life_ns(record.ticket.terms.min_at_delivery(link.decay_ms)) < 0:
+        if not link.reaches(record.ticket.terms.min_at_delivery(link.decay_ms)):
             order.failing = Reason.FIDELITY_UNREACHABLE  # the link has been calibrated anew
             self._run(order, now)
             return
@@ -260,7 +260,7 @@ class Lead:
         self._end.watch.answered()
 
     def _on_light(self, light: station.Light, now: int) -> None:
-        self._lit = light.lit
+        self._lit, self._epochs.station_run = light.lit, light.run
         self._policy.set_rate(light.rate)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:

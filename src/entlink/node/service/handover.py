@@ -24,17 +24,26 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
     steady, terms = 1 - clock.drift, hold.order.record.ticket.terms
     decay_ms = calibration.decay_ms * steady
-    life_ns = int(calibration.life_ns(terms.min_at_delivery(decay_ms)) * steady)
+    least, fidelities = terms.min_at_delivery(decay_ms), None
+    if settings := hold.herald.settings:
+        each = list(zip(born, map(calibration.at, settings), strict=True))
+        good_until = min([at + int(link.life_ns(least) * steady) for at, link in each])
+        fidelity = min(fidelities := [link.fidelity for _, link in each])
+    else:
+        good_until = born[0] + int(calibration.life_ns(least) * steady)
+        fidelity = calibration.fidelity
     pairs = StoredPairs(
         hold.order.name,
         hold.position,
         hold.prefix,
         list(range(grant.seq + first, grant.seq + first + len(halves))),
         list(grant.bells[first : first + len(halves)]),
-        min(clock.at_least(hold.limit), born[0] + life_ns),
+        min(clock.at_least(hold.limit), good_until),
         born,
-        calibration.fidelity,
+        fidelity,
         decay_ms,
+        None,
+        fidelities,
     )
     if terms.use_within_ms:
         pairs.heralded = clock.at_least(end.clock.local_before(hold.herald.bound_at))
@@ -48,7 +57,9 @@ def measured_pairs(
     skip, pairs = start - commit.position, _pairs(end, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        return MeasuredPairs(*pairs, *readings, end.config.calibration.fidelity)
+        link = end.config.calibration
+        fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
+        return MeasuredPairs(*pairs, *readings, fidelity)
     return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
 
