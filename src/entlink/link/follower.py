@@ -34,7 +34,7 @@ class Follower:
             ),
             peer.Fence: self._on_fence,
             peer.Table: self._on_table,
-            peer.Retime: lambda retime, now: end.host.lags.retime(retime.app, now),
+            peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
             records.Known: self._on_known,
             records.Committed: self._on_committed,
@@ -104,6 +104,11 @@ class Follower:
     def _retime_device(self, _: None, now: int) -> None:
         """Little else is answered on that channel, so nothing would show a slow spell's end."""
         self._end.hardware.device.probe()
+        self._report_timing((), Pace.TWICE, now)
+
+    def _on_retime(self, retime: peer.Retime, now: int) -> None:
+        self._end.host.lags.retime(retime.app, now)
+        self._end.herald_delays.doubt(now)
         self._report_timing((), Pace.TWICE, now)
 
     def _on_serve(self, serve: peer.Serve, now: int) -> None:

@@ -59,6 +59,12 @@ class Samples:
         self._recent = array("q", known)
         self._unseen = 0  # how many more usual samples need no fresh look
 
+    def doubt(self, now: int) -> None:
+        """Orders are refused for this delay, so no new sample will show that it has shrunk."""
+        if now - self.at > MEMORY_NS // 4:
+            self.delay, self.at, self._unseen = Delay(), -NEVER, 0
+            del self._recent[:]
+
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
         recent, (old_usual, old_slow) = self._recent, self.delay

@@ -75,8 +75,8 @@ class Timings:
         self._end.hardware.station.probe()
         self._end.hardware.device.probe()
         self._end.host.lags.retime(here, now)
-        if there in self._lags:
-            self._end.peer.send(Retime(there), Pace.TWICE)
+        self._end.herald_delays.doubt(now)
+        self._end.peer.send(Retime(there), Pace.TWICE)
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
         """At this end and at the follower. A quote names no receiver."""
