@@ -10,6 +10,7 @@ from entlink.wire.peer_messages import Retime, Timing
 from entlink.wire.records import Ticket
 
 _QUICK = Lag()
+_GAP_HALVES_NS = 100 * MS
 SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
 
@@ -31,7 +32,9 @@ class Timings:
         self._end.alarms.setdefault((self._retime_channels, None), now)
 
     def follower_gap_ns(self, now: int) -> int:
-        return self._follower.gap_ns if now - self._heard_at < MEMORY_NS else 0
+        """It wears off, as a follower that gets no orders says no more."""
+        gap_ns = self._follower.gap_ns
+        return gap_ns and gap_ns >> min((now - self._heard_at) // _GAP_HALVES_NS, 63)
 
     def delays(self, ticket: Ticket, now: int) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
