@@ -139,3 +139,11 @@ def test_darkness_and_skew_follow_their_targets():
     assert [timeline.is_dark(link, START) for link in ("a:b", "a:c")] == [True, False]
     assert [timeline.skew_ns(node, START) for node in "ab"] == [-75 * MS, 5 * MS]
     assert not timeline.is_dark("a:b", START + SECOND)
+
+
+def test_each_route_loses_at_its_own_rate_when_datagrams_go_a_few_at_a_time():
+    impairment = make(Fault(0, "loss", "*", 1, 0.02), Fault(0, "loss", "a:c", 1, 0.1))
+    routes, lost = (A_B, A_C, DEVICE_A), dict.fromkeys((A_B, A_C, DEVICE_A), 40_000)
+    for route in routes * 20_000:
+        lost[route] -= len(impairment.apply(numbered(2, route), START))
+    assert list(lost.values()) == pytest.approx([800, 4720, 0], rel=0.12)

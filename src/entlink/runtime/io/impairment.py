@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections.abc import Iterable
 from random import Random
 
@@ -38,6 +39,8 @@ class Impairment:
         self._rng = rng
         self._active: tuple[Fault, ...] = ()
         self._conditions: dict[Route, Conditions] = {}
+        self._risk = 0.0
+        self._spared: float = math.inf
         self._held: list[tuple[int, int, Datagram]] = []
         self._tie_breaker = itertools.count()
         self.wake_at = NEVER
@@ -46,20 +49,22 @@ class Impairment:
     def apply(self, datagrams: list[Datagram], now: int) -> list[Datagram]:
         """What to send now: held datagrams that are due, then those of `datagrams` that pass."""
         if now >= self._timeline.changes_at:
-            self._active = self._timeline.active(now)
-            self._conditions.clear()
+            self._follow_timeline(now)
         held = self._held
-        if not self._active and not held:
+        if len(datagrams) <= self._spared and not held:
+            self._spared -= len(datagrams)
             return datagrams
         out = []
         while held and held[0][0] <= now:
             out.append(heapq.heappop(held)[2])
-        random, route = self._rng.random, None
         for datagram in datagrams:
-            if datagram[0] is not route:
-                route = datagram[0]
-                conditions = self._conditions.get(route) or self._combine(route)
-            if conditions.loss and random() < conditions.loss:
+            if self._spared:
+                self._spared -= 1
+                out.append(datagram)
+                continue
+            self._draw_spared()
+            conditions = self._conditions.get(datagram[0]) or self._combine(datagram[0])
+            if conditions.loss and self._rng.random() * self._risk < conditions.loss:
                 continue
             if conditions.only_loses:
                 out.append(datagram)
@@ -67,6 +72,19 @@ class Impairment:
                 self._disturb(datagram, conditions, now, out)
         self.wake_at = held[0][0] if held else NEVER
         return out
+
+    def _follow_timeline(self, now: int) -> None:
+        self._active = self._timeline.active(now)
+        self._conditions.clear()
+        self._risk = 1 - math.prod([1 - f.value if f.action == "loss" else 0 for f in self._active])
+        self._draw_spared()
+
+    def _draw_spared(self) -> None:
+        """No datagram's chance of harm is over `_risk`, so only that share need be looked at."""
+        if 0 < self._risk < 1:
+            self._spared = math.log(1 - self._rng.random()) // math.log1p(-self._risk)
+        else:
+            self._spared = 0 if self._risk else math.inf
 
     def _disturb(
         self, datagram: Datagram, conditions: Conditions, now: int, out: list[Datagram]
