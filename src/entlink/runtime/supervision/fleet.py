@@ -77,7 +77,7 @@ class Fleet:
         self._host = host
         self._options = options
         self._network = load_network(layout)
-        self._parts = self._network.placed_on(host)
+        self.parts = self._network.placed_on(host)
         self._children: dict[str, _Child] = {}
         self._restart_at: dict[str, int] = {}
         self._held: set[str] = set()
@@ -94,7 +94,7 @@ class Fleet:
             self._seating.review_at = NEVER
 
     def start_all(self) -> None:
-        for part in self._parts:
+        for part in self.parts:
             self.start(part)
 
     def start(self, target: str) -> None:
@@ -122,7 +122,7 @@ class Fleet:
         self._end([self.part_for(target)], STOP_GRACE_S)
 
     def end_all(self, grace_s: float) -> None:
-        self._end(self._parts, grace_s)
+        self._end(self.parts, grace_s)
 
     def pause(self, target: str) -> bool:
         """Returns once it stands still, and says whether it was running."""
@@ -142,10 +142,10 @@ class Fleet:
     def reload(self) -> None:
         """Stop the parts that left the network file, start the new ones, and reload the rest."""
         network = load_network(self._layout)
-        before = self._parts
+        before = self.parts
         parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
-        self._network, self._parts = network, parts
+        self._network, self.parts = network, parts
         self.signal_all(control.RELOAD)
         for part in parts:
             if part not in before:
@@ -180,7 +180,7 @@ class Fleet:
 
     def part_for(self, target: str) -> str:
         part = self._network.part_for(target)
-        if part not in self._parts:
+        if part not in self.parts:
             raise NetworkError(f"{target} is not placed on {self._host}")
         return part
 

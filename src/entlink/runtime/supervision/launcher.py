@@ -22,6 +22,10 @@ PRELOADED = (
     "encodings.idna",
 )
 """With what they would load on first use."""
+REHEARSAL = "entlink.virtual.rehearsal"
+"""Named and not imported, as it lies above the runtime. journal/native.md has what it gains."""
+REHEARSES_FOR_PARTS = 16
+"""Fewer would not repay the time that it takes."""
 
 log = logging.getLogger("entlink.runtime.supervision.launcher")
 
@@ -43,6 +47,9 @@ class Launcher:
         self._loop.watch_signals(control.STOP | {control.RELOAD}, self._obey)
 
     def serve(self) -> None:
+        if len(self._fleet.parts) >= REHEARSES_FOR_PARTS:
+            importlib.import_module(REHEARSAL).rehearse()
+        heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(self._fleet.tend())
         self._fleet.end_all(self._grace_s)
@@ -83,7 +90,6 @@ def main(fd: int, owner_pid: int) -> None:
         owner.send(error)
         return
     owner.send(None)
-    heap.prepare_to_share()
     launcher.serve()
 
 
