@@ -353,7 +353,7 @@ class End:
             if stamp in self.grants.queue:
                 self._to_arm.append(stamp)
         if self._to_arm:
-            self.host.load.in_line.setdefault(self, now)
+            self.host.turns.unarmed.setdefault(self, now)
         if self.epoch_is_due:
             self.role.new_condition(now)
 

@@ -92,7 +92,7 @@ class Follower:
         lags = end.host.lags.by_app
         news = {app: lags[app] for app in apps if lags.get(app) != told.get(app)}
         grace_ns = coarse(end.hardware.grace_ns)
-        busy = load.queueing_ns(now), load.gap_ns(now)
+        busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
         timing = load.syncs.delay, *busy, end.herald_delays.delay, grace_ns
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now

@@ -8,6 +8,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history.log import Log
 from entlink.link.load import Load
 from entlink.link.order import Order
+from entlink.link.turns import Turns
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
 from entlink.wire.records import Decided, Ticket
@@ -35,6 +36,7 @@ class Host:
     """For every open order."""
     random_bytes: Callable[[int], bytes]
     draining: bool = False
+    turns: Turns = field(default_factory=Turns)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """For every order of this node's that a lead has yet to answer."""
 

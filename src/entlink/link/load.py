@@ -1,9 +1,8 @@
-"""How late one process runs, and what it does about that."""
+"""How late one process runs, and whose orders it refuses for that."""
 
 import math
-from typing import Protocol
 
-from entlink.model.delays import MEMORY_NS, Samples
+from entlink.model.delays import Samples
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND
 
@@ -16,48 +15,19 @@ _SMOOTHING_NS, _LONGEST_SAMPLE_NS = 300 * MS, 50 * MS
 BURST = 3
 _LONGEST_PAUSE_NS = 2 * SECOND
 """A longer one earns no more, so that a crowd of rare flows is thinned too."""
-_CALM_LINKS, _LONGEST_IN_LINE_NS = 3, 60 * MS
 _REMEMBERED_FLOWS = 16_384
-
-
-class Arming(Protocol):
-    link: str
-
-    def arm(self, now: int) -> None: ...
 
 
 class Load:
     """A full machine limits each flow's rate, and so cuts its heaviest users first. Its processes
     all run about as late, and so come to about the same limit.
-
-    An armed link's herald may come at once, and must not wait for others. So in a burst, links
-    are armed one at a time, in turns that have little else to do.
     """
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
-        self.in_line: dict[Arming, int] = {}
-        """The links that wait to be armed, and since when."""
-        self._waits = Samples(in_spells=True)
         self._late_ns = 0.0
         self._at = 0
         self._credits = Recent[str, tuple[float, int]](_REMEMBERED_FLOWS)  # and as of when
-
-    def arm_next(self, links_with_news: int, now: int) -> str:
-        """Returns the link that it armed, if any."""
-        end, since = next(iter(self.in_line.items()))
-        if links_with_news > _CALM_LINKS and now - since < _LONGEST_IN_LINE_NS:
-            return ""
-        del self.in_line[end]
-        if now - since > LATE_NS:
-            self._waits.add(now - since, now)
-        end.arm(now)
-        return end.link
-
-    def queueing_ns(self, now: int) -> int:
-        """How long an order may wait for this process."""
-        waits = self._waits
-        return waits.delay.slow_ns if now - waits.at < MEMORY_NS else 0
 
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""

@@ -98,7 +98,7 @@ class Links:
     def _remove(self, name: str, now: int) -> None:
         link = self._by_name.pop(name)
         link.dismiss_clients(now)
-        self._host.load.in_line.pop(link.end, None)
+        self._host.turns.forget(link.end)
         self.stirred.pop(link, None)
         self.wake_at.pop(link, None)
         for channel in link.end.channels:

@@ -71,7 +71,7 @@ class Node:
         for link in self._links.wake_at:
             if link.end.qubits.by_pair or (link.end.grants.queue and link.end.grants.is_armed):
                 return True
-        return False
+        return bool(self._host.turns.new)
 
     def datagram_received(self, data: bytes, now: int) -> None:
         if self._heralded:
@@ -118,9 +118,10 @@ class Node:
         if clients.lags.news:
             links.tell_lags(clients.lags.news, now)
             clients.lags.news.clear()
-        load = self._host.load
-        if load.in_line:
-            links.use(load.arm_next(len(links.stirred), now))
+        turns = self._host.turns
+        if turns.unarmed or turns.new:
+            links.use(turns.step(len(links.stirred), now))
+        turns.is_taken = False
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
             while stirred:
@@ -137,7 +138,7 @@ class Node:
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
-        if load.in_line:
+        if turns.unarmed or turns.new:
             output.wake_at = now + _NEXT_TURN_NS
         return output
 

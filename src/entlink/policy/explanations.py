@@ -72,6 +72,8 @@ def refusal(
     clear_ns = backlog_ns + held_ns
     if cause is Cause.QUEUE:
         cause = _true_cause(schedule, job, held_ns > backlog_ns)
+    if cause is Cause.COLD and job.deadline - now < terms.deadline_ns * 0.75:  # It has waited.
+        cause = Cause.QUEUE if job.has_waited else Cause.CPU
     if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
         clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
     retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)

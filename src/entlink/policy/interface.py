@@ -51,6 +51,7 @@ class Job:
     """Of a measured order's attempts."""
     judge_at: int = 0
     """If its answer is put off: until when."""
+    has_waited: bool = False
 
 
 class Policy(Protocol):

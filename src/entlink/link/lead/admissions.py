@@ -15,7 +15,7 @@ from entlink.policy import policies
 from entlink.policy.interface import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
-from entlink.wire.records import Known, Record, Ticket
+from entlink.wire.records import Epoch, Known, Record, Ticket
 
 
 class Admissions:
@@ -27,16 +27,43 @@ class Admissions:
         self._epochs = epochs
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
+        self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
         self.timings.restart()
         self._waiting.clear()
+        self._in_line.clear()
 
     def take(self, request: Request, now: int) -> None:
         ticket = request.ticket
         if self._waiting and any(r.ticket.name == ticket.name for r in self._waiting.values()):
             return
+        if ticket.name in self._in_line:
+            return
+        turns = self._end.host.turns
+        if self._epochs.active and turns.must_wait():
+            self._in_line[ticket.name] = request, self._epochs.current
+            turns.put_off(self._end.link, flow_of(ticket.name), request, self._take_late, now)
+        else:
+            self._take(request, now)
+
+    def _take_late(self, request: Request, is_too_late: bool, now: int) -> None:
+        """A new session asks again. A new epoch may have taken the order for unanswered."""
+        ticket = request.ticket
+        if self._in_line.get(ticket.name, (None,))[0] is not request:
+            return
+        if self._in_line.pop(ticket.name)[1] is not self._epochs.current:
+            self._answer(ticket, refusal(Reason.LINK_DOWN), now)
+        elif is_too_late:
+            self._answer(ticket, too_busy(ticket.terms.deadline_ns // 2), now)
+        else:
+            self._take(request, now)
+        if ticket.name not in self.jobs and origin_of(ticket.name) == self._end.config.peer:
+            self._end.peer.probe()  # The follower no longer repeats its request, if this is lost.
+
+    def _take(self, request: Request, now: int) -> None:
+        ticket = request.ticket
         if quote := self._objection(request, now):
             self._answer(ticket, quote, now)
         else:

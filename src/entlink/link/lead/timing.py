@@ -43,7 +43,7 @@ class Timings:
         if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + RETIME_EVERY_NS)
         is_recent = now - self._heard_at < MEMORY_NS
-        queueing_ns = max(load.queueing_ns(now), follower.queueing_ns * is_recent)
+        queueing_ns = max(end.host.turns.queueing_ns(now), follower.queueing_ns * is_recent)
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from entlink.link.end import End
 from entlink.link.order import Order
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
+from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
-from entlink.model.refusals import refusal
+from entlink.model.refusals import refusal, too_busy
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
@@ -23,6 +24,8 @@ class _Asked:
     """The client's reference, for a quote."""
     deadline: int
     """On the client's clock."""
+    is_in_line: bool = False
+    """Whether a follower has yet to send it."""
 
 
 class Placing:
@@ -49,8 +52,23 @@ class Placing:
             end.alarms[self._give_up, ticket.name] = now + patience_ns
             self.asked[ticket.name] = asked
             end.host.link_of_request[ticket.name] = end.link
-            if not earlier:
+            if earlier:
+                asked.is_in_line = earlier.is_in_line
+            elif end.leads or not end.host.turns.must_wait():
                 end.role.tell(request, now)
+            else:
+                asked.is_in_line = True
+                end.host.turns.put_off(end.link, flow_of(ticket.name), request, self._ask_late, now)
+
+    def _ask_late(self, request: Request, is_too_late: bool, now: int) -> None:
+        name = request.ticket.name
+        if (asked := self.asked.get(name)) is None or not asked.is_in_line:
+            return
+        asked.is_in_line = False
+        if is_too_late or asked.connection is None:
+            self.answered(name, too_busy(request.ticket.terms.deadline_ns // 2), now)
+        else:
+            self._end.role.tell(request, now)
 
     def reconnect(self, order: Order, connection: Connection, now: int) -> None:
         """The holder has placed its order again, not having heard the answer."""
@@ -69,7 +87,7 @@ class Placing:
                 self.admitted(order, now)
             elif asked.connection is None:
                 self._close(name)
-            else:
+            elif not asked.is_in_line:
                 self._end.role.tell(asked.request, now)
 
     def admitted(self, order: Order, now: int) -> None:
