@@ -4,14 +4,14 @@ import math
 
 from entlink.model.delays import Samples
 from entlink.model.recent import Recent
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, SECOND, US
 
-LATE_NS = MS
+LATE_NS = 700 * US
 """A process whose timers run no later than this, on average, limits nobody."""
-RATE_WHEN_LATE, HALVING_NS = 500, MS // 5
+RATE_WHEN_LATE, HALVING_NS = 500, 150 * US
 """At that point a flow may place so many orders a second, and half for each step later."""
-_MOST_HALVINGS = 15
-_SMOOTHING_NS, _LONGEST_SAMPLE_NS = 300 * MS, 50 * MS
+_MOST_HALVINGS, _LATEST_NS = 14, 5 * MS
+_SMOOTHING_NS, _FADING_NS = 150 * MS, 400 * MS
 BURST = 3
 _LONGEST_PAUSE_NS = 2 * SECOND
 """A longer one earns no more, so that a crowd of rare flows is thinned too."""
@@ -31,8 +31,8 @@ class Load:
 
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
-        late_ns, weight = self._late(now), min(now - self._at, _LONGEST_SAMPLE_NS) / _SMOOTHING_NS
-        self._late_ns, self._at = late_ns + (min(ns, 6 * LATE_NS) - late_ns) * weight, now
+        late_ns, weight = self._late(now), min((now - self._at) / _SMOOTHING_NS, 0.25)
+        self._late_ns, self._at = late_ns + (min(ns, _LATEST_NS) - late_ns) * weight, now
 
     def gap_ns(self, now: int) -> int:
         """The least mean time between one flow's orders, for each unit of weight; or 0."""
@@ -51,5 +51,5 @@ class Load:
 
     def _late(self, now: int) -> float:
         """With no timers, it is taken to run on time."""
-        idle_ns = now - self._at - 2 * _LONGEST_SAMPLE_NS
-        return self._late_ns * math.exp(-idle_ns / _SMOOTHING_NS) if idle_ns > 0 else self._late_ns
+        idle_ns = now - self._at - _FADING_NS // 2
+        return self._late_ns * math.exp(-idle_ns / _FADING_NS) if idle_ns > 0 else self._late_ns

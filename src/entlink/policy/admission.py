@@ -68,7 +68,7 @@ class Admission(Schedule):
 
     def admit(self, job: Job, now: int) -> Quote | None:
         if job in self.waiting:
-            flow, job.has_waited = self.waiting.pop(job), True
+            flow = self.waiting.pop(job)
         elif refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
             return refusal
         else:

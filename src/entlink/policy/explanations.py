@@ -72,8 +72,10 @@ def refusal(
     clear_ns = backlog_ns + held_ns
     if cause is Cause.QUEUE:
         cause = _true_cause(schedule, job, held_ns > backlog_ns)
-    if cause is Cause.COLD and job.deadline - now < terms.deadline_ns * 0.75:  # It has waited.
-        cause = Cause.QUEUE if job.has_waited else Cause.CPU
+    if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
+        cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
+    elif cause is Cause.COLD and job.judge_at and now > job.deadline - terms.deadline_ns * 0.9:
+        cause = Cause.QUEUE  # It has waited for the one in front.
     if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
         clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
     retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)

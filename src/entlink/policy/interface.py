@@ -40,6 +40,8 @@ class Job:
     """When the holder must have heard that the order is complete."""
     remaining: int
     delays: Delays
+    came_late: bool = False
+    """Whether it had lost much of its time on the way to the policy."""
 
     # Set by the policy
     rank: int = 0
@@ -51,7 +53,6 @@ class Job:
     """Of a measured order's attempts."""
     judge_at: int = 0
     """If its answer is put off: until when."""
-    has_waited: bool = False
 
 
 class Policy(Protocol):

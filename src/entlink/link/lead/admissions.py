@@ -11,6 +11,7 @@ from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import refusal, too_busy
+from entlink.model.time import MS
 from entlink.policy import policies
 from entlink.policy.interface import Job
 from entlink.wire.channel import Pace
@@ -180,4 +181,6 @@ class Admissions:
 
     def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
         delays, terms = self.timings.delays(ticket, now), ticket.terms
-        return Job(flow_of(ticket.name), ticket.weight, terms, deadline, terms.pairs, delays)
+        is_late = deadline - self._end.clock.at_least(now) < 0.7 * terms.deadline_ns - 3 * MS
+        flow = flow_of(ticket.name)
+        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, is_late)
