@@ -129,5 +129,11 @@ class Outcomes(Struct, frozen=True, array_like=True, tag=9):
     bits: bytes
 
 
+class Occupied(Struct, frozen=True, array_like=True, tag=10):
+    """The answer to a `Begin` that leaves halves behind: when each of them will be reset."""
+
+    until: list[int]
+
+
 ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate
-FromDevice = Done | Outcomes
+FromDevice = Done | Outcomes | Occupied

@@ -156,7 +156,9 @@ class End:
         hold, self.unnoted = self.unnoted, None
         order, herald, now = hold.order, hold.herald, hold.since
         self.watch.heralded(order, now)
-        self.herald_delays.add(herald.limit - herald.bound_at - (hold.limit - now), now)
+        delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
+        if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
+            self.herald_delays.add(delay_ns, now)
         self.role.heralded(order, hold, now)
 
     def synced(self, now: int) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from entlink.hardware.device import Occupied
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
@@ -32,6 +33,7 @@ class Follower:
             peer.Answer: lambda answer, now: end.applications.answered(
                 answer.name, answer.quote, now
             ),
+            Occupied: lambda *_: None,  # The lead's device has the other halves.
             peer.Fence: self._on_fence,
             peer.Table: self._on_table,
             peer.Retime: self._on_retime,

@@ -95,5 +95,8 @@ class Policy(Protocol):
     def freed(self, first_half: int, end: int, now: int) -> None:
         """One end's qubits of those are free early."""
 
+    def occupied(self, until: list[int]) -> None:
+        """Halves from before the epoch keep their qubits until these times, in order."""
+
     def pace(self, job: Job, attended: bool, now: int) -> None:
         """A measured job's `remaining`, or whether it has its readers, may have changed."""

@@ -190,6 +190,8 @@ def _plan(
             margin_ns,
             hand_over.with_excess((1 - min(terms.confidence, MOST_CONFIDENT)) / 4 / near_end),
         )
+    # Halves from under an earlier cut-off can be near their end, however long this one is.
+    margin_ns = max(margin_ns, min(hand_over.exceeded_by(1e-3), life_ns / 50))
     if worth == EASY:  # Now and then a process stalls for far longer.
         margin_ns = max(margin_ns, life_ns / 16)
     margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), life_ns // 2, HANDOVER_LIMIT_NS)

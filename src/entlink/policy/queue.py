@@ -77,6 +77,12 @@ class Queue:
         self._held = {half: held for half, held in self._held.items() if held.free_at > at}
         self._held[halves[0]] = _Held(entry.job.flow, len(halves), at + int(entry.plan.kept_ns))
 
+    def hold_leftovers(self, until: list[int]) -> None:
+        """In four lots, each until its last is free."""
+        for lot in range(4):
+            times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
+            self._held[-lot] = _Held("", len(times), max(times, default=0))
+
     def freed(self, first_half: int, end: int, now: int) -> None:
         if held := self._held.get(first_half):
             if held.freed_by == 1 - end:

@@ -97,6 +97,9 @@ class Schedule:
     def freed(self, first_half: int, end: int, now: int) -> None:
         self.queue.freed(first_half, end, now)
 
+    def occupied(self, until: list[int]) -> None:
+        self.queue.hold_leftovers(until)
+
     def pace(self, job: Job, attended: bool, now: int) -> None:
         if job in self.bookings.jobs:
             self.count_gap(now)

@@ -9,6 +9,7 @@ from entlink.hardware.device import (
     Discard,
     Done,
     Keep,
+    Occupied,
     Operate,
     Release,
     Rule,
@@ -66,6 +67,9 @@ class Device:
                     nature.discard(end, command.before, now)
                 case Begin():
                     nature.begin(end, command, now)
+                    timers = nature.memory.timers[end]
+                    if left := [timers[half] for half in timers.keys() - command.keep]:
+                        self.channel.send(Occupied(sorted(left)))
 
     def _operate(self, command: Operate, now: int) -> list[int | None]:
         if not command.actions:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from entlink.hardware.device import Occupied
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
@@ -45,6 +46,7 @@ class Lead:
             station.Waiting: self._on_waiting,
             station.Measured: self._on_measured,
             station.Light: self._on_light,
+            Occupied: lambda occupied, _: self._policy.occupied(occupied.until),
         }
 
     # What its own end asks

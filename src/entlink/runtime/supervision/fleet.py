@@ -20,6 +20,7 @@ from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import is_station
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
@@ -31,6 +32,8 @@ from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
+NODE_NICENESS = 5
+"""On a full machine the nodes must be the ones to run late, as only they can refuse work."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
@@ -213,6 +216,8 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+        if not is_station(part):
+            os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 
     def _hear(self, part: str, _events: int) -> None:
