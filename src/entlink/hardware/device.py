@@ -129,10 +129,13 @@ class Outcomes(Struct, frozen=True, array_like=True, tag=9):
     bits: bytes
 
 
-class Occupied(Struct, frozen=True, array_like=True, tag=10):
-    """The answer to a `Begin` that leaves halves behind: when each of them will be reset."""
+class Occupied(Struct, frozen=True, array_like=True, tag=90):
+    """The answer to a `Begin` that leaves halves behind: when each of them will be reset.
 
-    until: list[int]
+    A follower passes it on to the lead.
+    """
+
+    until: dict[int, int]
 
 
 ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate

@@ -33,7 +33,7 @@ class Follower:
             peer.Answer: lambda answer, now: end.applications.answered(
                 answer.name, answer.quote, now
             ),
-            Occupied: lambda *_: None,  # The lead's device has the other halves.
+            Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.Fence: self._on_fence,
             peer.Table: self._on_table,
             peer.Retime: self._on_retime,

@@ -8,11 +8,13 @@ from entlink.model.time import MS, SECOND, US
 
 LATE_NS = 700 * US
 """A process whose timers run no later than this, on average, limits nobody."""
-RATE_WHEN_LATE, HALVING_NS = 500, 150 * US
+RATE_WHEN_LATE, HALVING_NS = 500, 100 * US
 """At that point a flow may place so many orders a second, and half for each step later."""
 _MOST_HALVINGS, _LATEST_NS = 14, 5 * MS
 _SMOOTHING_NS, _FADING_NS = 150 * MS, 400 * MS
 BURST = 3
+SPARED_PER_CORE = 30
+"""So many orders a second cannot be what fills a machine, and refusing them would not help."""
 _LONGEST_PAUSE_NS = 2 * SECOND
 """A longer one earns no more, so that a crowd of rare flows is thinned too."""
 _REMEMBERED_FLOWS = 16_384
@@ -25,6 +27,9 @@ class Load:
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
+        self.cores = 1.0
+        """The node's share of its machine."""
+        self._spared_until = 0
         self._late_ns = 0.0
         self._at = 0
         self._credits = Recent[str, tuple[float, int]](_REMEMBERED_FLOWS)  # and as of when
@@ -44,10 +49,15 @@ class Load:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
         if not (gap_ns := max(self.gap_ns(now), elsewhere_ns) / weight):
             return 0
+        spared_until = max(self._spared_until, now) + int(SECOND / SPARED_PER_CORE / self.cores)
+        is_spared = spared_until <= now + SECOND
         credit, at = self._credits.get(flow) or (now % 997 / 997, 0)
         credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)
         self._credits.put(flow, (credit - (credit >= 1), now), now)
-        return 0 if credit >= 1 else min(math.ceil((1 - credit) * gap_ns), _LONGEST_PAUSE_NS)
+        if credit < 1 and not is_spared:
+            return min(math.ceil((1 - credit) * gap_ns), _LONGEST_PAUSE_NS)
+        self._spared_until = min(spared_until, now + SECOND)
+        return 0
 
     def _late(self, now: int) -> float:
         """With no timers, it is taken to run on time."""

@@ -50,7 +50,7 @@ class Node:
         self, config: NodeConfig, ledger: Ledger, random_bytes: Callable[[int], bytes], now: int
     ) -> None:
         self._clients = clients = Clients(config)
-        load = Load()
+        self.load = load = Load()
         self._log = Log(ledger, load.syncs, now)
         settings = config.name, config.policy, config.reserve
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes)

@@ -68,8 +68,8 @@ class Device:
                 case Begin():
                     nature.begin(end, command, now)
                     timers = nature.memory.timers[end]
-                    if left := [timers[half] for half in timers.keys() - command.keep]:
-                        self.channel.send(Occupied(sorted(left)))
+                    if left := {half: timers[half] for half in timers.keys() - command.keep}:
+                        self.channel.send(Occupied(left))
 
     def _operate(self, command: Operate, now: int) -> list[int | None]:
         if not command.actions:

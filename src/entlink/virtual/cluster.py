@@ -132,7 +132,9 @@ class Cluster:
 
     def confine(self, cpus: int, turn_ns: int) -> Cpus:
         """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
-        shared = Cpus(cpus, len(self.nodes), turn_ns)
+        shared = Cpus(cpus, turn_ns)
+        for node in self.nodes.values():
+            node.node.load.cores = min(cpus / len(self.nodes), 1)
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.cpus = shared

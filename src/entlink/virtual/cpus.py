@@ -6,8 +6,7 @@ import heapq
 class Cpus:
     """Processes take their turns on the first that is free, in the order that they asked."""
 
-    def __init__(self, count: int, nodes: int, turn_ns: int) -> None:
-        self.per_node = count / nodes
+    def __init__(self, count: int, turn_ns: int) -> None:
         self.turn_ns = turn_ns
         """What a turn usually costs."""
         self._free_at = [0] * count

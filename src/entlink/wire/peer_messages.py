@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from entlink.hardware.device import Stream
+from entlink.hardware.device import Occupied, Stream
 from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
@@ -154,4 +154,4 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
 
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing
 FromLead = Answer | Serve | Fence | Table | Retime | Warm
-PeerMessage = Fact | Summary | Backlog | Merged | Synced | Notice | FromLead
+PeerMessage = Occupied | Fact | Summary | Backlog | Merged | Synced | Notice | FromLead

@@ -24,6 +24,8 @@ from entlink.scenario import Order, Scenario
 
 HANDOVERS_PER_PROCESS_S = 1500
 """Keeps a process mostly idle. An idler one runs cold, which is both slower and dearer."""
+ORDERS_PER_PROCESS_S = 250
+"""On a full machine a process gets only a small part of a core."""
 MOST_HANDOVERS = {"keep": 100, "measure": 4}
 """Counted for one order. Measured pairs come in batches."""
 SEATS_PER_PROCESS = 2000
@@ -44,12 +46,14 @@ def deal(scenario: Scenario, nodes: Collection[str], processes: int | None) -> l
                 work[node, order.app] += handovers
     if processes is None:
         rate = work.total() / max(scenario.last_order_s, 1)
+        here = len(nodes) / len(scenario.nodes)
         wanted = max(
             rate / HANDOVERS_PER_PROCESS_S,
+            len(scenario.orders) / max(scenario.last_order_s, 1) / ORDERS_PER_PROCESS_S * here,
             len(work) / SEATS_PER_PROCESS,
             max(due_by_ms.values(), default=0) / BURST_PER_PROCESS,
         )
-        processes = max(2, min(math.ceil(wanted), len(os.sched_getaffinity(0)) // 2))
+        processes = max(2, min(math.ceil(wanted), len(os.sched_getaffinity(0))))
     shares: list[list[Seat]] = [[] for _ in range(min(processes, len(work)))]
     loads = [(0, index) for index in range(len(shares))]
     for seat, handovers in work.most_common():

@@ -30,6 +30,8 @@ class Lead:
         self._jobs = self._admissions.jobs
         self._streams = Streams(end)
         self._lit = True
+        self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
+        self._abandoned: list[int] = []
         self._notices: dict[type, Handler] = {
             peer.Request: self._admissions.take,
             peer.Cancel: self._on_cancel,
@@ -46,7 +48,8 @@ class Lead:
             station.Waiting: self._on_waiting,
             station.Measured: self._on_measured,
             station.Light: self._on_light,
-            Occupied: lambda occupied, _: self._policy.occupied(occupied.until),
+            Occupied: self._on_occupied,
+            station.Abandoned: self._on_abandoned,
         }
 
     # What its own end asks
@@ -260,6 +263,18 @@ class Lead:
 
     def _on_waiting(self, waiting: station.Waiting, now: int) -> None:
         self._end.watch.answered()
+
+    def _on_abandoned(self, abandoned: station.Abandoned, now: int) -> None:
+        self._end.grants.abandoned(abandoned.halves)
+        self._abandoned = abandoned.halves
+        self._on_occupied(Occupied({}), now)
+
+    def _on_occupied(self, occupied: Occupied, now: int) -> None:
+        """The station may say before or after this that some of them can go at once."""
+        link_now, left = self._end.clock.at_least(now), self._leftovers | occupied.until
+        halves = left.keys() - self._abandoned
+        self._leftovers = {half: left[half] for half in halves if left[half] > link_now}
+        self._policy.occupied(sorted(self._leftovers.values()))
 
     def _on_light(self, light: station.Light, now: int) -> None:
         self._lit, self._epochs.station_run = light.lit, light.run

@@ -29,6 +29,8 @@ class PartOptions:
     record_truth: bool = False
     log_to_file: bool = False
     schedule_file: Path | None = None
+    cores: float = 1.0
+    """How much of its machine a node can count on, if that is less than one core."""
 
 
 class Schedule(files.Versioned):

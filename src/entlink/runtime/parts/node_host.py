@@ -21,7 +21,7 @@ from entlink.storage.ledger import DiskLedger
 
 
 class NodeHost:
-    def __init__(self, loop: Loop, settings: NodeSettings, folder: Path) -> None:
+    def __init__(self, loop: Loop, settings: NodeSettings, folder: Path, cores: float = 1) -> None:
         self._settings = settings
         config = settings.config
         try:
@@ -32,6 +32,7 @@ class NodeHost:
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
+        self._node.load.cores = cores
         self._syncer = Syncer(loop, self._node.synced)
         self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
         self._listener = Listener(

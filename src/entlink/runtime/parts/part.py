@@ -92,7 +92,8 @@ class _Part:
         from entlink.runtime.parts.node_host import NodeHost
         from entlink.runtime.parts.node_settings import read_node_settings
 
-        return NodeHost(loop, read_node_settings(layout, name), layout.node_disk(name))
+        settings = read_node_settings(layout, name)
+        return NodeHost(loop, settings, layout.node_disk(name), self._options.cores)
 
     def _serve(self) -> None:
         loop = Loop()

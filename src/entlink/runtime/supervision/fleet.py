@@ -10,7 +10,7 @@ import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -78,7 +78,6 @@ class Fleet:
         self._loop = loop
         self._layout = layout
         self._host = host
-        self._options = options
         self._network = load_network(layout)
         self.parts = self._network.placed_on(host)
         self._children: dict[str, _Child] = {}
@@ -90,6 +89,9 @@ class Fleet:
         self._failing: dict[str, Death] = {}
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
+        nodes = sum(not is_station(part) for part in self.parts)
+        cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
+        self._options = replace(options, cores=min(cores, 1.0))
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
@@ -216,7 +218,7 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-        if not is_station(part):
+        if self._options.cores < 0.5 and not is_station(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 
