@@ -204,16 +204,6 @@ static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
     return none();
 }
 
-static PyObject *repeat(Channel *self, PyObject *argument) {
-    Ns sent_before;
-    if (!read_time(argument, &sent_before)) return NULL;
-    if (self->session.last_unacknowledged_at < least(sent_before, NEVER)) {
-        self->session.must_send = true;
-        self->wake_at = 0;
-    }
-    return none();
-}
-
 static PyObject *is_silent(Channel *self, PyObject *argument) {
     Ns now;
     if (!read_time(argument, &now)) return NULL;
@@ -291,7 +281,6 @@ static PyMethodDef methods[] = {
     METHOD("send", send_message, METH_FASTCALL | METH_KEYWORDS),
     METHOD("transmit", transmit, METH_FASTCALL),
     METHOD("probe", probe, METH_NOARGS),
-    METHOD("repeat", repeat, METH_O),
     METHOD("is_silent", is_silent, METH_O),
     METHOD("_begin", begin, METH_VARARGS),
     METHOD("_end", end, METH_NOARGS),

@@ -40,7 +40,7 @@ void session_end(Session *s) {
     buffer_free(&s->inbound.buffer);
     buffer_free(&s->inbound.early);
     *s = (Session){.seen = 1};
-    s->prompt_since = s->last_unacknowledged_at = s->retry_at = NEVER;
+    s->prompt_since = s->retry_at = NEVER;
     s->wake_at = s->silent_since = NEVER;
 }
 
@@ -131,7 +131,6 @@ Receipt session_receive(Session *s, uint64_t number, const uint8_t *frame, size_
     s->heard_stamp = stamps.stamp;
     s->heard_at = now;
     outbound_acknowledge(&s->outbound, field[ACKED], field[NEWEST], field[SEEN]);
-    if (!s->outbound.in_flight.count) s->last_unacknowledged_at = NEVER;
     if (field[NEWEST] > s->answered_number) answered(s, field[NEWEST], stamps, now);
     s->silent_since = answer_owed_at(s, now);
     return TAKEN;
@@ -226,7 +225,6 @@ void session_transmit(Session *s, Ns now, Burst *burst) {
         s->must_ask = s->must_send = false;
         s->hurried = outbound_has_unsent(out);
         s->urgent &= s->hurried;
-        s->last_unacknowledged_at = out->in_flight.count ? now : NEVER;
     }
     if (s->prompt_number) s->wake_at = s->retry_at;
 }

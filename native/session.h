@@ -41,7 +41,7 @@ typedef struct {
     /* What has been sent, and how much of it the peer has answered. */
     uint64_t number, answered_number;
     uint64_t prompt_number; /* the last that asked for an answer, until that comes */
-    Ns sent_at, prompt_since, last_unacknowledged_at;
+    Ns sent_at, prompt_since;
 
     /* What is due. */
     bool hurried, urgent; /* by the pace of what is unsent */

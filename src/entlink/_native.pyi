@@ -114,9 +114,6 @@ class SealedStream:
     def probe(self) -> None:
         """Ask for a prompt answer, which refreshes the clock bounds and `silent_since`."""
 
-    def repeat(self, sent_before: int, /) -> None:
-        """Send unacknowledged messages once more, unless they last went at or after this time."""
-
     def transmit(self, now: int, out: list[Any], /) -> None:
         """Append the datagrams that are due, each with its `route`, and update `wake_at`."""
 

@@ -88,17 +88,6 @@ def test_the_short_tail_of_a_long_urgent_message_is_still_urgent(network):
         assert network.listener.numbers[-1] == size and network.dialer.channel.backlog == 0
 
 
-def test_a_lost_lazy_message_is_repeated_on_request_but_not_too_soon(network):
-    network.dialer.cut = True
-    network.dialer.channel.send(Note(0), Pace.TWICE)
-    network.run(SECOND)
-    network.dialer.cut = False
-    for age_ns, numbers in ((2 * SECOND, []), (SECOND // 2, [0])):
-        network.dialer.channel.repeat(network.dialer.now - age_ns)
-        network.run(MS)
-        assert network.listener.numbers == numbers
-
-
 def test_a_later_message_rides_on_an_acknowledgement(network):
     network.listener.channel.send(Note(0), Pace.LATER)
     network.dialer.channel.probe()

@@ -1,8 +1,10 @@
 """A peer that has the keys, and says anything. `make sanitize` runs this with memory checks."""
 
+import gc
 import os
 import random
 import struct
+import sys
 
 import msgspec
 import pytest
@@ -12,6 +14,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.clock import RemoteClock
 from entlink.wire.header import HEADER, MAX_DATAGRAM_BYTES, channel_prefix
+from tests.support.channels import Network, Note
 
 SEEDS = int(os.environ.get("FUZZ_SEEDS", "60"))
 PREFIX = channel_prefix("fuzz")
@@ -89,7 +92,7 @@ def test_no_frame_upsets_a_session(seed):
                     pass
                 assert stream.wake_at > now or stream.meddle is meddle
             case 3:
-                rng.choice((stream.probe, lambda: stream.repeat(near(rng, now, SECOND))))()
+                stream.probe()
             case 4:
                 stamps = [(near(rng, 0, MS) + (1 << 63)) % (1 << 64) - (1 << 63) for _ in range(3)]
                 stream.begin(stamps, rng.random() < 0.5, rng.choice((SECOND, NEVER)))
@@ -151,3 +154,23 @@ def test_wrong_arguments_raise():
             call()
     with pytest.raises(ValueError, match="once"):
         SealedStream.__init__(stream, PREFIX, bytes, bytes, None)
+
+
+def test_no_object_is_leaked():
+    def blocks_after_a_rough_spell():
+        network = Network()
+        network.loss, network.duplication = 0.2, 0.2
+        for number in range(1500):
+            end = network.ends[number % 2]
+            end.channel.send(Note(number, bytes(number % 3 * 1000)), Pace(number % 3))
+            network.run(MS)
+            end.receive(network.other(end).sent[-1][:-1] + b"?")
+            if number % 10 == 0:
+                end.restart()
+        del network, end
+        gc.collect()
+        return sys.getallocatedblocks()
+
+    blocks_after_a_rough_spell()
+    before = blocks_after_a_rough_spell()
+    assert blocks_after_a_rough_spell() - before < 100
