@@ -31,7 +31,7 @@ class Timing(Struct, frozen=True):
     stream: Span = Span(60 * US, 140 * US)
     """Between an application and its node."""
     sync: Span = Span(300 * US, 600 * US)
-    """The node does nothing else meanwhile."""
+    """A checkpoint takes as long, and the node does nothing else during one."""
     timer_lateness: Span = Span(20 * US, 100 * US)
     process_start: Span = Span(20 * MS, 60 * MS)
     redial: Span = Span(20 * MS, 100 * MS)

@@ -112,7 +112,7 @@ def distant_application(stage: Stage, node: str) -> None:
 
 
 def literal_reading(stage: Stage) -> None:
-    """With one emitter, the brief's sensing order is refused at once, with its Poisson tail."""
+    """With one emitter, a sensing order is refused at once, with its Poisson tail."""
     stage.recalibrate(emitters=1)
     late, tail = (_poisson_tail(8, mean=10 * seconds) for seconds in (0.15, 0.2))
     line = stage.connect(stage.a)

@@ -18,7 +18,8 @@ from entlink.audit.records import (
 )
 from entlink.audit.report import Findings, Kind, RecordError
 
-UNKNOWN, STORED, MEASURED = 0, 1, 2
+STORED, MEASURED = 1, 2
+"""A pair that the truth lacks has 0."""
 BOTH_HALVES = 0b11
 SEQ_BITS = 48
 MAX_SEQ_GAP = 1 << 24
