@@ -4,7 +4,7 @@ python benchmarks/client_bytecodes.py [WAY]
 
 A process wakes with cold caches, so its cost follows the distinct code that it runs. Unlike times,
 these counts do not depend on what else the machine is doing. With WAY, it only places 1,000 orders
-in that way, for `strace -f -c`.
+in that way, for `strace -f -c`. It needs `pip install uvloop`.
 """
 
 import asyncio
@@ -86,7 +86,7 @@ class Trace:
 
 
 def callbacks(credential: Credential, trace: Trace, orders: range) -> None:
-    """As the load generator does it, on uvloop, which runs no bytecode of its own."""
+    """Through `Session`, like the load generator, but on uvloop, which runs no bytecode."""
 
     async def main() -> None:
         def on_event(event: events.Event) -> None:

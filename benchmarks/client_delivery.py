@@ -12,9 +12,10 @@ import sys
 import tempfile
 import threading
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
-from entlink import AsyncClient, Calibration, Client, now_ns
+from entlink import AsyncClient, Calibration, Client, Refused, now_ns
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 
@@ -23,21 +24,32 @@ TERMS = {"pairs": 8, "min_fidelity": 0.9, "deadline_ms": 2000, "together": True}
 ORDERS = 1000
 
 
+@contextmanager
+def unless_refused():
+    """A machine that is short of CPU refuses some of these orders, which then give no sample."""
+    try:
+        yield
+    except Refused as refusal:
+        time.sleep((refusal.quote.retry_after_ms or 0) / 1000)
+
+
 def blocking(credential: Path, gaps: list[int]) -> None:
     with Client(credential) as client:
         for _ in range(ORDERS):
-            for block in client.create_keep("b", "app", **TERMS):
-                gaps.append(now_ns() - block.at_ns)
-                client.release(block)
+            with unless_refused():
+                for block in client.create_keep("b", "app", **TERMS):
+                    gaps.append(now_ns() - block.at_ns)
+                    client.release(block)
 
 
 def asynchronous(credential: Path, gaps: list[int]) -> None:
     async def main() -> None:
         async with AsyncClient(credential) as client:
             for _ in range(ORDERS):
-                async for block in await client.create_keep("b", "app", **TERMS):
-                    gaps.append(now_ns() - block.at_ns)
-                    client.release(block)
+                with unless_refused():
+                    async for block in await client.create_keep("b", "app", **TERMS):
+                        gaps.append(now_ns() - block.at_ns)
+                        client.release(block)
 
     asyncio.run(main())
 
@@ -54,10 +66,11 @@ def async_in_a_thread(credential: Path, gaps: list[int]) -> None:
 
     client = call(AsyncClient(credential).connect())
     for _ in range(ORDERS):
-        order = call(client.create_keep("b", "app", **TERMS))
-        while block := call(anext(order, None)):
-            gaps.append(now_ns() - block.at_ns)
-            loop.call_soon_threadsafe(client.release, block)
+        with unless_refused():
+            order = call(client.create_keep("b", "app", **TERMS))
+            while block := call(anext(order, None)):
+                gaps.append(now_ns() - block.at_ns)
+                loop.call_soon_threadsafe(client.release, block)
     call(client.close())
 
 
@@ -66,7 +79,7 @@ def compare(credential: Path) -> None:
         gaps: list[int] = []
         started = time.process_time()
         way(credential, gaps)
-        cpu_us = (time.process_time() - started) / ORDERS * 1e6
+        cpu_us = (time.process_time() - started) / len(gaps) * 1e6
         p50, p99 = (statistics.quantiles(gaps, n=100)[i] / 1000 for i in (49, 98))
         print(f"{way.__name__:18} gap p50 {p50:4.0f} µs, p99 {p99:4.0f} µs; CPU {cpu_us:4.0f} µs")
 

@@ -26,6 +26,7 @@ from entlink import AsyncClient, Client, Refused, Terms
 from entlink.client.errors import EntlinkError
 from entlink.link.history.book import Book
 from entlink.link.history.log import Log
+from entlink.model.delays import Samples
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network
@@ -36,6 +37,8 @@ ORDERS_AN_HOUR = 9000
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)
 HOPELESS = replace(SENSING, pairs=20, deadline_ms=6)
 KEY = Terms("measure", 1_000_000, 0.9, 86_400_000)
+KEY_ORDERS = 9
+"""Ten times as many still fit in one application's places in the queue."""
 
 
 class Metro(ExitStack):
@@ -110,7 +113,7 @@ def fill_archives(layout: Layout, count: int) -> None:
             record = records.Record(ticket, 0.99, stamp, stamp + 1, 1 << 60, "0" * 16, 8, (), True)
             record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
             book.apply(records.Filed(stamp + 2, record))
-        Log(ledger, 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+        Log(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
         ledger.close()
 
 
@@ -142,12 +145,26 @@ def time_commands(metro: Metro) -> None:
         clock(f"entlink {arguments.split()[0]}", run, 5)
 
 
+def retry_after_s(refusal: Refused) -> float:
+    if refusal.quote.retry_after_ms is None:
+        raise refusal
+    return min(refusal.quote.retry_after_ms / 1000, 0.1)
+
+
+def place(client: Client, terms: Terms):
+    """None if it is refused, and then only once another is worth trying."""
+    try:
+        return client.create("b", "app", terms)
+    except Refused as refusal:
+        time.sleep(retry_after_s(refusal))
+        return None
+
+
 def time_blocking(client: Client, at_once: int) -> None:
     def orders() -> None:
         for _ in range(300 // at_once):
             started_s = time.perf_counter()
-            with suppress(Refused):
-                order = client.create("b", "app", SENSING)
+            if order := place(client, SENSING):
                 for block in order:
                     client.release(block)
                 if order.outcome().fulfilled:
@@ -164,9 +181,11 @@ async def time_async(credential: Path, at_once: int) -> None:
     async def orders() -> None:
         for _ in range(300 // at_once):
             started_s = time.perf_counter()
-            with suppress(Refused):
+            try:
                 if await use(client, await client.create("b", "app", SENSING)):
                     times_s.append(time.perf_counter() - started_s)
+            except Refused as refusal:
+                await asyncio.sleep(retry_after_s(refusal))
 
     times_s: list[float] = []
     async with AsyncClient(credential) as client:
@@ -179,10 +198,11 @@ def time_requests(metro: Metro, scale: int) -> None:
     asyncio.run(time_async(credential, scale))
     with Client(credential) as client:
         time_blocking(client, scale)
-        for _ in range(10 * scale):
-            client.create("b", "app", KEY)
+        for _ in range(KEY_ORDERS * scale):
+            while not place(client, KEY):
+                pass
         for name, terms in (("admitted", SENSING), ("refused", HOPELESS)):
-            what = f"quote, {name}, {10 * scale} key orders running"
+            what = f"quote, {name}, {KEY_ORDERS * scale} key orders running"
             ask = lambda terms=terms: client.quote("b", terms)  # noqa: E731
             clock(what, ask, 100, before=lambda: time.sleep(0.02))
 
