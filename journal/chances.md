@@ -1,5 +1,7 @@
 # Computing an order's chance
 
+*This describes the planner, which `policy/` has replaced. Commit c0a837b has that code, and `benchmarks/planner/`.*
+
 The chance has to be true for any hardware and any mix of orders, cost about 100 µs in pure Python,
 and need no warm-up: in the metro, most links see each shape of order only a few times a minute.
 Times here are CPU time on a shared, busy machine.

@@ -1,5 +1,7 @@
 # How messages cross the network
 
+*The design still holds, but its code is now [in C](native.md) and retransmits sooner. Commit c0a837b has the Python one.*
+
 A sensing order has 200 ms in all and its hand-over has 3 ms, at 1% loss. TCP's shortest
 retransmission timeout is 200 ms. Waking a process costs about 150 µs of CPU, against 13 to 17 µs
 for all the Python in a sealed message and its acknowledgement, so the design counts wake-ups.

@@ -1,5 +1,7 @@
 # Making a cold turn cheaper
 
+*This describes the earlier core and its channel in Python, which [grants](grant-or-direct.md) and [a C module](native.md) have replaced. Commit c0a837b has that code.*
+
 All figures are from one 32-core virtual machine with CPython 3.11.7, while other work kept it busy
 (load average 13 to 38).
 

@@ -1,5 +1,7 @@
 # Fairness
 
+*This describes the planner, which `policy/` has replaced. Commit c0a837b has that code, and `benchmarks/planner/`.*
+
 Admission by chance alone is first come, first served, so a flood wins. Figures are from
 `benchmarks/planner/fairness.py` and the link model: the share of a modest application's orders
 that are fulfilled, where 99% is what it gets alone.

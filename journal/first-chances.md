@@ -1,5 +1,7 @@
 # Chances on a link that has shown nothing yet
 
+*This describes the planner, which `policy/` has replaced. Commit c0a837b has that code.*
+
 A chance rests on how long hand-overs take and on when qubits come back. The seed search found three ways
 in which the lead was too hopeful about those. All figures are from the virtual cluster.
 

@@ -1,5 +1,7 @@
 # Shortening the hand-over
 
+*This describes the hand-over after a commit, which [grants](grant-or-direct.md) have replaced. Commit c0a837b has that code.*
+
 ## The problem
 
 Each millisecond between a set's last photon and its qubits' return, the hold aside, costs 0.007 of a

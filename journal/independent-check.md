@@ -1,5 +1,7 @@
 # The independent check
 
+*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
+
 The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.

@@ -108,7 +108,7 @@ of 20 virtual runs, in ms until both ends serve, at 0308052 and with the rule.
 
 ## `unconfirmed` before the deadline
 
-The [independent check](independent-check.md#the-third-release-check) saw it for a doubted order that the lead had
+The [independent check](independent-check.md#the-third-release-check-at-61d849f) saw it for a doubted order that the lead had
 failed early. The nodes cannot call such an order `failed`, since old disks may have lost its fulfilment, and said
 `unconfirmed` once its holder seemed lost. They now wait for the deadline too, and the audit checks that.
 

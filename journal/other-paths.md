@@ -1,5 +1,7 @@
 # The other paths that users wait for, and what one client can cost its node
 
+*The ration on planning described here has been replaced by `link/load.py` and `link/turns.py`. Commit c0a837b has it.*
+
 All figures are single runs on a 32-core virtual machine that was busy with other work (load 10 to
 22), with Python 3.11.7. The tables are from 1308bee unless they say otherwise.
 

@@ -1,5 +1,7 @@
 # Who decides an order's outcome
 
+*The rule still holds, but stored pairs now have [grants](grant-or-direct.md) in place of commits. Commit c0a837b has the code described here.*
+
 ## The problem
 
 An order must have one outcome, by a deadline on the requester's clock, while either node loses power

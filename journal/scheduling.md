@@ -1,5 +1,7 @@
 # Scheduling at the physical limit
 
+*This describes the planner, which `policy/` has replaced. Commit c0a837b has that code, and `benchmarks/planner/`.*
+
 The aim was 0.95 of capacity with 98.5% kept at 1.5× load. **It is not met**: the system reaches
 0.937 with 98.7% on a virtual clock. Figures are from the link model in `benchmarks/planner/`
 unless they say otherwise. Options share their seeds, and differences under 0.002 are noise.

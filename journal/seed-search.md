@@ -1,5 +1,7 @@
 # Searching seeds
 
+*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
+
 The promises must hold under any interleaving of faults, and a test on real processes sees a few
 hundred interleavings a minute, none of which can be repeated. So the shipped code also runs on a
 virtual cluster, where one seed is one small network, its orders and its faults. All times here

@@ -1,5 +1,7 @@
 # The metro on separate machines
 
+*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
+
 Until these runs, every "host" had been a loopback address. Four questions were open: whether the
 promises hold under real partitions and power cuts, what a real round trip costs, whether ten times
 the load and ten times the nodes work, and whether the deployment page is right.

@@ -1,5 +1,7 @@
 # Thirty minutes at full load
 
+*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
+
 Does anything grow with time? With retention at 60 s, everything should level off within minutes.
 
 ```sh

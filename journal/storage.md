@@ -1,5 +1,7 @@
 # How a node makes records durable
 
+*The sections before "An archive without SQLite" describe format 1, which has been replaced. Commit c0a837b has it.*
+
 All figures are from ext4 on a shared 32-core AMD EPYC virtual machine, at a load average near 1.
 Repeating a run moved its figures by up to a factor of two.
 

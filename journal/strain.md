@@ -1,5 +1,7 @@
 # When the node is the bottleneck
 
+*This describes the earlier limits on a busy node, which `link/load.py` and `link/turns.py` have replaced. Commit c0a837b has that code.*
+
 The planner knows its link. It does not know that its process is short of CPU, or that a hundred other
 links are about to want it. Both made stated chances false. All runs are on real processes, on a 32-core
 virtual machine. In the later sections, other work kept it at a load of 15 to 25.

@@ -1,5 +1,7 @@
 # Counting wake-ups
 
+*This describes heralds that went to the lead alone, which [grants](grant-or-direct.md) have replaced. Commit c0a837b has that code.*
+
 ## The problem
 
 The first working version (522fb56) took 10.4 to 12.1 cores for Tidewater, against a target of 4. A turn

@@ -1,5 +1,7 @@
 # Warm memories, with cut-off timers
 
+*This describes memories kept warm by the lead's plans, which the devices' own rule has replaced. Commit c0a837b has that code.*
+
 `tidewater` fulfilled 96.1 to 97.3% of its possible stored orders, against an aim of 97%. In the link
 model, 81% of the loss was sensing orders refused as `overloaded`, 13% sensing orders that failed,
 and 6% one-by-one orders. Two thirds of those refusals had a chance near 0.9 or 0.95. Three quarters
