@@ -3,15 +3,18 @@
 python benchmarks/order_cost.py [KIND]
 
 With KIND, it also lists the functions that run the most bytecodes. Orders come from each end in
-turn, two seconds apart as on a link of the metro. What an idle link costs is taken off.
+turn, two seconds apart as on a link of the metro. What an idle link costs is taken off. Test pairs
+do not depend on the orders, and have their own rows: one sample, with a cold memory and a warm one.
 """
 
 import sys
 from functools import cache
 from pathlib import Path
+from unittest.mock import patch
 
 from entlink.model.orders import Terms
 from entlink.scenario import Link
+from entlink.station import sampler
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.cost import cost_of
 
@@ -24,11 +27,13 @@ KINDS = {
     "refused": Terms("keep", 20, 0.9, 200, together=True, hold_ms=5),
 }
 ORDERS, GAP_S = 40, 2.0
+SAMPLES, PERIOD_S = 20, 30
 
 
 @cache
 def measure(terms):
-    cluster = Cluster([LINK])
+    with patch.object(sampler, "PAIRS_A_PERIOD", 1e15):
+        cluster = Cluster([LINK])
 
     def place(orders):
         for number in range(orders):
@@ -58,10 +63,22 @@ def each_order(terms):
     return {name: (count - idle[name]) / ORDERS for name, count in counts(measure(terms)).items()}
 
 
+def each_sample(is_warm):
+    cluster, idle = Cluster([LINK]), counts(measure(None))
+    if is_warm:
+        cluster.app("a").order("b", KINDS["set"])
+    cluster.run(2 * PERIOD_S)
+    cost = counts(cost_of(cluster, lambda: cluster.run(SAMPLES * PERIOD_S)))
+    return {name: n / SAMPLES - idle[name] / ORDERS / GAP_S * PERIOD_S for name, n in cost.items()}
+
+
 def main():
     idle = measure(None)
     print(f"{'':12}", *(f"{name:>14}" for name in counts(idle)))
     print(f"{'idle second':12}", *(f"{n / ORDERS / GAP_S:14.1f}" for n in counts(idle).values()))
+    for is_warm in () if sys.argv[1:] else (False, True):
+        name = f"{'warm' if is_warm else 'cold'} sample"
+        print(f"{name:12}", *(f"{count:14.1f}" for count in each_sample(is_warm).values()))
     for kind in sys.argv[1:] or KINDS:
         print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(KINDS[kind]).values()))
         functions = measure(KINDS[kind]).by_function - idle.by_function

@@ -38,6 +38,26 @@ def test_failures_are_excused_for_a_time(run, action, value, success_prob, notic
     assert (chances.all.failed, chances.off_calibration.failed) == (9, 0 if is_overdue else 9)
 
 
+@pytest.mark.parametrize(
+    ("faults", "is_excused"),
+    [
+        ([("kill_station", "a:b", 11, 30)], True),  # before it could have noticed
+        ([("kill_station", "a:b", 29, 30)], False),  # The lead reminds it.
+        ([("kill", "a", 29, 30)], False),
+        ([("kill_station", "a:b", 29, 30), ("kill", "b", 29, 30)], False),
+        ([("kill_station", "a:b", 29, 30), ("kill", "a", 28, 28.5)], True),
+        ([("kill_station", "a:b", 29, 30), ("kill", "a", 20, 21)], False),
+        ([("cut", "a:b", 11, 30)], True),
+    ],
+)
+def test_the_time_starts_again_only_if_what_was_seen_is_lost(run, faults, is_excused):
+    run.fault("dim", "a:b", 10, 90, 0.5)
+    for action, target, start_s, end_s in faults:
+        run.fault(action, target, start_s, end_s)
+    failures_from(run, 30.5)
+    assert run.found() == (set() if is_excused else OVERSTATED)
+
+
 def test_a_link_at_its_full_rate_excuses_nothing(run):
     run.fault("dim", "a:b", 10, 90, 1)
     failures_from(run, 10)

@@ -44,7 +44,7 @@ def test_a_silent_node_is_reported_not_waited_for(cluster, run, fault):
     status, overview = run("status", "--json")
     assert status == 1
     assert {"c": "down", "b:c": "down", "a": "idle"}.items() <= states(overview).items()
-    assert "b:c down 0 ? ? ? ? c does not answer" in run("status", "c", "--timeout", "1")[1]
+    assert "b:c down 0 ? ? ? ? - - c does not answer" in run("status", "c", "--timeout", "1")[1]
     assert run("refusals", "--timeout", "1")[1].endswith("do not answer: c")
     assert run("status", "c", "--timeout", "0.1")[0] == 3
     eventually(lambda: run("status", "a")[0] == 0)

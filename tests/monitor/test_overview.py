@@ -1,13 +1,17 @@
 """How two ends' reports become one state, and how states are shown."""
 
 import itertools
+from types import SimpleNamespace
 from typing import get_args
 
 import pytest
 
+from entlink.model.physics import Measurements
+from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
 from entlink.monitor.probe import NoAnswer
 from entlink.monitor.table import MAX_ROWS, as_text
+from entlink.monitor.watch import Snapshot
 from entlink.runtime.setup import plan_network
 from entlink.wire.client_messages import LinkState
 from tests.support.cluster import FAST
@@ -85,3 +89,21 @@ def test_a_large_network_fits_a_screen_with_the_worst_first():
     assert links[0] == ["n398:n399", "down"] and len(links) == MAX_ROWS
     assert "links   399: 398 overloaded, 1 down" in lines and len(lines) < 2 * MAX_ROWS
     assert as_text(overview, everything=True).count(":n") == 399
+
+
+def test_a_noisy_link_is_trouble_and_its_measurements_are_shown():
+    at_lead = link_report("b", "noisy")
+    at_lead.measured = Measurements(198.7, 0.8014, 1200, 0.22)
+    network = SimpleNamespace(nodes=dict.fromkeys("ab"), links={"a:b": None})
+    readings = {"a": report("a", at_lead), "b": report("b", link_report("a", "noisy"))}
+    overview = assess(network, readings)
+    assert overview.health == "degraded"
+    assert "a:b noisy 0 0 0 0 0 198.7 0.801 test pairs" in " ".join(as_text(overview).split())
+    metrics = exposition(Snapshot(0, 1, overview, {}, (), readings, ()), traffic=False).decode()
+    for name, value in (
+        ("measured_fidelity", 0.8014),
+        ("measured_pairs_per_second", 198.7),
+        ("fidelity_loss", 0.22),
+        ("up", 0.0),
+    ):
+        assert f'entlink_link_{name}{{link="a:b"}} {value}' in metrics

@@ -70,7 +70,7 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     page.keyboard.press("Enter")
     expect(page.locator("#focus .why")).to_have_text("c does not answer")
     expect(page.locator("#ranking td")).to_have_text(["b:c", "down", *["unknown"] * 3])
-    expect(page.locator("#focus dd")).to_have_text(["unknown"] * 4)
+    expect(page.locator("#focus dl:first-of-type dd")).to_have_text(["unknown"] * 4)
 
     cluster.supervisor.start("c")
     expect(page.locator("#health")).to_have_text("All links serving · 1 restart in the last 5 min")

@@ -30,6 +30,7 @@ CAPPED = {
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "Device._operations": "a simulated device's last 256 results",
     "Station._finished": "a station's last 256 grants",
+    "Sampling._pairs": "the test pairs of a sample that is being taken",
     "Grants.withdrawn": "an end's last 128 fenced grants",
     "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",

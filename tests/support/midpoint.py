@@ -12,6 +12,8 @@ from entlink.hardware.device import (
     Operate,
     Outcomes,
     Rule,
+    Sample,
+    Sampled,
     Stream,
     Streams,
 )
@@ -72,10 +74,13 @@ def recipe(life_ns=HOUR, *, margin_ns=0, grace_ns=0, batch=MANY, patience_ns=NEV
 class Rig:
     """Datagrams arrive at once. `now` is the host's time, and `link_now` the link's."""
 
-    def __init__(self, *, seed=1, store=None, ends=("a", "b"), begins=True, **hardware):
+    def __init__(
+        self, *, seed=1, store=None, ends=("a", "b"), begins=True, relays=False, **hardware
+    ):
         self.config = link_config(ends, **hardware)
         self.store = store or NatureStore.in_memory(self.config)
         self.seed = seed
+        self.relays = relays  # whether it has test pairs, for which its ends pass messages on
         self.now = SECOND
         self.truth = []
         self.nonce, self.epoch = NONCE, 1
@@ -99,6 +104,8 @@ class Rig:
             now=self.now,
             write_truth=self.truth.extend,
         )
+        if not self.relays:
+            self.midpoint._station._sampler.due_at = NEVER
         self.channels, self.wake_at = {}, self.now
         for kind in ("station", "device"):
             for end in ENDS:
@@ -146,6 +153,9 @@ class Rig:
                     key, channel = by_id[channel_id(data)]
                     messages = channel.receive(data, self.now)
                     self.received += [(self.link_now, *key, message) for message in messages]
+                    for message in messages if self.relays else ():
+                        if to := {Sample: "device", Sampled: "station"}.get(type(message)):
+                            self.channels[to, key[1]].send(message, Pace.TWICE)
             if not up and not down:
                 return
 
@@ -256,6 +266,9 @@ class Rig:
 
     def rate(self):
         return self.messages(Light)[-1].rate
+
+    def measured(self):
+        return self.messages(Light)[-1].measurements
 
     def readings(self):
         """Each measured pair as (label, lead's basis, lead's bit, follower's basis, its bit)."""

@@ -4,9 +4,19 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.audit import records
-from entlink.model.orders import Cause
+from entlink.model.orders import Cause, Reason
 from entlink.virtual.cluster import Cluster
-from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, run_to_end
+from tests.support.virtual import (
+    ONE_PAIR,
+    SENSING,
+    audited,
+    delivered,
+    key,
+    link,
+    recorded,
+    run_to_end,
+    tunable,
+)
 
 
 def is_admitted(cluster):
@@ -51,3 +61,116 @@ def test_a_keep_counts_though_the_station_stops_before_reading_it():
     cluster.run(0.7)
     assert cluster.stations["a:b"].occupied() == (8, 8)
     audited(cluster)
+
+
+RESTARTS = {
+    "none": [],
+    "station": [("kill_station", "a:b")],
+    "lead": [("kill", "a")],
+    "follower": [("wipe", "b")],
+    "one after another": [("kill", "a"), ("kill_station", "a:b"), ("kill_station", "a:b")],
+}
+
+
+def restart(cluster, which):
+    for action, target in RESTARTS[which]:
+        cluster.inject(action, target, 0.1)
+        cluster.run(0.5)
+
+
+def at_lead(cluster):
+    return cluster.inspect("a").links[0]
+
+
+def noisy_cluster(hardware, for_s=1000):
+    """Its fidelity has fallen by 0.17, and it knows."""
+    cluster = Cluster([hardware])
+    cluster.inject("noisy", "a:b", for_s, 0.17)
+    cluster.run(200)
+    assert at_lead(cluster).state == "noisy"
+    return cluster
+
+
+def test_a_station_that_restarts_is_reminded_that_its_link_is_dim():
+    cluster = Cluster([link(success_prob=1e-4)])
+    cluster.inject("dim", "a:b", 20, 0.5)
+    cluster.run(5)
+    for _ in range(20):
+        cluster.inject("kill_station", "a:b", 0.05)
+        cluster.run(0.4)
+        assert not is_admitted(cluster)
+    assert at_lead(cluster).measured.pairs_per_s == pytest.approx(100, rel=0.3)
+    cluster.run(12)
+    assert is_admitted(cluster)
+    audited(cluster)
+
+
+@pytest.mark.parametrize("which", RESTARTS)
+@pytest.mark.parametrize("hardware", [link(success_prob=1e-4), tunable()], ids=["fixed", "tunable"])
+def test_a_noisy_link_refuses_what_it_cannot_make_and_lowers_the_bounds_of_the_rest(
+    hardware, which
+):
+    cluster = noisy_cluster(hardware, for_s=300)
+    restart(cluster, which)
+    refused = [cluster.app("b").order("a", terms) for terms in (SENSING, key(100))]
+    run_to_end(cluster, *refused)
+    assert {(o.declined.reason, o.declined.retry_after_ms) for o in refused} == {
+        (Reason.LINK_NOISY, 5000)
+    }
+    offers = [cluster.app("b").order("a", o.declined.counter_offers[0].terms) for o in refused]
+    modest = cluster.app("a").order("b", replace(ONE_PAIR, min_fidelity=0.6))
+    assert run_to_end(cluster, modest, *offers) == ["fulfilled"] * 3
+    assert max(max(batch.bounds) for batch in recorded(cluster, records.Stored)) < 0.83
+    assert at_lead(cluster).measured.fidelity == pytest.approx(0.81, abs=0.06)
+    cluster.run(130)
+    assert at_lead(cluster).state == "idle" and is_admitted(cluster)
+    assert audited(cluster).pairs_off_calibration == 0
+
+
+@pytest.mark.parametrize(
+    "terms", [key(2000, 900_000), replace(ONE_PAIR, pairs=2000, deadline_ms=900_000)]
+)
+def test_an_admitted_order_waits_out_the_noise(terms):
+    def noisy_from_the_start():
+        cluster = Cluster([link(success_prob=1e-4)])
+        cluster.inject("noisy", "a:b", 120, 0.5)
+        return cluster
+
+    trial = noisy_from_the_start()
+    while at_lead(trial).state != "noisy":
+        trial.run(0.2)
+    cluster = noisy_from_the_start()
+    cluster.run(trial.now_s - cluster.now_s - 0.8)
+    order = cluster.app("a").order("b", terms)
+    cluster.run(30)
+    before = len(delivered(cluster, "a"))
+    assert at_lead(cluster).state == "noisy" and before < terms.pairs and order.chance
+    cluster.run(30)
+    assert len(delivered(cluster, "a")) == before
+    assert run_to_end(cluster, order, within_s=200) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_a_refusal_for_pairs_that_last_too_briefly_names_the_noise():
+    cluster = noisy_cluster(link(success_prob=1e-4))
+    best = 0.98 - at_lead(cluster).measured.fidelity_loss
+    order = cluster.app("a").order("b", replace(ONE_PAIR, min_fidelity=best - 0.0002))
+    run_to_end(cluster, order)
+    assert order.declined.cause is Cause.NOISY
+
+
+@pytest.mark.parametrize(("action", "value", "for_s"), [("loss", 0.3, 1000), ("delay", 300, 1000)])
+def test_noise_is_noticed_through_bad_messages(action, value, for_s):
+    cluster = Cluster([link(success_prob=1e-3)])
+    cluster.inject(action, "*", for_s, value)
+    cluster.inject("noisy", "a:b", for_s, 0.17)
+    cluster.run(100)
+    assert at_lead(cluster).measured.fidelity_loss > 0.17
+
+
+def test_a_memory_that_hardly_decays_is_tested_too():
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e9)])
+    assert is_admitted(cluster)
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    cluster.run(150)
+    assert at_lead(cluster).state == "noisy"

@@ -20,6 +20,8 @@ from entlink.model.time import MS
 
 MAX_BATCH = 2048
 """Measured pairs in one batch."""
+MAX_TEST_PAIRS = 1024
+"""Of each kind, in one sample."""
 MIN_CUTOFF_NS = MS
 """A rule's cut-off is raised to this, unless it is 0."""
 
@@ -129,6 +131,26 @@ class Outcomes(Struct, frozen=True, array_like=True, tag=9):
     bits: bytes
 
 
+class Sample(Struct, frozen=True, array_like=True, tag=10):
+    """Measure some test pairs, each in X, Y or Z as its attempt time is 0, 1 or 2 modulo 3."""
+
+    number: int
+    expiring: int
+    """This many halves that were never kept, as their timers run out,"""
+    share: float
+    """and at once, the successes of this part of the attempts. Both ends pick the same ones."""
+    until: int
+    """It ends then, or with no `share`, once it has the expiring halves."""
+
+
+class Sampled(Struct, frozen=True, array_like=True, tag=11):
+    """This end's results for a sample. They are no secret."""
+
+    number: int
+    halves: list[int]
+    bits: bytes
+
+
 class Occupied(Struct, frozen=True, array_like=True, tag=90):
     """The answer to a `Begin` that leaves halves behind: when each of them will be reset.
 
@@ -138,5 +160,5 @@ class Occupied(Struct, frozen=True, array_like=True, tag=90):
     until: dict[int, int]
 
 
-ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate
-FromDevice = Done | Outcomes | Occupied
+ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate | Sample
+FromDevice = Done | Outcomes | Sampled | Occupied

@@ -35,6 +35,16 @@ class Batch(NamedTuple):
     seq: int
 
 
+class SampledPairs(NamedTuple):
+    """Test pairs, in columns. The station never claimed them."""
+
+    attempts: list[int]
+    bells: bytes
+    settings: list[float]
+    ages_ns: list[int]
+    """When both ends measured them."""
+
+
 class Optics(Protocol):
     lit: bool
     """Whether photons arrive."""
@@ -71,6 +81,9 @@ class Optics(Protocol):
 
     def next_batch(self, number: Callable[[int, int], int], now: int) -> Batch | None:
         """The oldest closed batch, and its first `number`, given its nonce and size."""
+
+    def sampled(self, number: int, now: int) -> SampledPairs | None:
+        """A sample's pairs, once it has ended at both devices."""
 
     def attempts(self, now: int) -> tuple[float, int]:
         """So far: the successes that the calibration gives on average, and those that came."""

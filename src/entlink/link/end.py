@@ -27,7 +27,7 @@ from entlink.model.time import MS
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
-from entlink.wire.channel import Channel, peer_channel_name
+from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Datagram, Route
 
 Handler = Callable[[Any, int], object]
@@ -73,6 +73,8 @@ class End:
         node, random_bytes = host.node, host.random_bytes
         self.host = host
         self.config = config
+        self.calibration = config.calibration
+        """Lowered by what test pairs had shown when the epoch opened."""
         self.link = link_name(node, config.peer)
         self.leads = node < config.peer
         self.peer = Channel(
@@ -126,6 +128,8 @@ class End:
             station.Dropped: lambda dropped, _: self.grants.dropped(dropped.before),
             station.Abandoned: lambda abandoned, _: self.grants.abandoned(abandoned.halves),
             station.Counted: self.fences.counted,
+            device.Sample: lambda sample, _: self.hardware.device.send(sample, Pace.TWICE),
+            device.Sampled: lambda sampled, _: self.hardware.station.send(sampled, Pace.TWICE),
             device.Done: self.qubits.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
@@ -372,6 +376,7 @@ class End:
         if not replica.caught_up:
             self.fences.inherit(orders, now)
         replica.state, replica.caught_up = SERVING, True
+        self.calibration = self.config.calibration.lowered(epoch.fidelity_loss)
         for order in orders:
             deadlines.note(order, self.clock, now)
         if self.hardware.generation:

@@ -58,6 +58,8 @@ LIMITS: dict[str, tuple[float, float]] = {
 """The least and the most of each value of a calibration. Beyond `km`, the chances are not true."""
 MAX_PAIRS_PER_S = 200_000
 """A node could not keep up with a faster link, and would fail the orders that it had admitted."""
+STALE_DECAYS = 0.5
+"""A pair past this part of the decay time is of little use, to an application or as a test."""
 LEAST_TUNED_FIDELITY = 0.501
 """A tunable link's new pairs stay entangled."""
 _ROUNDING = 1e-9
@@ -146,3 +148,26 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
         fastest = min(1 / self.success_prob, MAX_PAIRS_PER_S / self.emitters / self.emitter_rate)
         cost = best - self.fidelity
         return 0.0 if best <= fresh else min((best - fresh) / cost if cost else fastest, fastest)
+
+    def lowered(self, fidelity_loss: float) -> "Calibration":
+        """With new pairs that much worse, at every setting."""
+        if not fidelity_loss:
+            return self
+        if (best := self.best_fidelity) is None:
+            return replace(self, fidelity=max(self.fidelity - fidelity_loss, 0.25))
+        return replace(
+            self, fidelity=self.fidelity - fidelity_loss, best_fidelity=best - fidelity_loss
+        )
+
+
+class Measurements(Struct, frozen=True):
+    """What a station has seen of its link. Where that is tunable, they are for the setting 1."""
+
+    pairs_per_s: float | None = None
+    """While all emitters attempt."""
+    fidelity: float | None = None
+    """Of a new pair,"""
+    test_pairs: int = 0
+    """by this many of the latest test pairs."""
+    fidelity_loss: float = 0.0
+    """The link is served as if its new pairs were this much worse than calibrated."""

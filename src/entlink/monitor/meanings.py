@@ -9,6 +9,7 @@ MEANINGS = {
     Reason.OVERLOADED: "the link had already promised too much to other orders",
     Reason.OVER_SHARE: "the link was contended, and this application had used up its share",
     Reason.LINK_DARK: "the station was heralding no photons",
+    Reason.LINK_NOISY: "test pairs had shown the link's fidelity to be too far below calibration",
     Reason.LINK_DOWN: "the other end or the station could not be reached",
     Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
     Reason.DISK_TROUBLE: "a node could not write to its disk",

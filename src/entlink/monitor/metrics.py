@@ -27,6 +27,12 @@ _COUNTERS = {
     "datagrams_rejected": ("datagrams_rejected_total", "Datagrams that a channel turned away."),
 }
 
+_MEASURED = {
+    "pairs_per_s": ("link_measured_pairs_per_second", "While all emitters attempt."),
+    "fidelity": ("link_measured_fidelity", "Of a new pair, by the latest test pairs."),
+    "fidelity_loss": ("link_fidelity_loss", "How far below calibration the bounds are lowered."),
+}
+
 
 class _Figures(Collector):
     def __init__(self, families: Iterable[Metric]) -> None:
@@ -57,6 +63,9 @@ def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
     yield _family("node_up", "1 if the node answered its last poll.", "node", nodes)
     links = (([link.name], link.state in SERVING) for link in overview.links)
     yield _family("link_up", "1 if the link is idle, busy or overloaded.", "link", links)
+    for field, (name, meaning) in _MEASURED.items():
+        values = (([k.name], getattr(k.measured, field, None)) for k in overview.links)
+        yield _family(name, meaning, "link", ((k, v) for k, v in values if v is not None))
     uptimes = (([r.node], r.uptime_s) for r in reports)
     yield _family("node_uptime_seconds", "Since the node started.", "node", uptimes)
     draining = (([r.node], r.draining) for r in reports)

@@ -7,6 +7,7 @@ from typing import Literal, TypeVar
 from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
+from entlink.model.physics import Measurements
 from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
@@ -23,6 +24,11 @@ Number = TypeVar("Number", int, float)
 
 SERVING = ("idle", "busy", "overloaded")
 """An overloaded link is healthy: it refuses what it could not deliver, and delivers the rest."""
+
+_WHY = {
+    "dark": "the station heralds no photons",
+    "noisy": "test pairs are below the calibration, so its bounds are lowered",
+}
 
 
 class NodeView(Struct, frozen=True):
@@ -43,6 +49,8 @@ class LinkView(Struct, frozen=True):
     """Both ends' counters added up, each since its own node started."""
     silent: list[str]
     """Ends that were asked and have not reported, so that the counters lack their part."""
+    measured: Measurements | None = None
+    """None if the lead has not said."""
 
 
 class Overview(Struct, frozen=True):
@@ -127,7 +135,8 @@ def _link(
     if working and state == "idle":
         state = "busy"
     silent = [node for node, report in ends.items() if report is None]
-    return LinkView(name, state, why, open_orders, dict(counters), silent)
+    measured = at_lead.measured if (at_lead := ends.get(lead)) else None
+    return LinkView(name, state, why, open_orders, dict(counters), silent, measured)
 
 
 def _link_state(
@@ -151,7 +160,7 @@ def _link_state(
         if nodes := [node for node in states if states[node] == state]:
             return states[nodes[0]], why.format(" and ".join(nodes))
     decisive = next(iter(states.values()))
-    return decisive, "the station heralds no photons" if decisive == "dark" else None
+    return decisive, _WHY.get(decisive)
 
 
 def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TypeVar, get_args
 
+from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
 from entlink.monitor.overview import SERVING, LinkView, NodeState, NodeView, Overview, by_reason
 from entlink.monitor.setbacks import Group
@@ -17,7 +18,18 @@ MAX_GROUPS_IN_STATUS = 5
 View = TypeVar("View", NodeView, LinkView)
 
 _NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "")
-_LINK_HEADINGS = ("LINK", "STATE", "OPEN", "FULFILLED", "REFUSED", "FAILED", "PAIRS", "")
+_LINK_HEADINGS = (
+    "LINK",
+    "STATE",
+    "OPEN",
+    "FULFILLED",
+    "REFUSED",
+    "FAILED",
+    "PAIRS",
+    "RATE/S",
+    "FIDELITY",
+    "",
+)
 
 
 def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: bool = False) -> str:
@@ -113,6 +125,11 @@ def _link_row(link: LinkView) -> list[str]:
     )
     queue = "?" if link.open_orders is None else f"{link.open_orders:,}"
     cells = ["?" if link.silent else f"{count:,}" for count in counts]
+    measured = link.measured or Measurements()
+    cells += (
+        "-" if value is None else format(value, style)
+        for value, style in ((measured.pairs_per_s, ",.1f"), (measured.fidelity, ".3f"))
+    )
     return [link.name, _words(link.state), queue, *cells, link.why or ""]
 
 

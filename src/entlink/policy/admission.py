@@ -8,7 +8,7 @@
 import math
 from typing import NamedTuple
 
-from entlink.model.orders import Cause, Quote
+from entlink.model.orders import Cause, Quote, Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import explanations
@@ -60,8 +60,11 @@ class Admission(Schedule):
         self._flows.clear()
         self.waiting.clear()
 
+    def is_too_noisy_for(self, terms: Terms) -> bool:
+        return explanations.is_too_noisy(self, terms)
+
     def quote(self, job: Job, now: int) -> Quote:
-        if refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
+        if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
@@ -69,7 +72,7 @@ class Admission(Schedule):
     def admit(self, job: Job, now: int) -> Quote | None:
         if job in self.waiting:
             flow = self.waiting.pop(job)
-        elif refusal := explanations.beyond_the_hardware(self.link, self.reserve, job):
+        elif refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         else:
             flow = self._note(job, now)

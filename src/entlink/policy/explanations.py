@@ -19,7 +19,7 @@ Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""
 
 _NO_DELAYS = Delays()
-_RETRY_WHEN_SLOW_MS = 250.0
+_RETRY_WHEN_SLOW_MS, _RETRY_WHEN_NOISY_MS = 250.0, 5000.0
 _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
@@ -55,9 +55,15 @@ def is_beyond_the_hardware(link: Calibration, terms: Terms) -> bool:
     return _objection(link, terms) is not None
 
 
-def beyond_the_hardware(link: Calibration, reserve: float, job: Job) -> Quote | None:
-    if (quote := _objection(link, job.terms)) is None:
+def is_too_noisy(schedule: Schedule, terms: Terms) -> bool:
+    return bool(_objection(schedule.link, terms) and not _objection(schedule.calibrated, terms))
+
+
+def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
+    if (quote := _objection(link := schedule.link, job.terms)) is None:
         return None
+    if link is not schedule.calibrated and is_too_noisy(schedule, job.terms):
+        quote = Quote(quote.chance, Reason.LINK_NOISY, _RETRY_WHEN_NOISY_MS)
     return replace(quote, counter_offers=_idle_offers(link, reserve, job.terms, job.delays))
 
 
@@ -81,6 +87,8 @@ def refusal(
     retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)
     if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
+    elif cause is Cause.NOISY:
+        retry_ms = _RETRY_WHEN_NOISY_MS
     elif cause is Cause.COLD:
         retry_ms = math.ceil(queue.warmth.cutoff_ns / MS) * 2.0
     offers: tuple[CounterOffer, ...] = ()
@@ -104,8 +112,10 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
 
     is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
 
-    def would_do(rate: float, delays: Delays, is_warm: bool) -> bool:
-        plans = (plan_for(schedule.link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
+    def would_do(
+        rate: float, delays: Delays, is_warm: bool, link: Calibration = schedule.link
+    ) -> bool:
+        plans = (plan_for(link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
         return any(alone(plan, terms, is_warm=is_warm) >= terms.confidence for plan in plans)
 
     # An empty memory is to blame only where the hardware needs a warm one.
@@ -114,6 +124,10 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
         return Cause.DIM
+    if schedule.link is not schedule.calibrated and would_do(
+        1.0, delays, is_warm, schedule.calibrated
+    ):
+        return Cause.NOISY
     no_disk = delays._replace(sync=Delay())
     if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk, is_warm):
         return Cause.DISK

@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from entlink.model.delays import Delay
 from entlink.model.orders import Quote, Terms
+from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
 
 
@@ -71,6 +72,12 @@ class Policy(Protocol):
 
     def set_rate(self, rate: float) -> None:
         """The success chance that the station sees, over the calibration's."""
+
+    def set_link(self, link: Calibration) -> None:
+        """Before an epoch starts: the calibration, lowered by what test pairs have shown."""
+
+    def is_too_noisy_for(self, terms: Terms) -> bool:
+        """Whether that alone puts the terms beyond the link."""
 
     def quote(self, job: Job, now: int) -> Quote:
         """What `admit` would answer, changing nothing."""

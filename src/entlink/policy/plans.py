@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from entlink.hardware.device import MIN_CUTOFF_NS
 from entlink.model.delays import coarse
 from entlink.model.orders import Terms
-from entlink.model.physics import Calibration
+from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.policy.duration import stages
@@ -44,6 +44,8 @@ BATCH_WAIT_NS = 30 * MS
 LONGEST_LIFE_NS = 60 * SECOND
 FRESH_DECAYS = 1 / 8
 """Pairs are not used past this part of the decay time, unless the order needs them to be."""
+FILLINGS = 30
+"""Nor for longer than the link needs to fill its memory this often. A full one cannot be tested."""
 _EITHER = 0.15
 """How often either end is slow, when each is one time in ten."""
 _ACK_RIDES_NS = 25 * MS
@@ -157,9 +159,11 @@ def _fastest(
     allowed_risk = (1 - min(terms.confidence, MOST_CONFIDENT)) / 4
     at_once = terms.pairs if terms.together else 1
     late = min(1 / at_once / worth, allowed_risk * at_once / terms.pairs)
-    margin_ns = max(HandOver(delays).exceeded_by(late), MIN_CUTOFF_NS / 2) + link.herald_delay_ns
+    # It has few values, as a search takes a millisecond and a new setting costs a round.
+    margin_ns = power_of_two(max(HandOver(delays).exceeded_by(late), MIN_CUTOFF_NS) / math.sqrt(2))
+    margin_ns += link.herald_delay_ns
     least = terms.min_at_delivery(link.decay_ms)
-    return fastest(link, at_once, least, margin_ns, margin_ns + delays.grace_ns, rate)
+    return fastest(link, at_once, least, margin_ns, margin_ns + power_of_two(delays.grace_ns), rate)
 
 
 def _plan(
@@ -208,6 +212,7 @@ def _plan(
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
+    keeps_warm &= worth != EASY or life_ns + grace_ns <= link.decay_ms * MS * STALE_DECAYS
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
@@ -238,7 +243,10 @@ def _life_to_use(
         needed_ns = power_of_two(filling_ns + 4 * math.sqrt(variance) + 16 * slow_ns)
     else:
         needed_ns = power_of_two(8 * filling_ns + 40 * slow_ns)
-    enough_ns = min(max(int(link.decay_ms * MS * FRESH_DECAYS), needed_ns), LONGEST_LIFE_NS)
+    fresh_ns = min(
+        link.decay_ms * MS * FRESH_DECAYS, FILLINGS * link.qubits / source.rate_beside(0)
+    )
+    enough_ns = min(max(int(fresh_ns), needed_ns), LONGEST_LIFE_NS)
     life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
     return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
 

@@ -1,6 +1,6 @@
 """Simple policies, to compare ours with. They state a chance of 0, as they work none out."""
 
-from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.policy import explanations
 from entlink.policy.admission import PLACES
 from entlink.policy.interface import Job
@@ -15,9 +15,12 @@ class FirstComeFirstServed(Schedule):
     discards = True
     waiting = ()
 
+    def is_too_noisy_for(self, terms: Terms) -> bool:
+        return explanations.is_too_noisy(self, terms)
+
     def quote(self, job: Job, now: int) -> Quote:
         if explanations.is_beyond_the_hardware(self.link, job.terms):
-            return explanations.beyond_the_hardware(self.link, 0, job) or Quote(0.0)
+            return explanations.beyond_the_hardware(self, 0, job) or Quote(0.0)
         if len(self.queue.entries) >= self.places:
             return Quote(0.0, Reason.TOO_MANY_ORDERS, 100.0, cause=Cause.PLACES)
         return Quote(0.0)

@@ -14,7 +14,7 @@ class Schedule:
     """For `Slot`."""
 
     def __init__(self, link: Calibration, reserve: float) -> None:
-        self.link = link
+        self.link = self.calibrated = link
         self.reserve = reserve
         self.rate = 1.0
         self.queue = Queue()
@@ -44,6 +44,9 @@ class Schedule:
     def set_rate(self, rate: float) -> None:
         self.rate = rate
         self.bookings.unit_rate = self.link.emitters * self.link.emitter_rate * rate / SECOND
+
+    def set_link(self, link: Calibration) -> None:
+        self.link = link
 
     def plan(self, job: Job, worth: int) -> Plan:
         return plan_for(self.link, self.rate, job.terms, job.delays, worth)

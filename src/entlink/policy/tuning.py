@@ -8,6 +8,7 @@ the last, which gives a closed form (benchmarks/policy/tuning.py, journal/tunabl
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 
 from entlink.model.physics import Calibration
 from entlink.model.slot import Ramp
@@ -143,6 +144,7 @@ def tune(
     return best[1], Rounds(rates, best[1], dead_ns)
 
 
+@lru_cache(maxsize=256)
 def fastest(
     link: Calibration,
     pairs: int,

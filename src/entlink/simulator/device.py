@@ -13,6 +13,7 @@ from entlink.hardware.device import (
     Operate,
     Release,
     Rule,
+    Sample,
     Streams,
     ToDevice,
 )
@@ -70,6 +71,8 @@ class Device:
                     timers = nature.memory.timers[end]
                     if left := {half: timers[half] for half in timers.keys() - command.keep}:
                         self.channel.send(Occupied(left))
+                case Sample():
+                    nature.sample(end, command, now)
 
     def _operate(self, command: Operate, now: int) -> list[int | None]:
         if not command.actions:

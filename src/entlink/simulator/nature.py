@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import chain, repeat
+from itertools import chain, compress, repeat
 from random import Random
 
 from entlink.hardware.device import (
@@ -19,14 +19,17 @@ from entlink.hardware.device import (
     Operate,
     Outcomes,
     Rule,
+    Sample,
+    Sampled,
     Streams,
 )
-from entlink.hardware.optics import Batch, Trigger
+from entlink.hardware.optics import Batch, SampledPairs, Trigger
 from entlink.model.names import measuring_nonce, pair_prefix
-from entlink.model.physics import Calibration
+from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import NEVER, SECOND
 from entlink.simulator.measuring import Measuring
 from entlink.simulator.memory import Half, Memory, Pair, Timers
+from entlink.simulator.sampling import Sampling
 from entlink.simulator.successes import Successes, settled, settling_ns
 from entlink.simulator.truth import Truth
 
@@ -77,7 +80,7 @@ class Nature:
         self.is_stirred = False
         """Whether the last answer of `wake_at` is void."""
         self.memory = Memory(calibration, pairs, timers, Random(seed_for("memory")), truth)
-        self.outcomes: list[tuple[Outcomes, Outcomes]] = []
+        self.outcomes: list[tuple[Outcomes, Outcomes] | tuple[Sampled, Sampled]] = []
         """For the devices to push to their nodes."""
         self._link = link
         self._calibration = calibration
@@ -86,6 +89,8 @@ class Nature:
         self._random = Random(seed_for("timed"))
         self._successes = self._new_successes(Random(seed_for("arrivals")))
         self._measuring = Measuring(self._fresh, seed_for("batches") - now)
+        self._sampling: Sampling | None = None
+        self._sampling_seed = seed_for("samples") - now
         self._ends = _Orders(), _Orders()
         self._timed: dict[int, int] = {}  # unclaimed pairs' resets by attempt time, oldest first
         self._held: list[int] = []  # the memory's busy qubits, as the successes reckon with them
@@ -142,6 +147,18 @@ class Nature:
         self.outcomes.append((lead, Outcomes(first_at, readings.bases_b, readings.bits_b)))
         return Batch(nonce, batch.stream, first_at, readings.bells, seq)
 
+    def sampled(self, number: int, now: int) -> SampledPairs | None:
+        if (sampling := self._sampling) is None or sampling.sample.number != number:
+            return None
+        self.run(now)
+        if not sampling.is_over(now):
+            return None
+        self._sample_until(sampling, now)
+        self._set_sampling(None, now)
+        pairs, outcomes = sampling.results(self._fidelity)
+        self.outcomes.append(outcomes)
+        return pairs
+
     def attempts(self, now: int) -> tuple[float, int]:
         self.run(now, _WORTH_SKIPPING)
         successes = self._successes
@@ -172,6 +189,17 @@ class Nature:
             self._measuring.follow(lead.table, follower.table, now)
         self._choose(now)
 
+    def sample(self, end: int, sample: Sample, now: int) -> None:
+        self.run(now)
+        if now >= sample.until:
+            return
+        if (sampling := self._sampling) is None or sampling.sample != sample:
+            random = Random(self._sampling_seed + now)
+            sampling = Sampling(sample, random)
+            self._set_sampling(sampling, now)
+        sampling.ends.add(end)
+        self._sample_until(sampling, now)
+
     def keep(self, end: int, halves: list[int], until: int, now: int) -> None:
         self.memory.keep(end, halves, min(max(until, now), NEVER))
         self._follow_memory()
@@ -195,6 +223,8 @@ class Nature:
     def set_conditions(self, lit: bool, brightness: float, fidelity_loss: float, now: int) -> None:
         """The true success chance and fidelity can depart from the calibration's."""
         self.run(now)
+        if self._sampling:
+            self._sample_until(self._sampling, now)
         self._successes.restart(now, (), [], 0)
         self._expected = self.so_far()[0], self.attempts(now)[0]
         self._successes.spent = 0.0
@@ -224,6 +254,8 @@ class Nature:
         if self._measuring.turns:
             self._measure_until(now)
         self._measuring.close_ripe(now)
+        if self._sampling:
+            self._sample_until(self._sampling, now)
         if self._storing:
             self._store_until(now, counted)
         timed = self._timed
@@ -245,12 +277,20 @@ class Nature:
     def _rates_by_busy_qubits(self) -> list[float]:
         link = self._calibration
         rate = min(link.emitter_rate / SECOND, _FASTEST / link.emitters) * self._brightness
+        rate *= 1 - (self._sampling.share if self._sampling else 0)
         return [min(link.emitters, free) * rate for free in range(link.qubits, -1, -1)]
 
     def _fresh(self, setting: float, attempt: int = NEVER) -> float:
         """The true fidelity of a new pair."""
-        loss = self._losses[self._loss_index(attempt)][1]
-        return max(self._calibration.fresh(setting) - loss, 0.25)
+        return self._fidelity(setting, 0, self._loss(attempt))
+
+    def _fidelity(self, setting: float, age_ns: int, loss: float) -> float:
+        link = self._calibration
+        fresh = max(link.fresh(setting) - loss, 0.25)
+        return werner_fidelity(fresh, link.decay_ms, age_ns) if age_ns else fresh
+
+    def _loss(self, attempt: int) -> float:
+        return self._losses[self._loss_index(attempt)][1]
 
     def _loss_index(self, attempt: int) -> int:
         return max(bisect_left(self._losses, (attempt,)) - 1, 0)
@@ -313,6 +353,33 @@ class Nature:
         if measuring.turns and not room:
             successes.restart(self._now, (), [], 0)
             self._restart(now)
+
+    def _set_sampling(self, sampling: Sampling | None, now: int) -> None:
+        """Its share of the attempts is taken from the rest."""
+        self._sampling, rates = sampling, self._rates
+        self._rates = self._rates_by_busy_qubits()
+        if self._rates != rates:
+            self._restart(now)
+
+    def _sample_until(self, sampling: Sampling, now: int) -> None:
+        """Call before the expired pairs are forgotten. Those measured at once lag by one call."""
+        if len(sampling.ends) < len(self._ends):
+            return
+        since, loss = self._losses[-1]
+        if sampling.share:
+            sampling.take_share(self._now, self.so_far()[0], self._present_setting(), loss)
+        if sampling.room > 0:
+            if self._storing:
+                self._start_timers(self._successes.take(now, sampling.room + len(self._rates)))
+            timed, until = self._timed, min(now, sampling.sample.until)
+            if expired := list(compress(timed, map(until.__ge__, timed.values()))):
+                losses = repeat(loss) if expired[0] > since else map(self._loss, expired)
+                sampling.expire(
+                    expired, self.settings(expired), map(timed.__getitem__, expired), losses
+                )
+
+    def _present_setting(self) -> float:
+        return 1.0
 
     def _store_until(self, now: int, counted: int) -> None:
         if self.trigger is None and (now - self._now) * self._rates[0] > _WORTH_SKIPPING:

@@ -40,6 +40,10 @@ class TunableNature(Nature):
     def _rates_by_busy_qubits(self) -> list[float]:
         return [rate * self._setting for rate in super()._rates_by_busy_qubits()]
 
+    def _present_setting(self) -> float:
+        course = self._successes.course
+        return course.line(self._now)[0] if course else self._setting
+
     def _choose(self, now: int) -> None:
         super()._choose(now)
         if self._storing and self._timed:

@@ -7,6 +7,7 @@ from operator import sub
 
 import msgspec
 
+from entlink.hardware.device import Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.config import StationConfig
 from entlink.model.names import pair_prefix
@@ -14,6 +15,7 @@ from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import NEVER
 from entlink.station.rate_meter import RateMeter
+from entlink.station.sampler import Sampler
 from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import (
@@ -24,6 +26,7 @@ from entlink.wire.station_messages import (
     Herald,
     Light,
     Measured,
+    Remind,
     ToStation,
     Waiting,
     Withdraw,
@@ -79,6 +82,8 @@ class Station:
         self._optics = optics
         self._meter = RateMeter(config.calibration)
         self._read_meter_at = NEVER
+        self._sampler = Sampler(config.link, config.calibration, optics)
+        self._is_reminded = False
         self._sessions = [0, 0]
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
@@ -87,6 +92,7 @@ class Station:
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
+        self._bound_at = 0
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
         self._light: Light | None = None
 
@@ -98,8 +104,12 @@ class Station:
         for message in messages:
             if type(message) is Arm:
                 self._arm(end, message, now)
-            else:
+            elif type(message) is Withdraw:
                 self._withdraw(end, message, now)
+            elif isinstance(message, Sampled):
+                self._sampled(end, message, now)
+            elif isinstance(message, Remind):
+                self._remind(message.light, now)
 
     def serve(self, now: int) -> None:
         """Report what the optics have to show."""
@@ -112,6 +122,8 @@ class Station:
                 channel.send(Abandoned(halves))
         if optics.longest_cutoff_ns > (optics.cutoff_ns or HANDOVER_LIMIT_NS):
             self._drop(now)
+        if now >= self._sampler.due_at:
+            self._sample(now)
         expires = self._serve_queue(now)
         while batch := optics.next_batch(self._number, now):
             lead.send(Measured(*batch))
@@ -123,9 +135,8 @@ class Station:
             self._read_meter_at = meter.next_reading(now)
         light = self._light
         if light is None or light.lit != optics.lit or light.rate != meter.rate:
-            self._light = Light(optics.lit, meter.rate, self._run)
-            lead.send(self._light)
-        self.serve_at = min(expires, self._read_meter_at)
+            self._send_light(Pace.URGENT)
+        self.serve_at = min(expires, self._read_meter_at, self._sampler.due_at)
 
     def transmit(self, now: int, out: list[Datagram]) -> int:
         """Append the datagrams that are due. Returns when to call again."""
@@ -142,6 +153,33 @@ class Station:
         for stamp in list(self._open):
             self._finish(stamp, now)
         self._light, self.serve_at = None, now
+
+    def _send_light(self, pace: Pace) -> None:
+        meter = self._meter
+        measured = self._sampler.measurements(meter.pairs_per_s)
+        self._light = Light(self._optics.lit, meter.rate, self._run, measured, self._is_reminded)
+        self.channels[LEAD].send(self._light, pace)
+
+    def _sample(self, now: int) -> None:
+        is_busy = self._queue or not self._optics.cutoff_ns  # It may be measuring.
+        if sample := self._sampler.advance(now, busy_at=now if is_busy else self._bound_at):
+            for channel in self.channels:
+                channel.send(sample, Pace.TWICE)
+
+    def _sampled(self, end: int, sampled: Sampled, now: int) -> None:
+        sampler, loss = self._sampler, self._sampler.meter.loss
+        if sampler.take(end, sampled, now):
+            self._meter.show(self._optics.attempts(now))
+            if self._light and sampler.meter.loss == loss:
+                self._send_light(Pace.LATER)
+            else:
+                self._light = None
+            self.serve_at = now
+
+    def _remind(self, earlier: Light, now: int) -> None:
+        self._meter.assume(earlier.rate, self._optics.attempts(now))
+        self._sampler.assume(earlier.measurements, now)
+        self._is_reminded, self._light, self.serve_at = True, None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:
         stamp = arm.grant.stamp
@@ -240,7 +278,7 @@ class Station:
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
         first.bound += len(halves)
-        self._is_news = False
+        self._is_news, self._bound_at = False, now
         herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings)
         for channel in self.channels:
             channel.send(herald)

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Quote, Reason, Terms
-from entlink.model.physics import Basis, Calibration, X, Z
+from entlink.model.physics import Basis, Calibration, Measurements, X, Z
 
 VERSION = 1
 MAX_REQUEST_BYTES = 64 * 1024
@@ -375,7 +375,7 @@ class Results(_Event):
     results: list[int | None]
 
 
-LinkState = Literal["idle", "busy", "overloaded", "dark", "catching_up", "down"]
+LinkState = Literal["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "down"]
 
 
 class Neighbour(Struct):
@@ -436,6 +436,8 @@ class LinkReport(Struct):
     """At the lead, the stored halves that no order has yet."""
     held_qubits: int = 0
     setbacks: list[Setbacks] = []
+    measured: Measurements | None = None
+    """At the lead."""
 
 
 class Report(_Event):

@@ -163,11 +163,13 @@ class Forgotten(Struct, frozen=True, array_like=True, tag=3):
     name: str
 
 
-class Epoch(Struct, frozen=True, array_like=True, tag=4):
+class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     number: int
     nonce: int
     cold: bool
     """Neither end has run since it last knew the link's history."""
+    fidelity_loss: float = 0.0
+    """Both ends take its new pairs to be this much worse than calibrated."""
 
 
 class Committed(Struct, frozen=True, array_like=True, tag=5):

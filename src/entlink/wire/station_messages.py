@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from entlink.hardware.device import Sample, Sampled
+from entlink.model.physics import Measurements
 from entlink.model.slot import Slot
 from entlink.wire.records import Grant
 
@@ -80,7 +82,16 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
     """The success chance that is seen, over the calibration's."""
     run: int = 0
     """Names this run of the station."""
+    measurements: Measurements = Measurements()
+    is_reminded: bool = False
 
 
-ToStation = Arm | Withdraw
-FromStation = Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light
+class Remind(Struct, frozen=True, array_like=True, tag=12):
+    """From the lead: an earlier run of the station had found the link off its calibration."""
+
+    light: Light
+
+
+ToStation = Arm | Withdraw | Remind | Sampled
+FromStation = Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample
+"""Each end passes a `Sample` on to its device, and `Sampled` back."""

@@ -10,6 +10,7 @@ from entlink.audit.evidence.clocks import FOREVER, Clocks
 from entlink.audit.evidence.faults import LOSES_DISK, RESTARTS_END, STOPS_NODE
 from entlink.audit.evidence.history import Application, History
 from entlink.audit.evidence.links import SECOND, link_between
+from entlink.audit.evidence.noticing import after_seeing, unnoticed_spells
 from entlink.audit.evidence.spells import Interval, Spells
 from entlink.audit.evidence.stories import End, Story
 from entlink.audit.evidence.truth import Truth
@@ -46,6 +47,7 @@ class Disruptions:
             self._faults[_scope(fault.target)].append((fault, spell))
         self._link_spells: dict[tuple[str, _Kind], Spells] = {}
         self._unnoticed: dict[tuple[str, bool], Spells] = {}
+        self._unnoticed_faults: dict[tuple[str, Interval, str, float], list[Interval]] = {}
         self._idle_spells: dict[Application | int, Spells] = {}
         self._freeze_spells: dict[tuple[Application | int, bool], Spells] = {}
 
@@ -107,14 +109,42 @@ class Disruptions:
     def unnoticed(self, link: str, *, hardware: bool) -> Spells:
         """When the hardware, or else the delays, had changed too recently to be known."""
         if (key := (link, hardware)) not in self._unnoticed:
-            physics = self._truth.links[link].physics
             self._unnoticed[key] = Spells(
-                (start, min(end, start + notice_ns))
-                for fault, (start, end) in self._faults_on(link)
+                spell
+                for fault, lasted in self._faults_on(link)
                 if (fault.action in faults.OFF_CALIBRATION) == hardware
-                and (notice_ns := faults.notice_ns(fault, physics))
+                for spell in self._while_unnoticed(link, fault, lasted)
             )
         return self._unnoticed[key]
+
+    def _while_unnoticed(self, link: str, fault: Fault, lasted: Interval) -> list[Interval]:
+        if (key := (link, lasted, fault.action, fault.value)) not in self._unnoticed_faults:
+            notice_ns, (start, end) = (
+                faults.notice_ns(fault, self._truth.links[link].physics),
+                lasted,
+            )
+            spells = [(start, start + notice_ns)] if notice_ns else []
+            if spells and fault.action in ("dim", "noisy"):
+                spells = unnoticed_spells(
+                    start,
+                    notice_ns,
+                    blind=self._on_link(link, _stops_service),
+                    restarts=self._on_link(link, _stops_station),
+                    lead_restarts=self._spells_of(link.partition(":")[0], RESTARTS_END),
+                    handover_ns=RECOVERY_NS,
+                )
+            self._unnoticed_faults[key] = [(a, min(b, end)) for a, b in spells if a < end]
+        return self._unnoticed_faults[key]
+
+    def lingering(self, link: str) -> Spells:
+        """When the link had recovered, but may still have been served as if it had not."""
+        physics = self._truth.links[link].physics
+        blind = self._on_link(link, _stops_service)
+        return Spells(
+            (end, after_seeing(end, lingers_ns, blind))
+            for fault, (_, end) in self._faults_on(link)
+            if (lingers_ns := faults.lingers_ns(fault, physics))
+        )
 
     def rate_factor(self, link: str, start: int, end: int) -> float:
         """At most the least share of its calibrated rate that the link had in this time."""
@@ -126,11 +156,12 @@ class Disruptions:
 
     def fidelity_loss(self, link: str, start: int, end: int) -> tuple[float, float]:
         """The most that a pair made in this time lacked, and the least that should be known."""
-        physics, most, known = self._truth.links[link].physics, 0.0, 0.0
+        most = known = 0.0
         for fault, (since, until) in self._faults_on(link):
             if fault.action == "noisy" and since <= end and start < until:
                 most += fault.value
-                if since + faults.notice_ns(fault, physics) <= start and end < until:
+                unnoticed = self._while_unnoticed(link, fault, (since, until))
+                if end < until and not any(a <= end and start < b for a, b in unnoticed):
                     known += fault.value
         return most, known
 
@@ -150,6 +181,8 @@ class Disruptions:
         start = self.clocks.earliest(story.submitted) - RECOVERY_NS
         end = min(self.clocks.latest(story.open_until), self.ended)
         if self._on_link(story.link, faults.hinders_orders).touch(start, end):
+            return False
+        if self.lingering(story.link).touch(start, end):
             return False
         if story.verdict is None or any(
             self.killed(who, story.submitted - RECOVERY_NS, story.open_until)
@@ -180,7 +213,7 @@ class Disruptions:
         """Whether, since the order, one end lost its disk before the other had caught up."""
         since = self.clocks.earliest(story.submitted)
         blocked = self._on_link(story.link, faults.holds_up_news)
-        a, b = (self._disk_losses(node) for node in story.link.split(":"))
+        a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
         for first, second in map(sorted, product(a, b)):
             calm = blocked.gaps(first[1], second[0])
             if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
@@ -231,9 +264,9 @@ class Disruptions:
             for fault, (start, until) in self._faults.get(scope, ())
         )
 
-    def _disk_losses(self, node: str) -> list[Interval]:
+    def _spells_of(self, node: str, actions: Collection[str]) -> list[Interval]:
         found = (*self._faults.get(node, ()), *self._faults.get("*", ()))
-        return [spell for fault, spell in found if fault.action in LOSES_DISK]
+        return [spell for fault, spell in found if fault.action in actions]
 
     def _faults_on(self, link: str) -> Iterator[tuple[Fault, Interval]]:
         for scope in ("*", link, *link.split(":")):
@@ -271,6 +304,10 @@ def applications(story: Story) -> tuple[Application, Application]:
 
 def _stops_service(fault: Fault) -> bool:
     return faults.is_outage(fault) or faults.holds_up_news(fault) or fault.action == "dark"
+
+
+def _stops_station(fault: Fault) -> bool:
+    return fault.action in faults.STOPS_STATION
 
 
 def _scope(target: str) -> str:

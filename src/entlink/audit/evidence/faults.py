@@ -7,9 +7,9 @@ TOLERATED_LOSS = 0.01
 LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
 RESTARTS_END = STOPS_NODE | {"recalibrate"}
-_STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect", "hoard"})
-_STOPS_A_PART = RESTARTS_END | _STOPS_STATION | _STOPS_AN_APPLICATION | {
+_STOPS_A_PART = RESTARTS_END | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "pause", "snapshot", "disk_full", "disk_error", "pause_station",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
@@ -25,6 +25,9 @@ _YARDSTICK_PAIRS_PER_S = 200
 _RATE_CHANGE, _RATE_NOTICE_NS = 0.5, 2 * SECOND
 _FIDELITY_CHANGE, _FIDELITY_NOTICE_NS = 0.17, 150 * SECOND
 _SLOWNESS_NOTICE_NS = 2 * SECOND
+_LEAST_FIDELITY_NOTICE_NS = 3 * SECOND // 2
+_RECOVERY_NOTICE = 0.2
+"""Of the time for noticing noise: how long the service may take to see that it is over."""
 
 
 def is_outage(fault: Fault) -> bool:
@@ -42,7 +45,7 @@ def holds_up_news(fault: Fault) -> bool:
 
 def hides_count(fault: Fault) -> bool:
     """Whether the station forgets how many pairs it has bound, or cannot say for long."""
-    if fault.action in _STOPS_STATION:
+    if fault.action in STOPS_STATION:
         return True
     silences = fault.action in ("pause", "pause_station", "cut", "loss", "delay", "reorder")
     return silences and holds_up_news(fault) and fault.until - fault.t >= _COUNT_PATIENCE_NS
@@ -50,7 +53,7 @@ def hides_count(fault: Fault) -> bool:
 
 def upsets_devices(fault: Fault) -> bool:
     """Whether a node's command to keep a half may be lost or late."""
-    return fault.action in _STOPS_STATION or fault.action == "device_loss"
+    return fault.action in STOPS_STATION or fault.action == "device_loss"
 
 
 def hinders_orders(fault: Fault) -> bool:
@@ -68,7 +71,15 @@ def notice_ns(fault: Fault, link: LinkPhysics) -> int:
         change, usual_ns = (1 - rate_factor(fault)) / _RATE_CHANGE, _RATE_NOTICE_NS
     if change <= 0:
         return 0
-    return round(usual_ns / min(change, 1) ** 2 * _YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
+    ns = round(usual_ns / min(change, 1) ** 2 * _YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
+    return max(ns, _LEAST_FIDELITY_NOTICE_NS) if fault.action == "noisy" else ns
+
+
+def lingers_ns(fault: Fault, link: LinkPhysics) -> int:
+    """How long after its end the service may still take the link to be as the fault made it."""
+    if fault.action != "noisy":
+        return 0
+    return max(round(notice_ns(fault, link) * _RECOVERY_NOTICE), _LEAST_FIDELITY_NOTICE_NS)
 
 
 def rate_factor(fault: Fault) -> float:

@@ -17,6 +17,8 @@ BRIEF_STALL_NS = 100 * MS
 """A shorter outage, or stall of an application, does not interrupt a standstill."""
 MISSED_PAIRS = 30
 """Where this many pairs are expected, the chance of none is 1e-13."""
+MEASURING_ERROR = 0.25
+"""A noisy link's stated fidelity errs on the low side, at first by up to this much."""
 AMPLE = 4
 """An order was given up needlessly if the link had this many times the time that it needed."""
 
@@ -116,7 +118,9 @@ class ProgressChecker:
         """The share of its calibrated rate at which the link could serve the order, at worst."""
         assert story.terms is not None
         loss, _ = self._disruptions.fidelity_loss(story.link, start, end)
-        if loss and self._physics.fidelity - loss < story.terms.min_fidelity:
+        if self._disruptions.lingering(story.link).touch(start, end):
+            return 0
+        if loss and self._physics.fidelity - loss - MEASURING_ERROR < story.terms.min_fidelity:
             return 0
         return self._disruptions.rate_factor(story.link, start, end) * self._setting
 

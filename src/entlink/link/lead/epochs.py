@@ -1,7 +1,8 @@
 """When the lead opens an epoch, and the stamps and pair numbers that it gives out in one.
 
 Every new session, with the follower or between either end and the hardware, starts an epoch. So
-within one, the station's numbering is unbroken and no herald or command has been lost.
+within one, the station's numbering is unbroken and no herald or command has been lost. A change
+in the fidelity that test pairs show starts one too, so that every open order is planned anew.
 
 An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
 epoch than its peer's, and yet lack an order that was acknowledged.
@@ -9,11 +10,14 @@ epoch than its peer's, and yet lack an order that was acknowledged.
 
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
+from entlink.wire.station_messages import Light, Remind
 
 _FIRST_COUNTS = 1 << (STAMP_BITS - 2)
 """An epoch counts from a random one, as its number repeats once both ends have lost their disks."""
@@ -27,15 +31,30 @@ class Epochs:
         self.current: Epoch | None = None
         self.active = False
         """The lead decides only in an epoch that is safe, so a stamp is never used twice."""
-        self.station_run = 0
+        self.light = Light()
+        """What the station last said, but with an earlier run's findings until it is reminded."""
+        self._findings = 0  # grows with the first of those, and with each new fidelity
+        self._found_by = 0  # that run of the station
         self._end = end
         self._random = Random(end.host.random_bytes(8))
-        self._hardware = (0, 0)  # each end's generation when the epoch was opened
+        self._hardware = (0, 0, 0)  # the generations when the epoch was opened
         self._stamp = self._seq = 0
 
     def restart(self) -> None:
         """The session with the follower has changed."""
         self.follower, self.active, self.current = Condition(0, None), False, None
+
+    def station_says(self, light: Light) -> None:
+        known = self.light
+        loss = known.measurements.fidelity_loss
+        if light.run != self._found_by and not light.is_reminded and (loss or known.rate < 1):
+            self._end.hardware.station.send(Remind(known))
+            self.light = replace(known, lit=light.lit, run=light.run)
+            return
+        self.light, self._found_by = light, light.run
+        if not self._findings or light.measurements.fidelity_loss != loss:
+            self._findings += 1
+            self.open_if_due()
 
     def open_if_due(self) -> None:
         end = self._end
@@ -51,7 +70,11 @@ class Epochs:
             return
         end.epoch_is_due = False
         cold = catch_up.cold and end.replica.state is not SERVING
-        self.current = Epoch(end.book.next_epoch, int.from_bytes(end.host.random_bytes(8)), cold)
+        nonce, loss = (
+            int.from_bytes(end.host.random_bytes(8)),
+            self.light.measurements.fidelity_loss,
+        )
+        self.current = Epoch(end.book.next_epoch, nonce, cold, loss)
         self._stamp = (self.current.number << STAMP_BITS) + self.current.nonce % _FIRST_COUNTS
         self._hardware, self.active, self._seq = hardware, False, 1
         end.grants.end_epoch()
@@ -76,9 +99,7 @@ class Epochs:
         assert epoch is not None
         self._seq += count
         bells = self._random.randbytes(count).translate(_LABELS)
-        return Grant(
-            self.stamp(), position, epoch.number, epoch.nonce, seq, bells, self.station_run
-        )
+        return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, self.light.run)
 
-    def _generations(self) -> tuple[int, int]:
-        return self._end.hardware.generation, self.follower.hardware
+    def _generations(self) -> tuple[int, int, int]:
+        return self._end.hardware.generation, self.follower.hardware, self._findings

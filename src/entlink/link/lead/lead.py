@@ -13,6 +13,7 @@ from entlink.link.order import Order
 from entlink.model.limits import LINGER_NS, MAX_REPLACED_HOLDERS
 from entlink.model.names import measuring_nonce
 from entlink.model.orders import Reason
+from entlink.model.physics import Measurements
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
@@ -29,7 +30,6 @@ class Lead:
         self._policy = self._admissions.policy
         self._jobs = self._admissions.jobs
         self._streams = Streams(end)
-        self._lit = True
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
         self._notices: dict[type, Handler] = {
@@ -95,6 +95,7 @@ class Lead:
         end = self._end
         self._epochs.active = True
         self._streams.clear()
+        self._policy.set_link(end.calibration)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._retime(deadlines.corrections(end.book.open.values(), end.clock), now)
@@ -113,7 +114,11 @@ class Lead:
             return self._epochs.follower.trouble
         if not self._epochs.is_equipped():
             return Reason.LINK_DOWN
-        return None if self._lit else Reason.LINK_DARK
+        return None if self._epochs.light.lit else Reason.LINK_DARK
+
+    @property
+    def measurements(self) -> Measurements:
+        return self._epochs.light.measurements
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
@@ -167,6 +172,8 @@ class Lead:
             self._run(order, now)
             return
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
+        if end.calibration is not link and self._policy.is_too_noisy_for(record.ticket.terms):
+            return  # It waits for the link to recover, which opens an epoch.
         if not order.stored:
             job = self._admissions.job_of(order, now)
             job.remaining = max(rules.missing(record), 0)
@@ -277,8 +284,8 @@ class Lead:
         self._policy.occupied(sorted(self._leftovers.values()))
 
     def _on_light(self, light: station.Light, now: int) -> None:
-        self._lit, self._epochs.station_run = light.lit, light.run
-        self._policy.set_rate(light.rate)
+        self._epochs.station_says(light)
+        self._policy.set_rate(self._epochs.light.rate)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:
         """Only this commit gives a measured pair to an order."""

@@ -62,6 +62,7 @@ export function linkPanel(link, detail) {
     `${number(calibration.km)} km`,
     plural(calibration.emitters, "emitter"),
     `fidelity ${calibration.fidelity}`,
+    ...(calibration.best_fidelity ? [`tunable up to ${calibration.best_fidelity}`] : []),
     `decay ${duration(calibration.decay_ms)}`,
   ];
   const nothing = quiet(open_orders === null ? "Neither end answers." : "Nothing is waiting at this moment.");
@@ -78,11 +79,24 @@ export function linkPanel(link, detail) {
       figure("Pairs", count(counters.pairs ?? 0)),
     ),
     quiet(silent.length ? "" : `Counted over the last ${since}`),
+    measurements(detail.link.measured ?? {}, calibration),
     html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
     html("div", { class: "memory" }, ends.flatMap((end) => memory(end, spare, calibration))),
     html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
     html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
   ];
+}
+
+function measurements({ pairs_per_s, fidelity, test_pairs, fidelity_loss }, calibration) {
+  const calibrated = calibration.emitters * calibration.attempt_hz * calibration.success_prob;
+  return html(
+    "dl",
+    {},
+    figure("Rate/s", pairs_per_s == null ? UNKNOWN : `${number(pairs_per_s)} of ${number(calibrated)}`),
+    figure("Fidelity", fidelity?.toFixed(3) ?? UNKNOWN),
+    figure("Test pairs", test_pairs == null ? UNKNOWN : number(test_pairs)),
+    figure("Lowered by", fidelity_loss?.toFixed(2) ?? UNKNOWN),
+  );
 }
 
 function heading({ name, state, why }) {

@@ -10,6 +10,7 @@ const REASON_COLOURS = {
   over_share: "rose",
   link_down: "down",
   link_dark: "dark",
+  link_noisy: "lime",
   catching_up: "catching_up",
   too_few_qubits: "steel",
   hopeless: "sand",

@@ -19,6 +19,8 @@ def state(link: Link, now: int) -> LinkState:
             return "down"
         case Reason.LINK_DARK:
             return "dark"
+    if link.end.calibration is not link.end.config.calibration:
+        return "noisy"
     if link.tally.is_overloaded(now):
         return "overloaded"
     running = any(not order.record.ended for order in link.end.book.open.values())
@@ -43,6 +45,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         dict(link.tally.wait_ms_buckets),
         link.tally.wait_ms_sum,
         held_qubits=len(end.qubits.by_pair),
+        measured=link.lead.measurements if link.lead else None,
     )
     for (app, outcome, reason), series in link.tally.setbacks.items():
         recent = [

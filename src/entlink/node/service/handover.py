@@ -18,7 +18,7 @@ _SLOWEST = 1 - 2 * MAX_DRIFT
 
 def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> StoredPairs:
     """With T on the client's clock, and every conversion erring on the early side."""
-    grant, halves, calibration = hold.grant, hold.herald.halves, end.config.calibration
+    grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
     oldest = end.clock.local_before(halves[0])
     born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
@@ -57,7 +57,7 @@ def measured_pairs(
     skip, pairs = start - commit.position, _pairs(end, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        link = end.config.calibration
+        link = end.calibration
         fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
         return MeasuredPairs(*pairs, *readings, fidelity)
     return None if end.readout.awaits(commit) else LostPairs(*pairs)

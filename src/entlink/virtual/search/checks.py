@@ -17,6 +17,7 @@ from entlink.virtual.injector import NODE_KILLS
 from entlink.virtual.player import parity_of
 from entlink.virtual.search.case import Case
 from entlink.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
+from entlink.virtual.search.noise import usual_notice_s
 from entlink.virtual.search.strikes import both_disks_lost
 from entlink.wire import client_messages as wire
 
@@ -37,6 +38,16 @@ BOOKED_UP = 0.9
 class Failure(Struct, frozen=True):
     kind: str
     detail: str
+
+
+def recovers_from_noise(cluster: Cluster, case: Case) -> Iterator[Failure]:
+    """Test pairs show that within three times their usual time for showing the noise."""
+    for fault in (strike.fault for strike in case.strikes if strike.fault.action == "noisy"):
+        link = cluster.links[fault.target]
+        cluster.run(3 * usual_notice_s(link, fault.value) + SETTLE_S)
+        for end in cluster.inspect(link.a).links:
+            if end.state == "noisy":
+                yield Failure("still_noisy", f"{link.name} has {end.measured}")
 
 
 def serves_again(cluster: Cluster) -> Iterator[Failure]:
@@ -125,7 +136,7 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
         if isinstance(born, records.Born):
             pair = pair_id(born.prefix, born.seq)
             link, seen = cluster.links[link_of(pair)], bits.get(pair, ())
-            perfect = link.decay_ms == PERFECT_DECAY_MS
+            perfect = link.decay_ms == PERFECT_DECAY_MS and born.fidelity is None
             if perfect and len(seen) == 2 and seen[0] ^ seen[1] != parity_of(pair, born.bell):
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
 

@@ -22,6 +22,7 @@ from entlink.virtual.player import Habits
 from entlink.virtual.search import amnesia
 from entlink.virtual.search.attrition import with_attrition
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
+from entlink.virtual.search.noise import with_noise
 from entlink.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -44,6 +45,7 @@ MAX_DRIFT_PPM = 200
 SHORT_RETENTION_S = 0.2
 AMNESIA_CHANCE = 0.2
 TWIST_CHANCE = 0.1
+NOISE_CHANCE = 0.08
 ATTRITION_CHANCE = 0.02
 BOTH_AT_ONCE_CHANCE = 0.35
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
@@ -59,6 +61,9 @@ def draw_case(seed: int) -> Case:
     rng = Random(f"amnesia/{seed}")
     if rng.random() < AMNESIA_CHANCE:
         case = _with_amnesia(case, rng)
+    rng = Random(f"noise/{seed}")
+    if rng.random() < NOISE_CHANCE:
+        case = with_noise(rng, case)
     return _with_enough_retention(case)
 
 

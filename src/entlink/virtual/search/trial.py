@@ -45,6 +45,7 @@ def run_case(case: Case, trace: Trace | None = None) -> Result:
         try:
             cluster = _build(case, trace)
             _play(cluster, case)
+            failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
                 failures += checks.drains(cluster, case)
             failures += checks.serves_again(cluster)

@@ -1,0 +1,184 @@
+"""When a station has test pairs measured, how many, and of which kind.
+
+Pairs that expire unused cost nothing. A share of the attempts makes up for too few of those, as far
+as a budget allows. One sample a period does on an idle link, and a busy one takes one small sample
+after another. A sample that looks bad is followed at once by a larger one.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from itertools import compress, repeat
+from operator import and_, getitem, mod, mul, xor
+from zlib import crc32
+
+from entlink.hardware.device import MAX_TEST_PAIRS, Sample, Sampled
+from entlink.hardware.optics import Optics, SampledPairs
+from entlink.model.physics import STALE_DECAYS, Calibration, Measurements
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.station.fidelity_meter import FidelityMeter, Tests
+from entlink.station.rate_meter import FEWEST_SHOWN, TICK_NS
+
+PAIRS_A_PERIOD = 6000
+"""A period is the time in which the link could make this many: 30 s at 200 a second."""
+LOOKS_A_SAMPLE, LOOKS_A_PERIOD = 5, 20
+YARDSTICK_LOSS = 0.17
+"""A sample's worth is the evidence that it would give of this loss, on average."""
+USUAL_WORTH, URGENT_WORTH = 3.5, 14.0
+"""For each period, and for each sample while the link is suspect or noisy."""
+FREE_FACTOR = 2
+"""Of expiring pairs, it asks for that many times the worth."""
+BUDGET = 0.005
+"""Of a busy link's time, for the shares. What is not used is saved,"""
+PERIODS_SAVED = 10
+"""up to this many periods' worth, with which a station starts."""
+MAX_SHARE = 0.05
+_YEAR_NS = 365 * 86_400 * SECOND
+_FEWEST_EXPIRING = 24
+_SHORTEST_LOOK_NS = 10 * MS
+_MOST_SLACK_NS = 5 * SECOND
+
+_DIFFER = [(bell & 1, (bell >> 1) ^ (bell & 1) ^ 1, bell >> 1) for bell in range(4)]
+"""By Bell label: whether the outcomes of a perfect pair differ in X, Y and Z."""
+
+
+class Sampler:
+    def __init__(self, link: str, calibration: Calibration, optics: Optics) -> None:
+        self.due_at = 0
+        """When to call `advance`."""
+        self._calibration = calibration
+        self._optics = optics
+        self._rate = calibration.emitters * calibration.emitter_rate / SECOND
+        look_ns = min(PAIRS_A_PERIOD / LOOKS_A_PERIOD / self._rate, NEVER / 1000)
+        self._tick_ns = TICK_NS if look_ns >= TICK_NS else _SHORTEST_LOOK_NS
+        self._look_ns = max(round(look_ns / self._tick_ns), 1) * self._tick_ns
+        self._slack_ns = 0  # for slow messages
+        self._length_ns = self._look_ns * LOOKS_A_SAMPLE
+        self._period_ns = self._look_ns * LOOKS_A_PERIOD
+        self._oldest_ns = int(calibration.decay_ms * MS * STALE_DECAYS)  # would drown the rest
+        self._phase_ns = crc32(link.encode()) * TICK_NS
+        self.meter = FidelityMeter(math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5)
+        fresh = SampledPairs([0], b"", [1.0], [0])
+        self._fresh_worth = self._free_worth = _worth(self._sum(fresh, [True]))  # of one pair
+        self._free_rate = math.inf  # the worth that expires in a nanosecond
+        self._savings_ns = self._most_saved_ns = PERIODS_SAVED * BUDGET * self._period_ns
+        self._saved_at = 0
+        self._is_unanswered = False
+        self._sample: Sample | None = None  # while the devices take it; its number is its start
+        self._pairs: tuple[int, SampledPairs, list[bool]] | None = None  # and which are young
+        self._bits: dict[int, dict[int, int]] = {}  # by end and attempt
+
+    def measurements(self, pairs_per_s: float | None) -> Measurements:
+        latest = self.meter.latest
+        fidelity = min(max(self._calibration.fidelity - latest.loss, 0.25), 1)
+        shown = round(fidelity, 4) if latest.pairs >= FEWEST_SHOWN or self.meter.loss else None
+        return Measurements(pairs_per_s, shown, latest.pairs, round(self.meter.loss, 2))
+
+    def assume(self, found: Measurements, now: int) -> None:
+        """An earlier run of the station found this."""
+        fidelity = self._calibration.fidelity
+        if found.fidelity_loss and found.fidelity is not None:
+            self.meter.assume(found.fidelity_loss, fidelity - found.fidelity, _errors(fidelity))
+            self.due_at = min(self.due_at, now) or now
+
+    def advance(self, now: int, *, busy_at: int) -> Sample | None:
+        """Returns a new sample for both ends' devices, if it is time for one."""
+        if not self.due_at:
+            self.due_at = self._next_period(now)
+        elif sample := self._sample:
+            self._look(sample, now)
+        elif self._optics.nonce is None:
+            self.due_at = self._after(max(self._length_ns, SECOND), now)
+        else:
+            return self._begin(now, is_busy=now - busy_at < self._length_ns)
+        return None
+
+    def take(self, end: int, sampled: Sampled, now: int) -> bool:
+        """Returns whether the meter has had a sample."""
+        if self._pairs is None or self._pairs[0] != sampled.number:
+            return False
+        self._bits[end] = dict(zip(sampled.halves, sampled.bits, strict=False))
+        if len(self._bits) < 2:
+            return False
+        (_, pairs, young), self._pairs, (a, b) = self._pairs, None, self._bits.values()
+        self._bits, self._is_unanswered, self._slack_ns = {}, False, self._slack_ns * 7 // 8
+        attempts, meter = pairs.attempts, self.meter
+        counted = list(map(and_, young, map((a.keys() & b.keys()).__contains__, attempts)))
+        perfect = map(getitem, map(_DIFFER.__getitem__, pairs.bells), map(mod, attempts, repeat(3)))
+        seen = map(xor, map(a.get, attempts, repeat(0)), map(b.get, attempts, repeat(0)))
+        tests = self._sum(pairs, counted)._replace(
+            errors=sum(compress(map(xor, perfect, seen), counted))
+        )
+        if tests.pairs:
+            meter.read(tests)
+        if meter.is_suspicious or _worth(tests) < USUAL_WORTH:
+            self.due_at = self._after(0, now)
+        else:
+            self.due_at = (
+                self._after(2 * self._look_ns, now) if meter.loss else self._next_period(now)
+            )
+        return True
+
+    def _begin(self, now: int, *, is_busy: bool) -> Sample:
+        if self._is_unanswered:
+            self._slack_ns = min(2 * self._slack_ns + TICK_NS, _MOST_SLACK_NS)
+        length_ns = self._length_ns + self._slack_ns
+        is_urgent = self.meter.is_suspicious or self.meter.loss
+        worth, within_ns = (
+            (URGENT_WORTH, length_ns) if is_urgent else (USUAL_WORTH, self._period_ns)
+        )
+        expiring = max(FREE_FACTOR * worth / self._free_worth, _FEWEST_EXPIRING)
+        saved_ns = self._savings_ns + BUDGET * (now - self._saved_at)
+        saved_ns, self._saved_at = min(saved_ns, self._most_saved_ns), now
+        share = max(worth / within_ns - self._free_rate, 0) / self._fresh_worth / self._rate
+        share = min(share, MAX_SHARE, saved_ns / length_ns) if is_busy else MAX_SHARE * (share > 0)
+        self._savings_ns = saved_ns - share * length_ns * is_busy
+        self._sample = Sample(
+            now, min(int(expiring), MAX_TEST_PAIRS), share, self._after(length_ns, now)
+        )
+        self._pairs, self._bits, self._is_unanswered = None, {}, True
+        self.due_at = self._sample.until if share else self._after(length_ns // LOOKS_A_SAMPLE, now)
+        return self._sample
+
+    def _look(self, sample: Sample, now: int) -> None:
+        pairs = self._optics.sampled(sample.number, now)
+        if pairs is None and now < sample.until:
+            self.due_at = min(
+                self._after((sample.until - sample.number) // LOOKS_A_SAMPLE, now), sample.until
+            )
+            return
+        # If an end's results do not come, it starts anew.
+        self._sample, self.due_at = None, self._after(self._look_ns + self._slack_ns, now + TICK_NS)
+        if pairs is not None:
+            young = list(map(self._oldest_ns.__ge__, pairs.ages_ns))
+            self._pairs, expired = (
+                (sample.number, pairs, young),
+                self._sum(pairs, map(mul, young, pairs.ages_ns)),
+            )
+            worth = _worth(expired)
+            self._free_rate = worth / (now - sample.number)
+            self._free_worth = worth / expired.pairs if expired.pairs else self._fresh_worth
+
+    def _sum(self, pairs: SampledPairs, chosen: Iterable[int]) -> Tests:
+        """With no errors."""
+        link, excess, left = self._calibration, 0.0, 0.0
+        kinds = Counter(compress(zip(pairs.settings, pairs.ages_ns, strict=True), chosen))
+        for (setting, age_ns), count in kinds.items():
+            left += (kept := count * math.exp(-age_ns / (link.decay_ms * MS)))
+            excess += (link.fresh(setting) - 0.25) * kept
+        return Tests(kinds.total(), 0, kinds.total() / 2 - excess * 2 / 3, left * 2 / 3)
+
+    def _next_period(self, now: int) -> int:
+        return now + self._period_ns - (now - self._phase_ns) % self._period_ns
+
+    def _after(self, ns: int, now: int) -> int:
+        """On a tick, so that all of a process's links share a wake-up."""
+        return now - now % self._tick_ns + max(ns, self._tick_ns)
+
+
+def _errors(fidelity: float) -> float:
+    return 2 * (1 - fidelity) / 3
+
+
+def _worth(tests: Tests) -> float:
+    return max(tests.with_loss(YARDSTICK_LOSS).against(0), 1e-9)
