@@ -2,6 +2,7 @@
 
 import math
 from array import array
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from entlink.model.time import NEVER, SECOND, US
@@ -11,7 +12,7 @@ MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
-_SAMPLES = 32
+_SAMPLES, _LONG_RUN = 32, 96
 _FAR = 4
 
 
@@ -78,13 +79,11 @@ class Samples:
             return False
         is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
         recent.append(ns)
-        del recent[: -2 if is_over else -_SAMPLES]
-        count = len(recent)
-        self.at, self._unseen = now, count // 5
-        passed_over = (count > (3 if self._in_spells else 1)) + count // 24
-        ordered = sorted(recent)[: count - passed_over]
-        slow = ordered[-1]
-        usual = (sum(ordered) + slow * passed_over) / count
+        del recent[: -2 if is_over else -_SAMPLES if self._in_spells else -_LONG_RUN]
+        self.at, self._unseen = now, min(len(recent), _SAMPLES) // 5
+        slow, usual = self._slow_and_usual(recent[-_SAMPLES:])
+        if len(recent) > _SAMPLES and slow < 0.6 * old_slow:  # The latest may just be lucky.
+            slow, usual = max((slow, usual), self._slow_and_usual(recent))
         if (
             0.7 * old_usual <= usual <= 1.25 * old_usual
             and 0.6 * old_slow <= slow <= 1.3 * old_slow
@@ -92,3 +91,9 @@ class Samples:
             return False
         self.delay = Delay(coarse(usual), coarse(slow))
         return True
+
+    def _slow_and_usual(self, samples: Sequence[int]) -> tuple[int, float]:
+        count = len(samples)
+        passed_over = (count > (3 if self._in_spells else 1)) + count // 24
+        ordered = sorted(samples)[: count - passed_over]
+        return ordered[-1], (sum(ordered) + ordered[-1] * passed_over) / count
