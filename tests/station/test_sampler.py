@@ -48,6 +48,15 @@ def test_the_share_is_taken_from_a_stream():
     assert rig.rate() == 1
 
 
+def test_the_share_is_taken_from_an_idle_memory_too():
+    rig = Rig(**noise.HARDWARE)
+    noise.idle(rig)
+    rig.command(Sample(1, 0, 0.05, rig.link_now + 50 * SECOND))
+    rig.run(50 * SECOND)
+    pairs = rig.midpoint._nature.sampled(1, rig.link_now)
+    assert len(pairs.attempts) == pytest.approx(500, rel=0.15)
+
+
 def test_test_pairs_are_in_all_three_bases_and_none_is_an_applications():
     rig = Rig(relays=True, **noise.HARDWARE)
     for _ in range(120):

@@ -174,3 +174,13 @@ def test_a_memory_that_hardly_decays_is_tested_too():
     cluster.inject("noisy", "a:b", 1000, 0.17)
     cluster.run(150)
     assert at_lead(cluster).state == "noisy"
+
+
+@pytest.mark.parametrize("qubits", [1, 2, 20])
+def test_a_link_whose_last_orders_took_stale_pairs_is_tested_too(qubits):
+    cluster = Cluster([link(qubits=qubits, success_prob=2e-3 / qubits, decay_ms=30)])
+    stale = replace(ONE_PAIR, pairs=5, min_fidelity=0.3)
+    run_to_end(cluster, *(cluster.app("a").order("b", stale) for _ in range(10)))
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    cluster.run(150)
+    assert at_lead(cluster).state == "noisy"

@@ -29,7 +29,7 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
     work = plan.alone
     late = work.risk(limit)
-    if is_warm and work.gathering and plan.recipe:
+    if is_warm and work.gathering and plan.recipe and plan.recipe.keeps_warm:
         idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
         late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)

@@ -212,7 +212,9 @@ def _plan(
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
-    keeps_warm &= worth != EASY or life_ns + grace_ns <= link.decay_ms * MS * STALE_DECAYS
+    if (cutoff_ns := life_ns + grace_ns) > link.decay_ms * MS * STALE_DECAYS:
+        # Such pairs are too old to test, so a memory that is full of them would hide a noisy link.
+        keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))

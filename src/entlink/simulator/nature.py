@@ -382,7 +382,10 @@ class Nature:
         return 1.0
 
     def _store_until(self, now: int, counted: int) -> None:
-        if self.trigger is None and (now - self._now) * self._rates[0] > _WORTH_SKIPPING:
+        sampling = self._sampling  # Its share is of the attempts that are played.
+        is_shared = sampling and sampling.share and self._now < sampling.sample.until
+        is_watched = self.trigger is not None or is_shared
+        if not is_watched and (now - self._now) * self._rates[0] > _WORTH_SKIPPING:
             if counted:
                 self._start_timers(self._successes.take(now, counted))
             self._skip_idle_time(now)
