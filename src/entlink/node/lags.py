@@ -26,7 +26,7 @@ class _Application:
     taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     retime_at: int = 0
-    missing_since: int = NEVER
+    slow_since: int = NEVER
     """Quick pings must not hide a slow reader, so they wait for half as long as it has been so."""
     last_ns: int = 0
 
@@ -59,9 +59,11 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _Application())
-        state.missing_since = NEVER if in_time else min(state.missing_since, now)
-        if not in_time:
-            state.retime_at = now + min((now - state.missing_since) // 2, _LONGEST_DISTRUST_NS)
+        if in_time and after_ns < _CREDIBLE_NS:
+            state.slow_since = NEVER
+        else:
+            state.slow_since = min(state.slow_since, now)
+            state.retime_at = now + min((now - state.slow_since) // 2, _LONGEST_DISTRUST_NS)
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
@@ -108,13 +110,16 @@ class Lags:
     def _believe(self, app: str, round_trip_ns: int, now: int) -> None:
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
-            taking_ns = int(ONE_WAY * round_trip_ns)
-            if 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
+            taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
+            if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
-            if taking_ns < state.overstay.delay.slow_ns or state.overstay.at < 0:
-                # No ping shows how long it keeps qubits, so that wears off by halves.
-                slow_ns = max(state.overstay.delay.slow_ns // 2, 3 * round_trip_ns)
+            # No ping shows how long it keeps qubits. The next release will, or it wears off.
+            if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
+                state.overstay = Samples(overstay.slow_ns)
+                state.overstay.delay = overstay
+            elif taking_ns < overstay.slow_ns or state.overstay.at < 0:
+                slow_ns = max(overstay.slow_ns // 2, 3 * round_trip_ns)
                 state.overstay = Samples(slow_ns)
                 state.overstay.delay = Delay(coarse(round_trip_ns), coarse(slow_ns))
             state.taking.add(taking_ns, now)

@@ -161,8 +161,8 @@ class Admission(Schedule):
         Of the flows over their share, only the two newest orders do.
         """
         shares, queued = self._shares, len(self.queue.entries)
-        job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
-        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < job.judge_at
+        until = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
+        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < until
         if not (worth_at(shares.load) == TIGHT and is_near):
             return False
         if not shares.is_modest(flow):
@@ -174,7 +174,7 @@ class Admission(Schedule):
                 other.judge_at = now
         elif len(self.waiting) > SHORT_QUEUE:
             return False
-        waiting = [*self.waiting.items(), (job, flow)]
+        waiting, job.judge_at = [*self.waiting.items(), (job, flow)], until
         waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), entry[0].deadline))
         self.waiting = dict(waiting)
         return True
@@ -222,14 +222,16 @@ class Admission(Schedule):
         mean_ns = plan.alone.time[0] * job.remaining / plan.pairs
         first_ns = mean_ns * min(plan.grant / job.remaining, 1) if plan.recipe else mean_ns
         until = now + queue.ahead(queue.position_of(rank), now)[0] + first_ns
-        toll = bookings.toll(until, now, lenient=self._shares.is_modest(flow))
+        # A measured order cannot pay one, so it starts while they are on pace, and then has slack.
+        has_gap = not (plan.recipe or bookings.toll(now, now, lenient=False))
+        toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(1 - bookings.pace / self.full_rate, 0.01)
         later = round(toll_rate * (mean_ns - first_ns))
         entry = queue.forecast(
             job, plan, rank, toll + later, now, is_warm=False, toll_setting=bookings.setting
         )
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
-        if toll and not plan.recipe:  # A measured order cannot pay one, and must wait for a gap.
+        if toll and not plan.recipe:
             entry.risk = 1.0
         return entry
 

@@ -30,8 +30,7 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
     work = plan.alone
     late = work.risk(limit)
     if is_warm and work.gathering and plan.recipe and plan.recipe.keeps_warm:
-        idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
-        late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
+        late = min(late, work.gathering.risk(limit, 0, math.inf))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
@@ -80,7 +79,7 @@ def refusal(
         cause = _true_cause(schedule, job, held_ns > backlog_ns)
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
         cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
-    elif cause is Cause.COLD and job.judge_at and now > job.deadline - terms.deadline_ns * 0.9:
+    elif cause is Cause.COLD and job.judge_at:
         cause = Cause.QUEUE  # It has waited for the one in front.
     if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
         clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
@@ -98,6 +97,8 @@ def refusal(
         retry_ms, offers = None, _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     elif trial and cause is not Cause.PLACES:
         offers = _later(job, clear_ns, trial)
+        if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
+            offers = _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     reason = {
         Cause.PLACES: Reason.TOO_MANY_ORDERS,
         Cause.RESERVE: Reason.OVER_SHARE,
@@ -183,9 +184,12 @@ def _idle_offers(
                     break
 
     possible = _possible(link, terms, delays)
-    if possible != terms and (chance := fits_an_idle_link(link, reserve, possible, delays)):
-        return (CounterOffer(possible, chance),)
-    return tuple(offers(possible)) or tuple(offers(replace(possible, pairs=1, together=False)))[:1]
+    for near, most in ((possible, None), (replace(possible, pairs=1, together=False), 1)):
+        if near != terms and (chance := fits_an_idle_link(link, reserve, near, delays)):
+            return (CounterOffer(near, chance),)
+        if found := tuple(offers(near))[:most]:
+            return found
+    return ()
 
 
 def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
@@ -206,8 +210,8 @@ def _nearby(
     link: Calibration, reserve: float, terms: Terms, delays: Delays
 ) -> Iterator[Iterator[Terms]]:
     """Families of terms, each from the nearest on."""
-    plan, allowed_risk = plan_for(link, 1.0, terms, delays, BARE), max(1 - terms.confidence, 0.001)
-    time = plan.alone.time
+    plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
+    time, allowed_risk = plan.alone.time, max(1 - terms.confidence, 0.001)
     needs_ns = max(
         quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)
     )

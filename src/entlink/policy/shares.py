@@ -118,14 +118,15 @@ class Shares:
         return flow.asked <= self.level
 
     def room(self, flow: Flow) -> Room | None:
-        """A flow over its share leaves room for those that have had less. So does a hoarder."""
-        hoards = flow.holding > _HOARDING
-        if not (hoards or flow.asked > self.level):
+        """A flow over its share leaves room for those that would still have had less.
+
+        So does a hoarder, if they hold for far less long. No two flows wait for each other.
+        """
+        is_over = not self.is_modest(flow) and any(_has_less(o, flow) for o in self._least)
+        if not (is_over or flow.holding > _HOARDING):
             return None
-        had = flow.had + flow.grain
-        if not hoards and not any(_has_less(other, flow) for other in self._least):
-            return None
-        examples = [other for other in self._examples if other is not flow and other.had < had]
+        had, kept_ns = flow.had + flow.grain, math.inf if is_over else flow.plan.kept_ns / 2
+        examples = [o for o in self._examples if o.had + o.grain < had and o.plan.kept_ns < kept_ns]
         return Room(self._owed, examples) if examples else None
 
     def _survey(self, capacity: float, now: int) -> None:
