@@ -29,6 +29,7 @@ from entlink.audit.promises.pairs import (
     check_minimum_fidelity,
     check_use,
 )
+from entlink.audit.promises.periods import PeriodChecker
 from entlink.audit.promises.progress import ProgressChecker
 from entlink.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.audit.report import Findings, Report
@@ -87,6 +88,9 @@ def audit(
         check_holds(story, disruptions, findings)
         check_outcome(story, disruptions, findings)
         orders.append(order_facts(story, clocks))
+        if story.is_standing and story.link in links:
+            periods = PeriodChecker(story, disruptions, findings).check()
+            orders[-1].periods = None if story.acknowledged_at is None else periods
         placed[story.link].append(story)
         if story.acknowledged_at is not None:
             admitted[story.link].append(story)

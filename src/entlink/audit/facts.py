@@ -47,7 +47,7 @@ def order_facts(story: Story, clocks: Clocks) -> OrderFacts:
         facts.outcome = "failed"
     elif verdict and verdict.state == "fulfilled":
         facts.outcome = "fulfilled"
-        if (born := story.requester.last_born) is not None:
+        if (born := story.requester.last_born) is not None and not story.is_standing:
             facts.handover_ns = max(deliveries) - max(estimate(born), facts.answered)
     return facts
 
@@ -73,6 +73,8 @@ def delivery_times(admitted: Sequence[Story], clocks: Clocks) -> "array[int]":
     for story in admitted:
         if story.requester.progress:
             stamps += (at for at, _ in story.requester.progress)
+        elif story.requester.periods:
+            stamps += (report.at for report in story.requester.periods if report.pairs)
         elif story.requester.first_handed_at is not None:
             stamps.append(story.requester.first_handed_at)
     return array("q", sorted(map(clocks.estimate, stamps)))

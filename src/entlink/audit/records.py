@@ -115,6 +115,8 @@ class Asked(Struct, frozen=True, omit_defaults=True, gc=False):
     hold_ms: float = 0.0
     confidence: float = 0.95
     use_within_ms: float | None = None
+    period_ms: float | None = None
+    periods: int | None = None
 
 
 class Submitted(_AboutOrder):
@@ -164,6 +166,7 @@ class Stored(_Pairs):
     """`t` is the delivery time on the handles, and `bounds` their lower bounds on the fidelity."""
 
     bounds: list[float]
+    period: int | None = None
 
 
 class Measured(_Pairs):
@@ -178,6 +181,13 @@ class Lost(_Pairs):
 
     in_doubt: bool = False
     """They may never have been made, or an earlier client may have had them."""
+
+
+class Missed(_AboutOrder):
+    """This end had no set for `count` periods of a standing order, from `period` on."""
+
+    period: int
+    count: int
 
 
 class Void(_AboutOrder):
@@ -206,6 +216,8 @@ class Resumed(_AboutOrder):
     """
 
     through: int
+    period: int | None = None
+    """Of a standing order: the first that it reports."""
 
 
 class Cancelled(_AboutOrder):
@@ -230,7 +242,7 @@ class LookedUp(_AboutOrder):
 Batch = Stored | Measured | Lost
 OrderRecord = (
     Submitted | Refused | Acknowledged | Incoming | Stored | Measured | Lost | Void | Released
-    | Cursor | Resumed | Cancelled | Outcome | LookedUp
+    | Cursor | Resumed | Cancelled | Outcome | LookedUp | Missed
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading

@@ -26,6 +26,7 @@ class Kind(StrEnum):
     WRONG_MEASUREMENT = "wrong_measurement"
     WRONG_APPLICATION = "wrong_application"
     WRONG_TERMS = "wrong_terms"
+    WRONG_PERIOD = "wrong_period"
     UNREPORTED_PAIR = "unreported_pair"
     VOID_NOT_TOLD = "void_not_told"
     FALSE_VOID = "false_void"
@@ -42,6 +43,7 @@ class Kind(StrEnum):
     CONTRADICTION = "contradiction"
     FALSE_FULFILMENT = "false_fulfilment"
     TOO_MANY_PAIRS = "too_many_pairs"
+    UNREPORTED_PERIOD = "unreported_period"
     NOT_TOGETHER = "not_together"
     NEEDLESS_UNCONFIRMED = "needless_unconfirmed"
     UNACKNOWLEDGED_HANDOVER = "unacknowledged_handover"
@@ -50,9 +52,11 @@ class Kind(StrEnum):
     UNKNOWN_ORDER = "unknown_order"
 
     OUT_OF_ORDER = "out_of_order"
+    PERIOD_OUT_OF_ORDER = "period_out_of_order"
 
     CHANCE_BELOW_CONFIDENCE = "chance_below_confidence"
     CHANCES_OVERSTATED = "chances_overstated"
+    SHARE_OVERSTATED = "share_overstated"
     STANDSTILL = "standstill"
     ABANDONED = "abandoned"
     SHARE_DENIED = "share_denied"
@@ -160,6 +164,15 @@ class Findings:
         return sorted(self._violations.values(), key=lambda violation: violation.promise)
 
 
+class PeriodFacts(Struct, gc=False):
+    reported: int
+    """By the requester, as served or missed."""
+    served: int
+    """At both ends."""
+    longest_gap_ns: int
+    """With no set for both, from its start to the last report."""
+
+
 class OrderFacts(Struct, gc=False):
     """One order, as its requester saw it. Times are on the reference clock."""
 
@@ -187,6 +200,8 @@ class OrderFacts(Struct, gc=False):
     """Whether it counted in the test of stated chances."""
     cause: str | None = None
     """Of a refusal."""
+    periods: PeriodFacts | None = None
+    """Of a standing order that was acknowledged."""
 
 
 class Report(Struct):

@@ -176,6 +176,31 @@ class Disruptions:
             )
         )
 
+    def unsteady(self, story: Story) -> Spells:
+        """When anything may have cost a standing order its periods."""
+        spells = [*self._on_link(story.link, faults.hinders_orders), *self.lingering(story.link)]
+        for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
+            spells += (spell for _, spell in self._faults.get("/".join(who), ()))
+            reports = (end and end.periods) or ()
+            returns = [self.clocks.latest(each.at) for each in reports if each.is_resumption]
+            for kill in self._history.kills.get(who, ()):
+                at = self.clocks.earliest(kill)
+                if self.clocks.elapsed(story.submitted, kill)[1] >= 0:
+                    spells.append((at, min((t for t in returns if t >= at), default=FOREVER)))
+        idle = (spell for spells in self.idleness(story) for spell in spells)
+        return Spells([*((a, b + RECOVERY_NS) for a, b in spells), *idle])
+
+    def clock_upset_at(self, story: Story) -> int:
+        """When, in an order's life, the link got a new clock or an application's was slewed."""
+        since = self.clocks.earliest(story.submitted)
+        upsets = (
+            start
+            for fault, (start, until) in self._faults_on(story.link)
+            if fault.action in faults.UPSETS_CLOCKS and until >= since
+        )
+        lost = (self.clocks.earliest(start) for start, _ in self._truth.links[story.link].lost)
+        return min([FOREVER, *upsets, *lost])
+
     def is_calm(self, story: Story) -> bool:
         """Whether nothing hindered the link or the applications, from shortly before the order."""
         start = self.clocks.earliest(story.submitted) - RECOVERY_NS

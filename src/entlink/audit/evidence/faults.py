@@ -16,6 +16,7 @@ _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end waits a second for its station. A handshake can take the other half."""
 _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
+UPSETS_CLOCKS = frozenset({"wipe_station", "power_cut_station", "slew"})
 OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
 _REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
 

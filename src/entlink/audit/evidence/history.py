@@ -8,7 +8,7 @@ from entlink.audit import records
 from entlink.audit.evidence.clocks import Clocks
 from entlink.audit.evidence.links import MS, link_between
 from entlink.audit.evidence.spells import Interval
-from entlink.audit.evidence.stories import End, Lookup, Story, Told
+from entlink.audit.evidence.stories import End, Lookup, PeriodReport, Story, Told
 from entlink.audit.evidence.truth import SEQ_BITS
 from entlink.audit.report import Findings, Kind, RecordError
 
@@ -61,6 +61,7 @@ class History:
             records.Stored: self._batch,
             records.Measured: self._batch,
             records.Lost: self._batch,
+            records.Missed: self._missed,
             records.Void: self._void,
             records.Resumed: self._resumed,
             records.Cancelled: self._cancelled,
@@ -158,6 +159,13 @@ class History:
     def _batch(self, record: records.Batch) -> None:
         story, end = self._end(record)
         self._on_batch(story, end, record, self._origin)
+        if type(record) is records.Stored and record.period is not None and end.reported:
+            its_set = len(record.seqs), end.reported[-1]
+            end.add_period(PeriodReport(self._origin + record.t, record.period, 1, *its_set))
+
+    def _missed(self, record: records.Missed) -> None:
+        report = PeriodReport(self._origin + record.t, record.period, max(record.count, 1))
+        self._end(record)[1].add_period(report)
 
     def _void(self, record: records.Void) -> None:
         _, end = self._end(record)
@@ -167,6 +175,8 @@ class History:
     def _resumed(self, record: records.Resumed) -> None:
         _, end = self._end(record)
         end.resumed_at = self._origin + record.t
+        if record.period is not None:
+            end.add_period(PeriodReport(end.resumed_at, record.period, 0))
         saved = max(record.through - end.unrecorded, 0)
         end.unrecorded += max(saved - len(end.reported), 0)
         if end.link is None or saved >= len(end.reported):

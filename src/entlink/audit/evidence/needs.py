@@ -5,6 +5,8 @@ from functools import lru_cache
 from statistics import NormalDist
 from typing import NamedTuple
 
+from msgspec import structs
+
 from entlink.audit.evidence.links import LinkPhysics
 from entlink.audit.records import Asked
 
@@ -27,6 +29,10 @@ class Need(NamedTuple):
 @lru_cache(maxsize=4096)
 def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     """With only `qubits` of the link's. What cannot be done takes all of its time."""
+    if terms.periods and terms.period_ms:
+        once = structs.replace(terms, deadline_ms=terms.period_ms, period_ms=None, periods=None)
+        turn_s = min(need(link, once, qubits).work_s, terms.period_ms / 1000)
+        return Need(turn_s * terms.periods, math.inf)
     if link.best_fidelity is not None:
         top = link.setting_for(terms.min_fidelity) or 1
         needs = (need(link.at(top * part), terms, qubits) for part in _PARTS_OF_THE_TOP_SETTING)

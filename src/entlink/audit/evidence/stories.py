@@ -25,6 +25,25 @@ class Lookup(Struct, gc=False):
     answer: Told
 
 
+class PeriodReport(Struct, gc=False):
+    """A period's set, some missed periods, or with none at all, where a new client carries on."""
+
+    at: int
+    first: int
+    count: int
+    pairs: int = 0
+    key: int = 0
+    """Of the set's last pair."""
+
+    @property
+    def end(self) -> int:
+        return self.first + self.count
+
+    @property
+    def is_resumption(self) -> bool:
+        return not self.count
+
+
 class End(Struct, gc=False):
     """What one application saw of an order. A pair is known by its key (see `Epoch.key_base`)."""
 
@@ -70,6 +89,13 @@ class End(Struct, gc=False):
     discards: list[tuple[int, int, int]] | None = None
     """The same for each delivered pair of which it ended either half."""
 
+    periods: list[PeriodReport] | None = None
+
+    def add_period(self, report: PeriodReport) -> None:
+        if self.periods is None:
+            self.periods = []
+        self.periods.append(report)
+
     def kept(self) -> set[int]:
         """The pairs that the application has."""
         return set(self.reported).difference(self.lost or ())
@@ -113,6 +139,10 @@ class Story(Struct, gc=False):
     @property
     def fulfilled(self) -> bool:
         return self.verdict is not None and self.verdict.state == "fulfilled"
+
+    @property
+    def is_standing(self) -> bool:
+        return self.terms is not None and self.terms.periods is not None
 
     @property
     def ends(self) -> tuple[End, ...]:

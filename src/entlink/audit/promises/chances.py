@@ -36,7 +36,7 @@ def check_chances(
             detail = f"admitted at chance {story.chance}, with confidence {story.terms.confidence}"
             findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
             continue
-        if story.verdict is None or disruptions.withdrawn(story):
+        if story.is_standing or story.verdict is None or disruptions.withdrawn(story):
             continue
         trial = _Trial(1 - story.chance, not story.fulfilled, story)
         start, end = clocks.earliest(story.submitted), clocks.latest(story.verdict.at)
@@ -95,6 +95,17 @@ def tail(probabilities: Sequence[float], at_least: int) -> float:
     for p in probabilities:
         reached[1:] = [p * fewer + (1 - p) * same for fewer, same in pairwise(reached)]
     return reached[-1]
+
+
+def binomial_tail(trials: int, p: float, at_least: int) -> float:
+    """The same for events of one chance. It is 1 for a count that is not above the mean."""
+    if at_least <= trials * p or p <= 0:
+        return float(at_least <= trials * p)
+    lgamma, log_p, log_q, n = math.lgamma, math.log(p), math.log1p(-p), trials
+    return sum(
+        math.exp(lgamma(n + 1) - lgamma(k + 1) - lgamma(n - k + 1) + k * log_p + (n - k) * log_q)
+        for k in range(at_least, n + 1)
+    )
 
 
 def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruptions) -> bool:

@@ -14,7 +14,7 @@ from entlink.audit.evidence.history import Application
 from entlink.audit.evidence.links import SECOND, LinkPhysics
 from entlink.audit.evidence.needs import Need, need
 from entlink.audit.evidence.stories import Story
-from entlink.audit.promises.chances import SIGNIFICANCE
+from entlink.audit.promises.chances import SIGNIFICANCE, binomial_tail
 from entlink.audit.report import Doubt, Findings, Kind
 
 RESERVE = 0.25
@@ -24,6 +24,8 @@ QUEUE_PLACES = 64
 BOOKING_S = 2.0
 LONG_HOLD_MS = 100
 """An order with a longer deadline is a booking, and one with a longer hold must leave a reserve."""
+SHORT_HOLD_MS = 20
+"""A standing order may be unable to afford a longer one."""
 HARDLY = 0.2
 """The share of its owed orders that an application may lose."""
 PERIOD_S = 20
@@ -137,7 +139,7 @@ def _owed(link: LinkPhysics, claims: Sequence[_Claim]) -> Iterator[_Claim]:
         )
         if claim.modest:
             ahead = [each for each in active if each.modest and each.counts_until > claim.at]
-            if _fits_behind(claim, [*ahead, *_racing(claims, index)]):
+            if _fits_behind(claim, [*ahead, *_racing(claims, index)], queue):
                 yield claim
         asked[claim.who].work_s += claim.need.work_s
         admitted.work_s += claim.admitted * claim.need.work_s
@@ -156,10 +158,23 @@ def _floods_later(claims: Sequence[_Claim], share: float) -> list[bool]:
     return floods[::-1]
 
 
-def _fits_behind(claim: _Claim, ahead: Sequence[_Claim]) -> bool:
-    """An order with a longer deadline need only keep its pace meanwhile."""
-    wait_s = sum(each.need.work_s * min(claim.deadline_s / each.deadline_s, 1) for each in ahead)
-    return len(ahead) < QUEUE_PLACES and wait_s + claim.need.sure_s <= claim.deadline_s
+def _fits_behind(claim: _Claim, ahead: Sequence[_Claim], queue: Sequence[_Claim]) -> bool:
+    """An order with a longer deadline need only keep its pace meanwhile.
+
+    A standing order's turns go first. They leave the reserve, but a set may need a longer gap.
+    """
+    assert claim.story.terms is not None
+    terms, speed, wait_s = claim.story.terms, 1.0, 0.0
+    for each in queue:
+        if (standing := each.story.terms) and standing.period_ms and standing.periods:
+            turn_s = 2 * each.need.work_s / standing.periods
+            speed -= turn_s * 1000 / standing.period_ms
+            wait_s += turn_s
+    if wait_s and terms.mode == "keep" and (terms.pairs > 1 or terms.hold_ms > SHORT_HOLD_MS):
+        return False
+    speed = max(speed, RESERVE * (1 - RESERVE))
+    wait_s += sum(each.need.work_s * min(claim.deadline_s / each.deadline_s, 1) for each in ahead)
+    return len(ahead) < QUEUE_PLACES and wait_s + claim.need.sure_s <= speed * claim.deadline_s
 
 
 def _racing(claims: Sequence[_Claim], index: int) -> Iterator[_Claim]:
@@ -225,13 +240,7 @@ def _claim(story: Story, link: LinkPhysics, disruptions: Disruptions) -> _Claim:
 
 def _chance_of_losses(owed: Sequence[_Claim]) -> float:
     """Of losing this many or more, if each order is lost with the chance `HARDLY`."""
-    lost, n = [claim.at for claim in owed if claim.unserved], len(owed)
-    if len(lost) <= HARDLY * n or lost[-1] - lost[0] <= HICCUP_S:
+    lost = [claim.at for claim in owed if claim.unserved]
+    if not lost or lost[-1] - lost[0] <= HICCUP_S:
         return 1.0
-    lgamma, log_lost, log_served = math.lgamma, math.log(HARDLY), math.log(1 - HARDLY)
-    return sum(
-        math.exp(
-            lgamma(n + 1) - lgamma(k + 1) - lgamma(n - k + 1) + k * log_lost + (n - k) * log_served
-        )
-        for k in range(len(lost), n + 1)
-    )
+    return binomial_tail(len(owed), HARDLY, len(lost))

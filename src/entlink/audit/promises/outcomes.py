@@ -146,10 +146,10 @@ def _check_handovers(story: Story, disruptions: Disruptions, findings: Findings)
         if held_at is None or disruptions.clocks.elapsed(held_at, requester.first_handed_at)[1] < 0:
             detail = "the requester got pairs before any acknowledgement"
             findings.violation(Kind.UNACKNOWLEDGED_HANDOVER, detail, story.name)
-    if story.shared > story.terms.pairs:
-        detail = f"both ends got {story.shared} pairs, not {story.terms.pairs}"
+    if story.shared > (most := story.terms.pairs * (story.terms.periods or 1)):
+        detail = f"both ends got {story.shared} pairs, not {most}"
         findings.violation(Kind.TOO_MANY_PAIRS, detail, story.name)
-    if story.terms.together and story.terms.mode == "keep":
+    if story.terms.together and story.terms.mode == "keep" and not story.is_standing:
         for end in story.ends:
             count = len(end.reported) - len(end.lost or ())
             if end.first_handed_at != end.last_handed_at or 0 < count < story.terms.pairs:
@@ -164,7 +164,7 @@ def _check_fulfilment(
     told = next((told for told in reports if told.state == "fulfilled"), None)
     if told is None:
         return
-    if story.shared < story.terms.pairs:
+    if story.shared < story.terms.pairs and not story.is_standing:
         if _records_may_be_missing(story, told.at, disruptions) or _was_offered_again(
             story, disruptions
         ):
@@ -260,7 +260,7 @@ def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Findi
 def _may_await_silent_holder(story: Story, disruptions: Disruptions) -> bool:
     """The nodes fail an order that lacks pairs by themselves, unless both have restarted."""
     assert story.terms is not None and story.receiver is not None
-    may_be_sealed = len(story.receiver.reported) >= story.terms.pairs
+    may_be_sealed = story.is_standing or len(story.receiver.reported) >= story.terms.pairs
     return disruptions.both_restarted(story) or (
         may_be_sealed and disruptions.requesters_node_restarted(story)
     )

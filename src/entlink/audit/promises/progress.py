@@ -17,6 +17,8 @@ BRIEF_STALL_NS = 100 * MS
 """A shorter outage, or stall of an application, does not interrupt a standstill."""
 MISSED_PAIRS = 30
 """Where this many pairs are expected, the chance of none is 1e-13."""
+LEFT_BY_STANDING = 1 / 16
+"""Of a link, at least. A second booking can have three quarters of the reserve."""
 MEASURING_ERROR = 0.25
 """A noisy link's stated fidelity errs on the low side, at first by up to this much."""
 AMPLE = 4
@@ -63,7 +65,13 @@ class ProgressChecker:
 
     @cached_property
     def _busy_storing(self) -> Spells:
-        return stored_order_spells(self._admitted, self._clocks, held=True)
+        single = [story for story in self._admitted if not story.is_standing]
+        return stored_order_spells(single, self._clocks, held=True)
+
+    @cached_property
+    def _standing(self) -> Spells:
+        standing = [story for story in self._admitted if story.is_standing]
+        return stored_order_spells(standing, self._clocks, held=True)
 
     def _standstills(self, story: Story) -> Iterator[Interval]:
         """The long spells in which an end got nothing, and nothing was wrong."""
@@ -122,7 +130,8 @@ class ProgressChecker:
             return 0
         if loss and self._physics.fidelity - loss - MEASURING_ERROR < story.terms.min_fidelity:
             return 0
-        return self._disruptions.rate_factor(story.link, start, end) * self._setting
+        left = LEFT_BY_STANDING if self._standing.touch(start, end) else 1
+        return left * self._disruptions.rate_factor(story.link, start, end) * self._setting
 
     @cached_property
     def _setting(self) -> float:
