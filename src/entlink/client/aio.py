@@ -71,6 +71,7 @@ class AsyncClient(BaseClient):
 
     create = _order_method(orders.create)
     create_keep = _order_method(orders.create_keep)
+    create_standing = _order_method(orders.create_standing)
     create_measure = _order_method(orders.create_measure)
     resume = _order_method(orders.resume)
     accept = _method(orders.accept)
@@ -112,7 +113,7 @@ class AsyncClient(BaseClient):
         return self
 
     async def close(self, *, detach: bool = False) -> None:
-        """Cancel the orders that this client holds, and hang up. `detach` spares measured ones."""
+        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
         if self._session:
             try:
                 await self._connection.close(detach=detach)

@@ -84,6 +84,7 @@ class Client(BaseClient):
 
     create = _order_method(orders.create)
     create_keep = _order_method(orders.create_keep)
+    create_standing = _order_method(orders.create_standing)
     create_measure = _order_method(orders.create_measure)
     resume = _order_method(orders.resume)
     accept = _method(orders.accept)
@@ -132,7 +133,7 @@ class Client(BaseClient):
         return self
 
     def close(self, *, detach: bool = False) -> None:
-        """Cancel the orders that this client holds, and hang up. `detach` spares measured ones."""
+        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
         if self._thread and self._session:
             atexit.unregister(self._close_at_exit)
             self._detaches |= detach

@@ -100,6 +100,8 @@ class StoredBlock(Block, frozen=True):
     decay_ms: float = 0.0
     heralded_ns: int | None = None
     """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
+    period: int | None = None
+    """Each period of a standing order has one block: its set, or a lost one with no pairs."""
 
     def __iter__(self) -> Iterator[StoredPair]:
         fidelities, births = self.fidelities or [0.0] * len(self), self.born_ns or [0] * len(self)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from entlink.client.failures import Failures
 from entlink.client.order import Order
+from entlink.client.standing import StandingOrder
 from entlink.model.time import NEVER
 
 MAX_UNRECORDED = 16_384
@@ -65,6 +66,9 @@ class OrderBook:
         if order.is_over:
             self._file(order)
         elif order.stream.waiting or order.fail_at < order.scheduled_at:
+            self.untimed[order] = None
+        elif type(order) is StandingOrder and order.wake_at != order.scheduled_at:
+            self._stop_timer(order)  # or each period that was served would wake the client
             self.untimed[order] = None
 
     def restart_verdicts(self) -> None:

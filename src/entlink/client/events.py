@@ -111,5 +111,11 @@ class PairsVoided(OrderEvent, frozen=True):
     """The whole run of void pairs that they belong to."""
 
 
+class PeriodsMissed(OrderEvent, frozen=True):
+    """This end has no set for these periods of a standing order. Each is told once."""
+
+    periods: range
+
+
 class OrderEnded(OrderEvent, frozen=True):
     outcome: Outcome

@@ -5,7 +5,7 @@ clock and tells the node. Any other client repeats what the node says.
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, ClassVar
 
 from msgspec import Struct, field
 
@@ -63,6 +63,7 @@ class Order(Struct, eq=False):
     fail_at: int = NEVER
     scheduled_at: int = NEVER
     """The time of its timer in the `OrderBook`."""
+    is_resumable: bool = True
     _keeps: bool = False  # whether it is known to be for stored pairs
     _request: wire.Order | None = None  # until it is answered
     _sent: bool = False
@@ -150,6 +151,7 @@ class Order(Struct, eq=False):
     def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
         self.stream.terms, self.stream.bases = terms, bases
         self._keeps = terms is not None and terms.mode == "keep"
+        self.is_resumable = terms is None or terms.is_resumable
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""
@@ -160,22 +162,14 @@ class Order(Struct, eq=False):
             self._sent = True
             self._out.send(self._request)
             return
-        stream = self.stream
         self._resumed_at = now
-        self._out.send(
-            wire.Resume(
-                self.name,
-                self.peer,
-                stream.acknowledged,
-                stream.saved_lost,
-                send_from=stream.seen,
-                take_over=self.resuming and self.is_requester,
-                deadline=self._known_deadline,
-                last_seen=stream.last_seen,
-                settled=stream.settled,
-                now=now,
-            )
-        )
+        self._out.send(self._resumption(now))
+
+    def _resumption(self, now: int) -> wire.Resume:
+        stream, take_over = self.stream, self.resuming and self.is_requester
+        place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
+        past = stream.last_seen, stream.settled
+        return wire.Resume(*place, take_over, self._known_deadline, *past, now=now)
 
     def send_verdict(self, now: int, *, hurry: bool) -> None:
         outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
@@ -232,8 +226,10 @@ class Order(Struct, eq=False):
             self.end("failed", Reason.CANCELLED, now)
 
     def detach(self, now: int) -> None:
-        if self._keeps:
-            raise InvalidRequest("only a measured order can be resumed by another client")
+        if not self.is_resumable:
+            raise InvalidRequest(
+                "only a measured or standing order can be resumed by another client"
+            )
         self.detached = True
         self._let_go()
         self._out.events.append(events.OrderDetached(now, self))
@@ -259,11 +255,11 @@ class Order(Struct, eq=False):
     # What the node says
 
     def receive(self, message: wire.Event, now: int) -> None:
-        """Takes any of `NEWS`."""
+        """Takes any of `news`."""
         if self.declined is None or type(message) is wire.Recorded:
             if now > self._deadline or self.stream.waiting:
                 self.expire(now)
-            NEWS[type(message)](self, message, now)
+            self.news[type(message)](self, message, now)
 
     def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
         if self._request and not self.outcome:
@@ -306,17 +302,20 @@ class Order(Struct, eq=False):
         elif now - self._resumed_at > GAP_RETRY_NS:
             self.repeat(now)  # ask for the gap
 
+    def _receive_period(self, news: wire.Period, now: int) -> None:
+        """Only a standing order has periods."""
+
     def _receive_void(self, message: wire.Void, now: int) -> None:
         self.stream.settle(message.settled)
         self._expect_more(message.more, now)
         self._add_voids(message.lost, now)
 
     def _add_voids(self, runs: Runs, now: int) -> None:
-        if self._keeps and self.outcome and self.outcome.fulfilled:
+        if not self.is_resumable and self.outcome and self.outcome.fulfilled:
             return  # the other end had them all; only a client that replaced it can have missed any
         for positions, run in self.voids.add(runs):
             self._out.events.append(events.PairsVoided(now, self, positions, run))
-        if self.void and self.holding and self._keeps:
+        if self.void and self.holding and not self.is_resumable:
             self._miss(now)
 
     def _expect_more(self, more: bool, now: int) -> None:
@@ -354,7 +353,7 @@ class Order(Struct, eq=False):
         if self.resuming:
             self._adopt(status, now)
         self._add_voids(status.void, now)
-        if self.holding and not status.holding and not self._keeps and status.state != "failed":
+        if self.holding and not status.holding and self.is_resumable and status.state != "failed":
             self.holding = False  # taken over: the verdict is the other client's to give
             self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
         elif status.state != "running":
@@ -399,7 +398,7 @@ class Order(Struct, eq=False):
         if stream.reported > reported:
             self._out.events.append(events.PairsReady(now, self))
             self._send_ack(acknowledged, now)
-            if self.holding and self._keeps:
+            if self.holding and not self.is_resumable:
                 self._miss(now)
 
     def _send_ack(self, known_through: int, now: int) -> None:
@@ -465,22 +464,22 @@ class Order(Struct, eq=False):
         self.holding = self.resuming = False
         self._deadline = self.fail_at = NEVER
 
-
-NEWS: dict[type[wire.Event], Callable[[Order, Any, int], None]] = {
-    wire.Acknowledged: Order._receive_acknowledged,
-    wire.Refused: Order._receive_refused,
-    wire.StoredPairs: Order._receive_pairs,
-    wire.MeasuredPairs: Order._receive_pairs,
-    wire.LostPairs: Order._receive_pairs,
-    wire.Void: Order._receive_void,
-    wire.Complete: Order._receive_complete,
-    wire.Ended: Order._receive_end,
-    wire.Recorded: Order._receive_recorded,
-    wire.Status: Order._receive_status,
-}
-"""What a node can say about an order."""
+    news: ClassVar[dict[type[wire.Event], Callable[[Any, Any, int], None]]] = {
+        wire.Acknowledged: _receive_acknowledged,
+        wire.Refused: _receive_refused,
+        wire.StoredPairs: _receive_pairs,
+        wire.MeasuredPairs: _receive_pairs,
+        wire.LostPairs: _receive_pairs,
+        wire.Void: _receive_void,
+        wire.Complete: _receive_complete,
+        wire.Ended: _receive_end,
+        wire.Recorded: _receive_recorded,
+        wire.Status: _receive_status,
+        wire.Period: _receive_period,
+    }
+    """What a node can say about an order."""
 
 
 def _is_closed_to_us(status: wire.Status) -> bool:
-    """A client that does not hold an order may still read what is left of a measured one."""
-    return status.state == "running" or (status.terms is not None and status.terms.mode == "keep")
+    """A client that does not hold an order may still read what is left of a resumable one."""
+    return status.state == "running" or not (status.terms is None or status.terms.is_resumable)

@@ -116,7 +116,8 @@ class QlinkAdapter:
         else:
             self._welcome.discard(key)
         senders = sorted({f"{node}/{self._remote_app}" for node, _ in self._welcome})
-        await self._client.accept(*senders, bases=[*_bases(self._receiver_basis.name).values()])
+        bases = [*_bases(self._receiver_basis.name).values()]
+        await self._client.accept(*senders, bases=bases, max_periods=0)
 
     async def receive(self) -> Responses:
         """The responses to the next remote request. Those for other purposes are cancelled."""

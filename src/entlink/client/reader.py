@@ -44,7 +44,7 @@ class Reader(Generic[B]):
         order = self.order
         if self._late:
             return cast(B, self._late.pop(0))
-        while not (order.has_blocks and (block := self.session.take(order, now_ns()))):
+        while not order.has_blocks or (block := self.session.take(order, now_ns())) is None:
             if order.outcome:
                 self._finished = True
                 return None
@@ -64,7 +64,7 @@ class Reader(Generic[B]):
 
     def collect_late(self) -> None:
         """Pairs that come after the application saw the end must still be reported."""
-        while self._finished and (block := self.session.take(self.order, now_ns())):
+        while self._finished and (block := self.session.take(self.order, now_ns())) is not None:
             self._late.append(block)
             self._given = block.end
             self._acknowledge_given()
@@ -148,5 +148,5 @@ class BaseOrder(Generic[B]):
         self._act(lambda: self._reader.session.cancel(self._order, now_ns()))
 
     def detach(self) -> None:
-        """Let a measured order outlive this client, which would cancel it on closing."""
+        """Let a measured or standing order outlive this client, whose closing would cancel it."""
         self._act(lambda: self._reader.session.detach(self._order, now_ns()))

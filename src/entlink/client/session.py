@@ -23,8 +23,9 @@ from entlink.client.errors import (
     NodeBusy,
     ProtocolError,
 )
-from entlink.client.order import NEWS, Order
+from entlink.client.order import Order
 from entlink.client.outbox import Outbox
+from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
@@ -49,7 +50,7 @@ Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
     | wire.GetLinks | wire.Inspect | wire.Drain
 )  # fmt: skip
-_NEWS_OF_AN_ORDER = NEWS.keys() - {wire.Status}  # which may answer a question
+_NEWS_OF_AN_ORDER = Order.news.keys() - {wire.Status}  # which may answer a question
 
 
 def error_for(error: wire.Error) -> EntlinkError:
@@ -192,21 +193,23 @@ class Session:
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
-        order = self._open(name, peer, is_requester=True)
+        order = self._open(name, peer, True, terms.periods is not None)
         order.place(request)
         self._orders.review(order)
         return order
 
     def resume(self, cursor: Cursor, now: int) -> Order:
-        """Carry on with a measured order where an earlier client, now gone, left off."""
+        """Carry on with a resumable order where an earlier client, now gone, left off."""
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
         deadline, last_seen, settled = cursor.deadline, cursor.last_seen, cursor.settled
-        check(wire.Resume(*place, deadline=deadline, last_seen=last_seen, settled=settled, now=now))
+        check(
+            wire.Resume(*place, 0, False, deadline, last_seen, settled, cursor.period or 0, now=now)
+        )
         if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
-        order = self._open(cursor.order, cursor.peer, is_requester=own)
+        order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
         order.resume_from(cursor, now)
         return order
 
@@ -255,7 +258,7 @@ class Session:
         self._orders.review(order)
 
     def detach(self, order: Order, now: int) -> None:
-        """Leave a measured order running, for another client to resume."""
+        """Leave a measured or standing order running, for another client to resume."""
         order.detach(now)
         self._orders.remove(order)
 
@@ -278,10 +281,10 @@ class Session:
     def close(self, now: int, *, detach: bool = False) -> None:
         """Cancel this client's orders and free its qubits. The host then lingers until `settled`.
 
-        With `detach`, the measured ones are left running.
+        With `detach`, the measured and standing ones are left running.
         """
         for order in list(self._orders.open.values()) if detach else ():
-            if order.holding and order.terms.mode == "measure" and not order.cancelling:
+            if order.holding and order.is_resumable and not order.cancelling:
                 self.detach(order, now)
         self._shut(Reason.CANCELLED, now)
         self.release(self._out.still_held(now), now)
@@ -342,9 +345,8 @@ class Session:
             order.offered(incoming)
 
     def _open_incoming(self, incoming: wire.Incoming, now: int) -> Order:
-        order = Order(incoming.order, incoming.peer, False, PairStream(False), self._out)
+        order = self._add(incoming.order, incoming.peer, False, incoming.terms.periods is not None)
         order.offered(incoming)
-        self._orders.add(order)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
         return order
 
@@ -378,10 +380,18 @@ class Session:
 
     # Shared steps
 
-    def _open(self, name: str, peer: str, *, is_requester: bool) -> Order:
+    def _open(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        order = Order(name, peer, is_requester, PairStream(is_requester), self._out, self._clock)
+        return self._add(name, peer, is_requester, is_standing)
+
+    def _add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
+        out, clock = self._out, self._clock
+        order = (
+            StandingOrder(name, peer, is_requester, SetStream(is_requester), out, clock)
+            if is_standing
+            else Order(name, peer, is_requester, PairStream(is_requester), out, clock)
+        )
         self._orders.add(order)
         return order
 

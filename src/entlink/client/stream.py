@@ -30,7 +30,7 @@ _COLUMNS = {
 
 
 class Cursor(Struct, frozen=True):
-    """A place in a measured order. Save it with the pairs before it, to resume from there."""
+    """A place in an order that can be resumed. Save it with the pairs before it."""
 
     order: wire.OrderName
     peer: wire.Name
@@ -46,6 +46,8 @@ class Cursor(Struct, frozen=True):
     """`lost` leaves out the runs that end before this position."""
     void: tuple[Lost, ...] = ()
     """The voids that the application has not taken. The nodes may forget them once it is saved."""
+    period: wire.Count | None = None
+    """Of a standing order: the first that the application has not had."""
 
 
 class PairStream(Struct, eq=False, gc=False):
@@ -80,6 +82,14 @@ class PairStream(Struct, eq=False, gc=False):
     def has_given_up(self) -> bool:
         """Whether there are lost blocks that the application must acknowledge itself."""
         return bool(self._before_given_up)
+
+    @property
+    def has_no_room(self) -> bool:
+        """While there is no room to list another lost run, good pairs join the last one.
+
+        Waiting for room would not do: the nodes make it only as further blocks are saved.
+        """
+        return room_in(self.lost) <= 0 and self.lost[-1].end == self.reported
 
     def skip_to(self, position: int, lost: Runs, settled: int) -> None:
         """An earlier client of this application has dealt with the pairs before `position`."""
@@ -169,12 +179,7 @@ class PairStream(Struct, eq=False, gc=False):
         self.acknowledged = min(through, limit)
 
     def _must_give_up(self) -> bool:
-        """While there is no room to list another lost run, good pairs join the last one.
-
-        Waiting for room would not do: the nodes make it only as further blocks are saved.
-        """
-        is_measured = isinstance(self.waiting[0], wire.MeasuredPairs)
-        return is_measured and room_in(self.lost) <= 0 and self.lost[-1].end == self.reported
+        return isinstance(self.waiting[0], wire.MeasuredPairs) and self.has_no_room
 
     def _report(
         self, pairs: Pairs, now: int, *, lost: bool

@@ -92,7 +92,7 @@ class End:
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.replica = Replica(self.book, self.peer, host.log)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
-        self.grants = Grants(self.hardware)
+        self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
             self.grants,
             self.hardware.station,
@@ -187,6 +187,8 @@ class End:
             replica.catch_up.send_more()
         if replica.awaits_peer:
             self.watch.expect_sync(self.host.load.syncs.delay.slow_ns, now)
+        if self.grants.needs_the_time:
+            self.grants.follow_turns(None, now)
         to_device.transmit(now, first)
         to_peer.transmit(now, then)
         to_station.transmit(now, then)

@@ -7,17 +7,18 @@ An order is *acknowledged* once both disks have it and its receiver has accepted
 """
 
 from bisect import insort
-from dataclasses import dataclass, field
+
+from msgspec import Struct, field
 
 from entlink.model.orders import Lost, Reason
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
+from entlink.policy.interface import Delays
 from entlink.wire.peer_messages import Fenced
 from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
 
 
-@dataclass(slots=True, eq=False)
-class Order:
+class Order(Struct, eq=False):
     record: Record
     name: str
     flow: str
@@ -27,10 +28,13 @@ class Order:
     stored: bool
     due: int
     """When the lead gives up, on the link's present clock."""
+    standing: bool
 
     # Its pairs
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
+    period: int = 0
+    """And of a standing order's last set, which was for the period before this."""
     margin_ns: int = 0
     """How long a hand-over of its present grant may take."""
     witnessed_from: int = NEVER
@@ -77,6 +81,9 @@ class Order:
     asked_to_fence: int = 0
     """The stamp of the last grant that the follower was asked to fence."""
     fenced_there: Fenced | None = None
+    first_delays: Delays | None = None
+    watched_grant: int = 0
+    """The stamp of a standing order's last grant that was given a time limit."""
     failing: Reason | None = None
     """Why it is to fail, once its grant is closed."""
 
@@ -86,8 +93,8 @@ class Order:
         flow = ticket.name.rpartition("/")[0]
         origin, _, requester = flow.partition("/")
         side, app = (REQUESTER, requester) if origin == node else (RECEIVER, ticket.receiver)
-        stored = ticket.terms.mode == "keep"
-        return cls(record, ticket.name, flow, side, app, stored, record.deadline)
+        stored, standing = ticket.terms.mode == "keep", ticket.terms.periods is not None
+        return cls(record, ticket.name, flow, side, app, stored, record.deadline, standing)
 
     @property
     def cursor(self) -> Cursor:
@@ -108,6 +115,11 @@ class Order:
         """Whether either application has lost stored pairs, which are never made up."""
         requester, receiver = self.record.cursors
         return self.stored and bool(requester.lost or receiver.lost)
+
+    @property
+    def is_spoilt(self) -> bool:
+        """Whether that keeps it from being fulfilled."""
+        return self.has_missed_pairs and not self.standing
 
     @property
     def only_holder_knows(self) -> bool:

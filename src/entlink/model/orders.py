@@ -2,7 +2,7 @@
 
 import math
 from enum import StrEnum
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Self
 
 from msgspec import Meta, Struct, field
 
@@ -15,6 +15,7 @@ MIN_DEADLINE_MS = 6
 MAX_DEADLINE_MS = 7 * 24 * 3600 * 1000
 MAX_HOLD_MS = 60_000
 MAX_BASES = 16
+MIN_PERIOD_MS = 10
 
 Mode = Literal["keep", "measure"]
 Bases = Annotated[tuple[Basis, ...], Meta(min_length=1, max_length=MAX_BASES)]
@@ -33,6 +34,30 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     confidence: Annotated[float, Meta(ge=0, le=1)] = field(default_factory=lambda: 0.95)
     use_within_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] | None = None
     """Stored pairs stay at `min_fidelity` for this long after their delivery."""
+    period_ms: Annotated[float, Meta(ge=MIN_PERIOD_MS, le=MAX_DEADLINE_MS)] | None = None
+    periods: Annotated[int, Meta(ge=1, le=MAX_PAIRS)] | None = None
+    """A standing order is for one set of `pairs` in each of so many periods."""
+
+    @classmethod
+    def standing(
+        cls,
+        pairs: int,
+        min_fidelity: float,
+        period_ms: float,
+        periods: int,
+        *,
+        use_within_ms: float | None = None,
+        hold_ms: float | None = None,
+        confidence: float = 0.95,
+        deadline_ms: float | None = None,
+    ) -> Self:
+        """By default a set is held for 10 ms past its use, and the outcome has 3 s to spare."""
+        if hold_ms is None:
+            hold_ms = min((use_within_ms or 0) + 10, period_ms)
+        if deadline_ms is None:
+            deadline_ms = least_deadline_ms(period_ms, periods) + 3000
+        holding = True, hold_ms, confidence, use_within_ms
+        return cls("keep", pairs, min_fidelity, deadline_ms, *holding, period_ms, periods)
 
     def __str__(self) -> str:
         kind = "measured" if self.mode == "measure" else "stored"
@@ -42,6 +67,9 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
         pairs += f" of fidelity {self.min_fidelity:g}"
         if self.use_within_ms:
             pairs += f" for {self.use_within_ms:g} ms,"
+        if self.periods and self.period_ms:
+            seconds = self.periods * self.period_ms / 1000
+            return f"{pairs} every {self.period_ms:g} ms for {seconds:g} s"
         return f"{pairs} within {self.deadline_ms:g} ms"
 
     @property
@@ -53,7 +81,24 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
             )
         if self.use_within_ms and not (self.mode == "keep" and self.use_within_ms <= self.hold_ms):
             return "`use_within_ms` needs stored pairs, and a `hold_ms` that is at least as long"
+        if self.periods is None and self.period_ms is None:
+            return None
+        if not (self.periods and self.period_ms):
+            return "a standing order needs both `period_ms` and `periods`"
+        if self.mode != "keep" or not self.together:
+            return "a standing order is for stored pairs, `together`"
+        if not self.hold_ms <= self.period_ms:
+            return "a standing order's `hold_ms` must be at most its `period_ms`"
+        if self.pairs * self.periods > MAX_PAIRS:
+            return f"`pairs` times `periods` must be at most {MAX_PAIRS}"
+        if not self.deadline_ms >= (least_ms := least_deadline_ms(self.period_ms, self.periods)):
+            return f"`deadline_ms` must be at least {least_ms:.12g} for these periods"
         return None
+
+    @property
+    def is_resumable(self) -> bool:
+        """Whether it outlives its clients, and the loss of pairs."""
+        return self.mode == "measure" or self.periods is not None
 
     def min_at_delivery(self, decay_ms: float) -> float:
         """The fidelity that leaves a pair `min_fidelity` when it is used. It can be above 1."""
@@ -71,6 +116,15 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
         return int(self.hold_ms * MS)
 
     @property
+    def period_ns(self) -> int:
+        return int((self.period_ms or 0) * MS)
+
+    @property
+    def period_grace_ns(self) -> int:
+        """How long after a period's end its set may still be on its way."""
+        return min(self.period_ns // 2, 200 * MS)
+
+    @property
     def verdict_margin_ns(self) -> int:
         """How long before the deadline a client that has heard nothing declares failure."""
         return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS)
@@ -79,6 +133,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     def unanswered_margin_ns(self) -> int:
         """The same for an order with no answer yet, which has little to lose by a safer one."""
         return max(self.verdict_margin_ns, min(20 * MS, self.deadline_ns // 4))
+
+
+def least_deadline_ms(period_ms: float, periods: int) -> float:
+    """The link's clock times the periods, and the requester's the deadline."""
+    return round(1.01 * period_ms * periods + min(period_ms / 2, 200) + 200, 3)
 
 
 class Reason(StrEnum):

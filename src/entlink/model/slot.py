@@ -5,6 +5,7 @@ from typing import Self
 
 from msgspec import Struct
 
+from entlink.model.cadence import Cadence
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER
 
@@ -96,3 +97,5 @@ class Slot(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Long measured orders get this many pairs first."""
     discards: bool = False
     """If it fails while first in line, the halves so far do not pass to the next."""
+    cadence: Cadence | None = None
+    """Of a standing order, which has its rank only during its turns."""

@@ -14,6 +14,13 @@ ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
 
 
+def takes_periods(connection: Connection, terms: Terms) -> bool:
+    limits, periods = connection.acceptance, terms.periods or 0
+    return bool(
+        limits and periods <= limits.max_periods and periods * terms.pairs <= limits.max_pairs
+    )
+
+
 class Clients:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
@@ -113,6 +120,7 @@ class Clients:
             if (
                 limits
                 and terms.pairs <= limits.max_pairs
+                and (terms.periods is None or takes_periods(connection, terms))
                 and terms.hold_ms <= limits.max_hold_ms
                 and len(connection.incoming) < limits.max_open
             ):

@@ -3,6 +3,7 @@
 1. Its chance is at least its confidence, and so is that of every order that it goes before.
 2. It leaves the reserve free, further ahead than a newcomer could wait.
 3. If its flow has had more than its share, an order of those that have had less still fits.
+4. The qubits that it holds leave every standing order its share.
 """
 
 import math
@@ -11,7 +12,7 @@ from typing import NamedTuple
 from entlink.model.orders import Cause, Quote, Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy import explanations
+from entlink.policy import explanations, standing_admission
 from entlink.policy.bookings import pace_of
 from entlink.policy.duration import risk
 from entlink.policy.interface import Job
@@ -20,6 +21,7 @@ from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds, measured_work
 from entlink.policy.shares import Flow, Room, Shares, allowed
+from entlink.policy.standing import Booking
 
 PLACES = 128
 """Orders that still need pairs, on one link."""
@@ -41,6 +43,8 @@ class Judgement(NamedTuple):
     changes: list[Change] = []  # noqa: RUF012 (never changed)
     part: float = 0.0
     """Of the link, for a booking."""
+    costs: dict[Booking, float] = {}  # noqa: RUF012 (never changed)
+    """The periods that its holds may cost each standing order."""
 
 
 class Admission(Schedule):
@@ -64,6 +68,8 @@ class Admission(Schedule):
         return explanations.is_too_noisy(self, terms)
 
     def quote(self, job: Job, now: int) -> Quote:
+        if job.terms.periods:
+            return self._judge_standing(job, now).quote
         if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
@@ -72,6 +78,8 @@ class Admission(Schedule):
     def admit(self, job: Job, now: int) -> Quote | None:
         if job in self.waiting:
             flow = self.waiting.pop(job)
+        elif job.terms.periods:
+            return self._admit_standing(job, now)
         elif refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         else:
@@ -90,11 +98,13 @@ class Admission(Schedule):
         """It goes where it harms nobody, and gets what the reserve allows."""
         self.count_gap(now)
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, TIGHT), now)
+        if job.terms.periods:
+            self._seat(job, flow)
+            self.stand(job, now)
+            return
         if job.terms.mode == "measure" and job.terms.deadline_ns > BOOKING_NS:
-            own, others = self.bookings.booked(job.flow)
-            most = max(allowed(1, others, self.reserve) - own, 0)
             full_rate = self.plan(job, TIGHT).source.rate_beside(0)
-            judgement = Judgement(0, part=min(pace_of(job, now) / full_rate, most))
+            judgement = Judgement(0, part=min(pace_of(job, now) / full_rate, self.room_for(job)))
         else:
             entry, changes = self._place(job, self.plan(job, TIGHT), flow, 0.0, now)
             entry.allowance = 1 - job.terms.confidence
@@ -109,7 +119,7 @@ class Admission(Schedule):
 
     def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
         self.count_gap(now)
-        if flow.queued + 1 > allowed(PLACES, len(self._flows) - flow.queued, self.reserve):
+        if self._has_no_place(flow.queued):
             return Judgement(0, Cause.PLACES)
         if self._is_booking(job, now):
             return self._judge_booking(job, now)
@@ -127,12 +137,22 @@ class Admission(Schedule):
         cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
             plan.recipe
         )
-        cost_ns *= not self._is_booking(job, now)
-        return self._shares.asked(job, plan, cost_ns, 1 - self.bookings.pace / self.full_rate, now)
+        cost_ns *= not (job.terms.periods or self._is_booking(job, now))
+        return self._shares.asked(
+            job, plan, cost_ns, self.standing.free - self.bookings.pace / self.full_rate, now
+        )
 
-    def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
+    def _seat(self, job: Job, flow: Flow) -> None:
         self._flows[job] = flow
         flow.queued += 1
+
+    def _has_no_place(self, queued: int) -> bool:
+        return queued + 1 > allowed(PLACES, len(self._flows) - queued, self.reserve)
+
+    def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
+        self._seat(job, flow)
+        for booking, cost in judgement.costs.items():
+            booking.spent += cost
         if judgement.entry:
             flow.had += flow.grain
             self.enter(judgement.entry, judgement.changes, now)
@@ -202,7 +222,28 @@ class Admission(Schedule):
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
-        return Judgement(chance, None, entry, changes)
+        if not (self.standing.bookings and entry.work.leaves):
+            return Judgement(chance, None, entry, changes)
+        if (costs := self._costs_of_holding(entry, flow, now)) is None:
+            return Judgement(chance, Cause.QUBITS, entry)
+        return Judgement(chance, None, entry, changes, costs=costs)
+
+    def _costs_of_holding(self, entry: Entry, flow: Flow, now: int) -> dict[Booking, float] | None:
+        """None if a standing order cannot afford them. Half its credit is kept for modest flows."""
+        plan, queue, costs = entry.plan, self.queue, {}
+        ends = now + entry.start_ns + entry.time[0]
+        holds = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
+        holds = [(at - entry.time[0], count) for at, count in holds if at > entry.time[0]]
+        leaves, for_ns = entry.work.leaves, plan.kept_ns
+        if not plan.is_set:
+            for_ns += (ends - now) / self.standing.free
+        keep = 0 if self._shares.is_modest(flow) else 0.5
+        for booking in self.standing.bookings.values():
+            cost = booking.cost(holds, leaves, for_ns, entry.expires + plan.kept_ns, now)
+            if cost > max(booking.credit(for_ns, keep, now), 0):
+                return None
+            costs[booking] = cost
+        return costs
 
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
@@ -221,9 +262,10 @@ class Admission(Schedule):
         # The toll is for its whole wait. A long order pays it grant by grant.
         mean_ns = plan.alone.time[0] * job.remaining / plan.pairs
         first_ns = mean_ns * min(plan.grant / job.remaining, 1) if plan.recipe else mean_ns
-        until = now + queue.ahead(queue.position_of(rank), now)[0] + first_ns
+        free = self.standing.free
+        until = now + (queue.ahead(queue.position_of(rank), now)[0] + first_ns) / free
         toll = bookings.toll(until, now, lenient=self._shares.is_modest(flow))
-        toll_rate = bookings.pace / max(1 - bookings.pace / self.full_rate, 0.01)
+        toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
         later = round(toll_rate * (mean_ns - first_ns))
         entry = queue.forecast(
             job, plan, rank, toll + later, now, is_warm=False, toll_setting=bookings.setting
@@ -236,7 +278,7 @@ class Admission(Schedule):
     def _takes_the_reserve(self, entry: Entry, keep: float, now: int) -> bool:
         plan, limit = entry.plan, entry.expires - now
         if limit > NEWCOMER_WAITS_NS:
-            busy_ns = entry.start_ns + entry.time[0]
+            busy_ns = (entry.start_ns + entry.time[0]) / self.standing.free
             own = entry.plan.alone.time[0] / limit
             keep = self.reserve if own > self.reserve else keep
             if busy_ns > limit - keep * (limit - NEWCOMER_WAITS_NS):
@@ -254,12 +296,13 @@ class Admission(Schedule):
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.
 
-        An idle link takes a short order whatever it leaves.
+        An idle link takes a short order whatever it leaves, unless it is idle only between turns.
         """
         queue = self.queue
         if entry.toll:  # A gap serves the bookings as well, and keeps nobody waiting.
             return False
-        if not queue.entries and entry.plan.kept_ns < self._shares.shortest_ns / 2:
+        is_idle = not queue.entries and self.standing.part < self.reserve
+        if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
@@ -275,7 +318,7 @@ class Admission(Schedule):
         bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
-        if self._is_booking(example, now):
+        if last.terms.periods or self._is_booking(example, now):
             return True
         limit = deadline - now - plan.closing_ns
         work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
@@ -288,6 +331,27 @@ class Admission(Schedule):
             entry = self._forecast(example, plan, flow, self.queue.entries[-1].rank, now)
         return entry.risk <= 1 - last.terms.confidence
 
+    # Standing orders
+
+    def _judge_standing(self, job: Job, now: int) -> standing_admission.Ruling:
+        flow = self._shares.flows.get(job.flow)
+        refusal = standing_admission.beyond_the_hardware(self, self.reserve, job)
+        if not refusal and self._has_no_place(flow.queued if flow else 0):
+            refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)
+        if refusal:
+            return standing_admission.Ruling(refusal)
+        return standing_admission.judge(self, job, now)
+
+    def _admit_standing(self, job: Job, now: int) -> Quote:
+        quote, booking, changes = self._judge_standing(job, now)
+        if booking:
+            self.count_gap(now)
+            self._seat(job, self._note(job, now))
+            job.share = quote.chance
+            self.queue.change(changes)
+            self.standing.add(booking)
+        return quote
+
     # Orders that are paced
 
     def _is_booking(self, job: Job, now: int) -> bool:
@@ -298,8 +362,8 @@ class Admission(Schedule):
 
     def _judge_booking(self, job: Job, now: int) -> Judgement:
         queue, plan = self.queue, self.plan(job, TIGHT)
-        own, others = self.bookings.booked(job.flow)
-        waits_ns = queue.ahead(len(queue.entries), now)[0] + plan.opening_ns
+        own, others = self.booked(job.flow)
+        waits_ns = queue.ahead(len(queue.entries), now)[0] / self.standing.free + plan.opening_ns
         limit = job.deadline - plan.closing_ns - now - waits_ns
         source = plan.source.faster(max(1 - own - others, 1e-9))
         work = measured_work(source, job.remaining, queue.holds(now + waits_ns, len(queue.entries)))

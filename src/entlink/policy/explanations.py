@@ -19,7 +19,7 @@ Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""
 
 _NO_DELAYS = Delays()
-_RETRY_WHEN_SLOW_MS, _RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
 _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
@@ -35,15 +35,22 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
-@lru_cache(maxsize=1024)
-def _objection(link: Calibration, terms: Terms) -> Quote | None:
-    """What no state of the link could change: this takes it to be idle, warm and instant."""
+def impossible(link: Calibration, terms: Terms) -> Quote | None:
+    """The refusal, if the link cannot make such pairs or hold such a set."""
     least = terms.min_at_delivery(link.decay_ms)
     needs_ns = 0 if terms.mode == "measure" else link.herald_delay_ns + 1
     if not link.reaches(least) or link.at(0).life_ns(least) < needs_ns:
         return Quote(0.0, Reason.FIDELITY_UNREACHABLE)
     if terms.mode == "keep" and terms.together and terms.pairs > link.qubits:
         return Quote(0.0, Reason.TOO_FEW_QUBITS)
+    return None
+
+
+@lru_cache(maxsize=1024)
+def _objection(link: Calibration, terms: Terms) -> Quote | None:
+    """What no state of the link could change: this takes it to be idle, warm and instant."""
+    if quote := impossible(link, terms):
+        return quote
     plan = plan_for(link, 1.0, terms, _NO_DELAYS, BARE)
     if alone(plan, terms, is_warm=False) >= terms.confidence:
         return None
@@ -63,7 +70,7 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
     if (quote := _objection(link := schedule.link, job.terms)) is None:
         return None
     if link is not schedule.calibrated and is_too_noisy(schedule, job.terms):
-        quote = Quote(quote.chance, Reason.LINK_NOISY, _RETRY_WHEN_NOISY_MS)
+        quote = Quote(quote.chance, Reason.LINK_NOISY, RETRY_WHEN_NOISY_MS)
     return replace(quote, counter_offers=_idle_offers(link, reserve, job.terms, job.delays))
 
 
@@ -73,6 +80,8 @@ def refusal(
     """Without a `trial` it makes no offer, which keeps the refusal of a flood cheap."""
     queue, terms = schedule.queue, job.terms
     backlog_ns = quantile(*queue.ahead(len(queue.entries), now), 0.1)
+    if standing := schedule.standing.bookings.values():
+        backlog_ns = backlog_ns / schedule.standing.free + min([b.rhythm.busy[0] for b in standing])
     holds = queue.holds(now + backlog_ns, len(queue.entries))
     held_ns = holds[-1][0] if holds else 0.0
     clear_ns = backlog_ns + held_ns
@@ -88,7 +97,7 @@ def refusal(
     if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
     elif cause is Cause.NOISY:
-        retry_ms = _RETRY_WHEN_NOISY_MS
+        retry_ms = RETRY_WHEN_NOISY_MS
     elif cause is Cause.COLD:
         retry_ms = math.ceil(queue.warmth.cutoff_ns / MS) * 2.0
     offers: tuple[CounterOffer, ...] = ()
@@ -110,7 +119,8 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Of a chance that is too low."""
     terms, delays = job.terms, job.delays
 
-    is_idle = not (is_held or schedule.queue.entries or schedule.bookings.pace)
+    is_booked = schedule.bookings.pace or schedule.standing.part
+    is_idle = not (is_held or schedule.queue.entries or is_booked)
 
     def would_do(
         rate: float, delays: Delays, is_warm: bool, link: Calibration = schedule.link
@@ -182,13 +192,13 @@ def _idle_offers(
                     yield CounterOffer(near, chance)
                     break
 
-    possible = _possible(link, terms, delays)
-    if possible != terms and (chance := fits_an_idle_link(link, reserve, possible, delays)):
-        return (CounterOffer(possible, chance),)
-    return tuple(offers(possible)) or tuple(offers(replace(possible, pairs=1, together=False)))[:1]
+    nearest = possible(link, terms, delays)
+    if nearest != terms and (chance := fits_an_idle_link(link, reserve, nearest, delays)):
+        return (CounterOffer(nearest, chance),)
+    return tuple(offers(nearest)) or tuple(offers(replace(nearest, pairs=1, together=False)))[:1]
 
 
-def _possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
+def possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     """The nearest terms whose pairs the link can make, hand over and hold."""
     needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
     needs_ns += int((terms.use_within_ms or 0) * MS)
@@ -220,7 +230,7 @@ def _nearby(
     most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
     if plan.kept_ns > SECOND:
         most = min(most, int((1 - reserve) * link.qubits))
-    yield (replace(terms, pairs=pairs) for pairs in _counting_down(most))
+    yield (replace(terms, pairs=pairs) for pairs in counting_down(most))
     if terms.mode == "keep" and terms.together and terms.pairs > 1:
         yield iter([replace(terms, together=False)])
         age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
@@ -229,7 +239,7 @@ def _nearby(
             yield iter([replace(terms, min_fidelity=fidelity)])
 
 
-def _counting_down(count: int) -> Iterator[int]:
+def counting_down(count: int) -> Iterator[int]:
     while count >= 1:
         yield count
         count -= 1 + count // 6

@@ -1,13 +1,15 @@
 """What the lead of a link asks of a policy. All times are on the link's clock."""
 
 from collections.abc import Collection
-from dataclasses import dataclass
 from typing import NamedTuple, Protocol
+
+from msgspec import Struct
 
 from entlink.model.delays import Delay
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
+from entlink.model.time import NEVER
 
 
 class Delays(NamedTuple):
@@ -29,8 +31,7 @@ class Delays(NamedTuple):
     is_cpu_short: bool = False
 
 
-@dataclass(slots=True, eq=False)
-class Job:
+class Job(Struct, eq=False):
     """An order as a policy sees it."""
 
     flow: str
@@ -54,6 +55,17 @@ class Job:
     """Of a measured order's attempts."""
     judge_at: int = 0
     """If its answer is put off: until when."""
+
+    # Of a standing order
+    not_before: int = -NEVER
+    """The latest that the link's clock may have read when it came."""
+    first_delays: Delays | None = None
+    """As they were when the lead first had it, and before any slow spell since."""
+    starts: int | None = None
+    share: float = 0.0
+    """Of its periods, as it was promised. The lead sets both if it restores the order."""
+    period: int = 0
+    """The first that may yet be served. The lead keeps it up to date, and `delays` too."""
 
 
 class Policy(Protocol):
@@ -94,7 +106,10 @@ class Policy(Protocol):
     def remove(self, job: Job, now: int) -> None: ...
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
-        """How many of a stored job's pairs to grant next, and how to serve them."""
+        """How many of a stored job's pairs to grant next, and how to serve them.
+
+        None at all if it is a standing one whose last period is over.
+        """
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         """The station has bound these to a stored job, and had `spare` left."""

@@ -11,10 +11,13 @@ from entlink.model.slot import Warmth
 from entlink.model.time import NEVER
 from entlink.policy.duration import Cumulants, risk
 from entlink.policy.interface import Job
+from entlink.policy.interruptions import shares_halves
 from entlink.policy.plans import Plan
 from entlink.policy.service import Holds, Work, measured_work
+from entlink.policy.standing import Booking, Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
+_PLAN = attrgetter("plan")
 _SAFE_SPREADS = 12
 """A job that is this many standard deviations early runs no risk worth working out."""
 
@@ -58,7 +61,9 @@ class _Held:
 
 
 class Queue:
-    def __init__(self) -> None:
+    def __init__(self, standing: Standing) -> None:
+        """The queue is served in the gaps between the turns of the `standing` orders."""
+        self._standing = standing
         self.entries: list[Entry] = []
         self.warmth = Warmth()
         self.since = 0
@@ -73,9 +78,9 @@ class Queue:
     def forget_holds(self) -> None:
         self._held.clear()
 
-    def hold(self, entry: Entry, halves: list[int], at: int) -> None:
+    def hold(self, flow: str, kept_ns: float, halves: list[int], at: int) -> None:
         self._held = {half: held for half, held in self._held.items() if held.free_at > at}
-        self._held[halves[0]] = _Held(entry.job.flow, len(halves), at + int(entry.plan.kept_ns))
+        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns))
 
     def hold_leftovers(self, until: list[int]) -> None:
         """In four lots, each until its last is free."""
@@ -140,8 +145,13 @@ class Queue:
             variance += toll_variance
         work = plan.work(job.remaining, holds)
         own, limit = work.time, expires - now - waits - toll_ns
-        if work.gathering and not (self.entries or toll):
-            warm_ns = self._warmth_for(plan, now) if is_warm else 0.0
+        is_first = not (self.entries or toll)
+        warm_ns = self._warmth_for(plan, now) if is_first and is_warm and work.gathering else 0.0
+        if self._standing.bookings:
+            plans = [plan, *map(_PLAN, self.entries[:position])]
+            ahead = waits + toll_ns, variance, third
+            late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)
+        elif work.gathering and is_first:
             late = work.gathering.risk((limit - work.shift) / work.stretch, 0, warm_ns)
         else:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
@@ -174,7 +184,12 @@ class Queue:
         if not position:
             entries[0].time = self._left_of_first(now)
         after = [ahead + own for ahead, own in zip(before, new.time, strict=True)]
-        changes, ago = [], 0.0
+        changes, ago, standing = [], 0.0, self._standing
+        risk_before = risk_after = risk
+        if standing.bookings:
+            plans = list(map(_PLAN, entries))
+            risk_before = standing.interruptions(plans, now).risk
+            risk_after = standing.interruptions([new.plan, *plans], now).risk
         for behind, entry in enumerate(entries[position:], position):
             work, time, old = entry.work, entry.time, entry.time
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
@@ -189,21 +204,47 @@ class Queue:
             before = [before[0] + old[0], before[1] + old[1], before[2] + old[2]]
             after = [after[0] + time[0], after[1] + time[1], after[2] + time[2]]
             limit, added = entry.expires - now, 0.0
-            if limit > wait_ns and after[0] > limit - keep * (limit - wait_ns):
+            if limit > wait_ns and after[0] > (limit - keep * (limit - wait_ns)) * standing.free:
                 return None
-            if limit - after[0] < _SAFE_SPREADS * math.sqrt(after[1]):
-                late = risk(after[0], after[1], after[2], limit)
-                added = late - risk(before[0], before[1], before[2], limit)
+            if standing.part or limit - after[0] < _SAFE_SPREADS * math.sqrt(after[1]):
+                late = risk_after(after[0], after[1], after[2], limit)
+                added = late - risk_before(before[0], before[1], before[2], limit)
                 if added > entry.allowance or late > 1 - entry.job.terms.confidence:
                     return None
             if added > 0 or leaves:
                 changes.append((entry, work, time, max(added, 0)))
         return changes
 
-    def insert(self, new: Entry, changes: list[Change], now: int, *, is_warm: bool) -> None:
+    def interrupting(self, new: Booking, now: int) -> list[Change] | None:
+        """As `passing`, for a new standing order."""
+        if not (entries := self.entries):
+            return []
+        standing, plans, changes = self._standing, list(map(_PLAN, entries)), []
+        risk_before = standing.interruptions(plans, now).risk if standing.bookings else risk
+        risk_after = standing.interruptions(plans, now, new).risk
+        for position, entry in enumerate(entries, 1):
+            ends, limit = self.ahead(position, now), entry.expires - now
+            late = risk_after(*ends, limit)
+            added = late - risk_before(*ends, limit)
+            if added > entry.allowance or (added > 0 and late > 1 - entry.job.terms.confidence):
+                return None
+            changes.append((entry, entry.work, entry.time, max(added, 0)))
+        return changes
+
+    def change(self, changes: list[Change]) -> None:
         for entry, work, time, added in changes:
             entry.work, entry.time = work, time
             entry.allowance -= added
+
+    def interrupted(self, since: int, until: int) -> None:
+        """A standing order has had its turn, and the memory's halves."""
+        if self.entries:
+            self.entries[0].served_ns += max(since - self.since, 0)
+        self.since, self._warm_ns = until, 0.0
+
+    def insert(self, new: Entry, changes: list[Change], now: int, *, is_warm: bool) -> None:
+        if changes:
+            self.change(changes)
         position = self.position_of(new.rank)
         if not position:
             warm_ns = self._warmth_for(new.plan, now) if is_warm and not self.entries else 0.0
@@ -266,6 +307,21 @@ class Queue:
             return 0.0
         freed_at = max([self.since, *(held.free_at for held in self._held.values())])
         return max(now - freed_at + self._warm_ns, 0) if freed_at <= now else 0.0
+
+    def _risk_in_gaps(
+        self, plans: list[Plan], work: Work, ahead: Cumulants, warm_ns: float, limit: int, now: int
+    ) -> float:
+        """For the first of the plans. A warm memory helps it only before a turn that spoils it."""
+        turns, own, late = self._standing.interruptions(plans, now), work.time, 1.0
+        if (gathering := work.gathering) and not ahead[1]:
+            free_ns = min(turns.free_ns, limit) - ahead[0] - work.shift
+            late = gathering.risk(free_ns / work.stretch, 0, warm_ns)
+            if turns.free_ns >= limit:
+                return late
+            others = [booking.rhythm.plan for booking in self._standing.bookings.values()]
+            if warm_ns and all(shares_halves(plans[0], other) for other in others):
+                own = gathering.left(0, warm_ns)
+        return min(late, turns.risk(own[0] + ahead[0], own[1] + ahead[1], own[2] + ahead[2], limit))
 
     def _left_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]

@@ -1,7 +1,7 @@
 """Simple policies, to compare ours with. They state a chance of 0, as they work none out."""
 
 from entlink.model.orders import Cause, Quote, Reason, Terms
-from entlink.policy import explanations
+from entlink.policy import explanations, standing_admission
 from entlink.policy.admission import PLACES
 from entlink.policy.interface import Job
 from entlink.policy.plans import TIGHT
@@ -20,7 +20,8 @@ class FirstComeFirstServed(Schedule):
 
     def quote(self, job: Job, now: int) -> Quote:
         if explanations.is_beyond_the_hardware(self.link, job.terms):
-            return explanations.beyond_the_hardware(self, 0, job) or Quote(0.0)
+            judge = standing_admission if job.terms.periods else explanations
+            return judge.beyond_the_hardware(self, 0, job) or Quote(0.0)
         if len(self.queue.entries) >= self.places:
             return Quote(0.0, Reason.TOO_MANY_ORDERS, 100.0, cause=Cause.PLACES)
         return Quote(0.0)
@@ -31,6 +32,9 @@ class FirstComeFirstServed(Schedule):
         return quote
 
     def restore(self, job: Job, now: int) -> None:
+        if job.terms.periods:
+            self.stand(job, now)
+            return
         plan = self.plan(job, TIGHT)
         rank = self._rank(job, plan.alone.time[0], now)
         self.enter(self.queue.forecast(job, plan, rank, 0, now, is_warm=False), [], now)

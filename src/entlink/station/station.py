@@ -9,6 +9,7 @@ import msgspec
 
 from entlink.hardware.device import Sampled
 from entlink.hardware.optics import Optics, Trigger
+from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
 from entlink.model.names import pair_prefix
 from entlink.model.recent import Recent
@@ -47,6 +48,8 @@ class _Open:
     awaited: int | None
     """The end that is still to arm it."""
     bound: int = 0
+    period: int = 0
+    """The one after that of a standing order's last set."""
 
     @property
     def is_complete(self) -> bool:
@@ -125,6 +128,9 @@ class Station:
         if now >= self._sampler.due_at:
             self._sample(now)
         expires = self._serve_queue(now)
+        if self._is_news:
+            self._is_news = False
+            lead.send(Waiting(), Pace.TWICE)
         while batch := optics.next_batch(self._number, now):
             lead.send(Measured(*batch))
         if is_due := now >= self._read_meter_at:
@@ -192,7 +198,7 @@ class Station:
             insort(self._queue, (arm.slot.rank, stamp))
             if len(self._queue) == len(self._open):
                 self._nudge_at = NEVER
-            if self._queue[0][1] == stamp:
+            if self._queue[0][1] == stamp or self._open[self._queue[0][1]].arm.slot.cadence:
                 self._is_news, self.serve_at = True, now
             else:
                 self.channels[LEAD].send(Waiting(), Pace.TWICE)
@@ -231,18 +237,29 @@ class Station:
                 self.channels[grant.awaited].probe()
 
     def _serve_queue(self, now: int) -> int:
-        """Bind what can be bound. Returns when the first grant in line expires."""
-        optics, queue = self._optics, self._queue
-        while queue:
-            first = self._open[queue[0][1]]
+        """Bind what can be bound. Returns when the first in line may next change by itself.
+
+        A standing order is passed over between its turns, and gets one set in each.
+        """
+        optics, queue, asleep, until = self._optics, self._queue, 0, NEVER
+        while asleep < len(queue):
+            first, turn = self._open[queue[asleep][1]], None
             grant, slot = first.arm.grant, first.arm.slot
             wanted, recipe = len(grant.bells) - first.bound, slot.recipe
             if not wanted or now >= slot.expires:
                 self._finish(grant.stamp, now)
                 continue
-            if grant.nonce != optics.nonce:
+            expires = slot.expires
+            if slot.cadence:
+                turn, wanted = slot.cadence.turn(first.period, now), recipe.batch
+                if now < turn.wakes:
+                    asleep += 1
+                    until = min(until, expires, turn.wakes if asleep < len(queue) else turn.opens)
+                    continue
+                expires = turn.opens if now < turn.opens else turn.closes
+            if grant.nonce != optics.nonce or (turn and now < turn.opens):
                 optics.trigger = None
-                return slot.expires
+                return min(until, expires)
             trigger = Trigger(
                 max(min(recipe.batch, wanted), 1),
                 recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
@@ -256,16 +273,15 @@ class Station:
             ):
                 stale = min(bisect(usable, (now - recipe.fresh_ns,)), max(len(usable) - wanted, 0))
                 chosen = usable[stale : stale + wanted]
-                self._bind(first, chosen, len(usable) - stale - len(chosen), now)
+                self._bind(first, chosen, len(usable) - stale - len(chosen), turn, now)
                 continue
-            if self._is_news:
-                self._is_news = False
-                self.channels[LEAD].send(Waiting(), Pace.TWICE)
-            return slot.expires
+            return min(until, expires)
         optics.trigger = None
-        return NEVER
+        return until
 
-    def _bind(self, first: _Open, pairs: list[tuple[int, int]], spare: int, now: int) -> None:
+    def _bind(
+        self, first: _Open, pairs: list[tuple[int, int]], spare: int, turn: Turn | None, now: int
+    ) -> None:
         grant, recipe, done = first.arm.grant, first.arm.slot.recipe, first.bound
         halves, resets = map(list, zip(*pairs, strict=True))
         reset = min(resets)  # The devices may have run several cut-offs.
@@ -278,8 +294,10 @@ class Station:
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         bells = self._optics.claim(halves, prefix, grant.seq + done, grant.bells[done:], now)
         first.bound += len(halves)
+        if turn:
+            first.period, limit = turn.period + 1, min(limit, turn.due)
         self._is_news, self._bound_at = False, now
-        herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings)
+        herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings, turn)
         for channel in self.channels:
             channel.send(herald)
 

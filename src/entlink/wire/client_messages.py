@@ -73,6 +73,8 @@ class Accept(_Question):
     max_hold_ms: float = MAX_HOLD_MS
     max_open: Count = 256
     bases: Bases = DEFAULT_BASES
+    max_periods: Count = 0
+    """Of a standing order, all of whose sets count towards `max_pairs`."""
 
 
 class Order(_Request):
@@ -102,6 +104,8 @@ class Ack(_Request, omit_defaults=True):
     """`lost` leaves out the runs that end before this position, as the node has allowed."""
     void_saved: Count | None = None
     """Every void before this position is saved. Without it, the order fails at 128 lost runs."""
+    period: Count = 0
+    """Of a standing order: the application has had the periods before this, served or missed."""
 
 
 class Resume(_Request, omit_defaults=True):
@@ -114,13 +118,14 @@ class Resume(_Request, omit_defaults=True):
     send_from: Count = 0
     """The first position that the client has not seen, if that is past `through`."""
     take_over: bool = False
-    """Become the holder of a measured order whose requesting client is gone."""
+    """Become the holder of a measured or standing order whose requesting client is gone."""
     deadline: Count | None = None
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
     last_seen: Landmark | None = None
     """Once the order is `doubted`. Two old disks may have given that position another pair."""
     settled: Count = 0
-    """As in `ack`."""
+    period: Count = 0
+    """Both as in `ack`."""
 
 
 class Verdict(_Request):
@@ -254,6 +259,16 @@ class Incoming(_Event):
     doubted: bool = False
     settled: int = 0
     """`lost` leaves out the runs that end before this position."""
+    period: int = 0
+    """Of a standing order: the first that this end has not acknowledged."""
+
+
+class Period(_Event):
+    """A standing order's period ends this long from now, and each later one `period_ms` later."""
+
+    order: str
+    period: int
+    left_ms: float
 
 
 class _Pairs(_Event):
@@ -279,6 +294,9 @@ class StoredPairs(_Pairs):
     """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
     fidelities: list[float] | None = None
     """On a tunable link, each pair's own."""
+    period: int | None = None
+    left_ms: float = 0
+    """Of a standing order: the set's period, and how long that has left, as in `period`."""
 
 
 class MeasuredPairs(_Pairs):
@@ -361,6 +379,8 @@ class Status(_Event):
     """The pairs before `settled` that either application lost."""
     attended: bool = False
     """Whether a connected client at this end holds or reads it. Not in answer to `resume`."""
+    period: int = 0
+    """Of a standing order: the first that this end has not acknowledged."""
 
 
 class Orders(_Event):
@@ -454,5 +474,5 @@ class Report(_Event):
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
-    | Links | Report
+    | Links | Report | Period
 )  # fmt: skip

@@ -75,6 +75,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Both applications have acknowledged the pairs before this, and this one their voids too."""
     told_at: int = 0
     """The same as `through`, unless its client does not say which voids it has saved."""
+    period: int = 0
+    """It has had a standing order's periods before this, as served or missed."""
 
 
 class Settled(Struct, frozen=True, array_like=True, order=True):
@@ -129,11 +131,17 @@ class Record(Struct, array_like=True):
     """Either end can move it on."""
     grant: Grant | None = None
     """For the positions from `committed` on. Only the lead opens one."""
+    span: int = 0
+    """A standing order's periods start this long before `deadline`, and so move with it."""
 
     @property
     def granted(self) -> int:
         """No position from here on has a pair."""
         return self.grant.end if self.grant else self.committed
+
+    @property
+    def starts(self) -> int:
+        return self.deadline - self.span
 
 
 class Known(Struct, frozen=True, array_like=True, tag=1):

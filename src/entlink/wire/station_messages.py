@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from entlink.hardware.device import Sample, Sampled
+from entlink.model.cadence import Turn
 from entlink.model.physics import Measurements
 from entlink.model.slot import Slot
 from entlink.wire.records import Grant
@@ -39,6 +40,8 @@ class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     """How many usable pairs are left for the next order."""
     settings: list[float] | None = None
     """On a tunable link, each pair's."""
+    turn: Turn | None = None
+    """The one that a standing order's set is for."""
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag=4):

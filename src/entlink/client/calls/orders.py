@@ -48,6 +48,37 @@ def create_keep(
     return create(client, peer, receiver, terms, id=id)
 
 
+def create_standing(
+    client: BaseClient,
+    /,
+    peer: str,
+    receiver: str,
+    *,
+    pairs: int,
+    min_fidelity: float,
+    period_ms: float,
+    periods: int,
+    use_within_ms: float | None = None,
+    hold_ms: float | None = None,
+    confidence: float = 0.95,
+    id: str | None = None,
+) -> Steps[Reader[StoredBlock]]:
+    """Order a set of stored pairs in each of `periods` periods, the first of which starts soon.
+
+    `confidence` is the least share of the periods that are to be served.
+    """
+    try:
+        terms = Terms.standing(
+            *(pairs, min_fidelity, period_ms, periods),
+            use_within_ms=use_within_ms,
+            hold_ms=hold_ms,
+            confidence=confidence,
+        )
+    except (TypeError, OverflowError):
+        raise InvalidRequest("`period_ms`, `periods` and `use_within_ms` must be numbers") from None
+    return create(client, peer, receiver, terms, id=id)
+
+
 def create_measure(
     client: BaseClient,
     /,
@@ -106,17 +137,17 @@ def create(
 def _inherit(
     client: BaseClient, order: Order, status: wire.Status, auto_ack: bool
 ) -> Steps[Reader[Any]]:
-    """Carry on with an earlier client's measured order. Of any other, only the outcome is left."""
-    is_measured = order.terms.mode == "measure"
-    if is_measured and status.bases != order.stream.bases:
+    """Carry on with an earlier client's resumable order. Of another, only the outcome is left."""
+    if order.terms.mode == "measure" and status.bases != order.stream.bases:
         raise Refused(order.name, Quote(0.0, Reason.ID_IN_USE))
     if status.state == "running":
         yield from pause(RECONNECT_S)
         status = yield from _caught_up_status(client, order.name)
         if status.state == "running" and status.attended:
             raise HeldElsewhere(status)
-    if is_measured and not status.attended:
-        return (yield from resume(client, Cursor(order.name, order.peer), auto_ack=auto_ack))
+    if order.terms.is_resumable and not status.attended:
+        cursor = _start_of(order.name, order.peer, order.terms)
+        return (yield from resume(client, cursor, auto_ack=auto_ack))
     if status.state == "running":
         yield from cancel(client, order.name)
     while status.state == "running":
@@ -128,8 +159,8 @@ def _inherit(
 
 def resume(
     client: BaseClient, /, cursor: Cursor | str, *, auto_ack: bool = True
-) -> Steps[Reader[MeasuredBlock]]:
-    """Carry on with a measured order, at either end, whose earlier client is gone.
+) -> Steps[Reader[Any]]:
+    """Carry on with a measured or standing order, at either end, whose earlier client is gone.
 
     Given only its name or ID, that is from the last acknowledgement that the node has.
     """
@@ -137,13 +168,13 @@ def resume(
         status = yield from _caught_up_status(client, cursor)
         if status.state == "unknown" or status.peer is None:
             raise InvalidRequest(f"there is no order {status.order} to resume")
-        if status.terms and status.terms.mode == "keep":
+        if status.terms and not status.terms.is_resumable:
             raise InvalidRequest(f"{status.order} is for stored pairs, which cannot be resumed")
-        cursor = Cursor(status.order, status.peer)
+        cursor = _start_of(status.order, status.peer, status.terms)
     elif not isinstance(cursor, Cursor):
         raise InvalidRequest(f"expected a cursor or an order's name, not a {type(cursor).__name__}")
     order = client.session.resume(_on_this_clock(cursor), now_ns())
-    reader: Reader[MeasuredBlock] = Reader(client.session, order, auto_ack=auto_ack)
+    reader: Reader[Block] = Reader(client.session, order, auto_ack=auto_ack)
     give_up_at = after(client.timeout_s)
     try:
         while order.resuming and not order.is_over:
@@ -155,6 +186,9 @@ def resume(
             client.session.detach(order, now_ns())
     if isinstance(order.declined, wire.Status):
         raise HeldElsewhere(order.declined)
+    if (terms := order.stream.terms) and (terms.periods is None) != (cursor.period is None):
+        client.session.detach(order, now_ns())
+        raise InvalidRequest(f"this is no cursor of {order.name}: resume it by its name")
     return reader
 
 
@@ -165,6 +199,7 @@ def accept(
     max_pairs: int = MAX_PAIRS,
     max_hold_ms: float = MAX_HOLD_MS,
     max_open: int = 256,
+    max_periods: int = MAX_PAIRS,
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
 ) -> Steps[None]:
     """Let orders in from senders named `node/application`, with `*` for anything; none, to stop.
@@ -172,7 +207,9 @@ def accept(
     This end measures in `bases`. A later call replaces an earlier one.
     """
     limits = {"max_pairs": max_pairs, "max_hold_ms": max_hold_ms, "max_open": max_open}
-    ref = client.session.accept(senders, now_ns(), bases=tuple(bases), **limits)
+    ref = client.session.accept(
+        senders, now_ns(), bases=tuple(bases), max_periods=max_periods, **limits
+    )
     client._accepting = bool(senders)
     yield from answer_to(client, ref, wire.Ok)
 
@@ -222,6 +259,10 @@ def _caught_up_status(client: BaseClient, order: str) -> Steps[wire.Status]:
         return status
 
     return patiently(client, question)
+
+
+def _start_of(name: str, peer: str, terms: Terms | None) -> Cursor:
+    return Cursor(name, peer, period=0 if terms and terms.periods else None)
 
 
 def _on_this_clock(cursor: Cursor) -> Cursor:

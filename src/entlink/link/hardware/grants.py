@@ -10,12 +10,13 @@ from bisect import bisect_left
 from dataclasses import dataclass
 
 from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, Streams
+from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
 from entlink.link.order import Order
 from entlink.model.physics import Basis
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot, Warmth
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Fenced, Table
 from entlink.wire.records import Epoch, Grant
@@ -32,6 +33,8 @@ class _Queued:
     grant: Grant
     slot: Slot
     armed: bool = False
+    period: int = 0
+    """The one after that of a standing order's last set."""
 
 
 @dataclass(slots=True)
@@ -45,13 +48,18 @@ class Withdrawn:
 
 
 class Grants:
-    def __init__(self, hardware: Hardware) -> None:
+    def __init__(self, hardware: Hardware, alarms: Alarms) -> None:
         self.queue: dict[int, _Queued] = {}
         """By stamp."""
         self.withdrawn = Recent[int, Withdrawn](_REMEMBERED_FENCES)
         self.generation = 0
         """The hardware's when the device began the epoch; 0 once either is over."""
+        self.needs_the_time = False
+        """If so, call `follow_turns` before sending anything."""
         self._hardware = hardware
+        self._alarms = alarms
+        self._has_turns = False  # whether the queue may have a standing order's grant
+        self._takes_turns = False  # and whether its turns change the rule
         self._table = _NO_TABLE
         self._rule = Rule()
         self._warmth = Warmth()  # for while the queue is empty
@@ -82,6 +90,7 @@ class Grants:
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.witnessed_from = min(order.witnessed_from, grant.position)
         self.queue[grant.stamp] = _Queued(order, grant, slot)
+        self._has_turns |= order.standing
         self.warm(slot.recipe.warmth)
 
     def warm(self, warmth: Warmth) -> None:
@@ -103,6 +112,10 @@ class Grants:
             return None
         order, grant = queued.order, queued.grant
         order.heralded += len(herald.halves)
+        if herald.turn:
+            order.period = queued.period = herald.turn.period + 1
+            if self._takes_turns:
+                self._retune()
         if order.heralded == grant.end:
             order.fenced = Fenced(order.name, grant.stamp, grant.end, is_final=True)
             del self.queue[grant.stamp]
@@ -137,16 +150,43 @@ class Grants:
             self._retune()
 
     def _retune(self) -> None:
-        """The rule follows from the queue alone, so both ends come to the same one."""
+        if self._has_turns:
+            self.needs_the_time = True
+        else:
+            self._run(self._rule_for(self.queue))
+
+    def follow_turns(self, _: None, now: int) -> None:
+        """A standing order is in the queue only during its turns. Alone, it may need no alarm."""
+        clock, queue = self._hardware.clock, self.queue
+        link_now, awake, changes_at = clock.at_least(now), queue.copy(), NEVER
+        self._has_turns = self.needs_the_time = False
+        for stamp, queued in queue.items():
+            if cadence := queued.slot.cadence:
+                self._has_turns, turn = True, cadence.turn(queued.period, link_now)
+                if is_asleep := link_now < turn.wakes:
+                    del awake[stamp]
+                changes_at = min(changes_at, turn.wakes if is_asleep else turn.closes)
+        self._run(self._rule_for(awake))
+        self._takes_turns = len(queue) > 1 or self._rule_for(queue) != self._rule_for({})
+        if self._takes_turns and changes_at < NEVER:
+            at = clock.local_after(changes_at) if clock.known else now + SECOND // 100
+            self._alarms[self.follow_turns, None] = at
+        else:
+            self._alarms.pop((self.follow_turns, None), None)
+
+    def _rule_for(self, queue: dict[int, _Queued]) -> Rule:
+        """It follows from the queue alone, so both ends come to the same one."""
         table = self._table
-        if self.queue:
-            rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in self.queue.items()])
-            slot = self.queue[stamp].slot
+        if queue:
+            rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in queue.items()])
+            slot = queue[stamp].slot
             first, recipe, toll = bisect_left(table.ranks, rank), slot.recipe, slot.toll
-            rule = Rule(recipe.cutoff_ns, first, toll, toll and stamp, recipe.ramp)
-        else:  # An idle link attempts too, or its station could not see the rate change.
-            warmth, shared = self._warmth, NEVER if table.streams else 0
-            rule = Rule(warmth.cutoff_ns or MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
+            return Rule(recipe.cutoff_ns, first, toll, toll and stamp, recipe.ramp)
+        # An idle link attempts too, or its station could not see the rate change.
+        warmth, shared = self._warmth, NEVER if table.streams else 0
+        return Rule(warmth.cutoff_ns or MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
+
+    def _run(self, rule: Rule) -> None:
         if rule != self._rule and self.generation:
             self._rule = rule
             self._hardware.device.send(rule, _TWICE)

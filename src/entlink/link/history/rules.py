@@ -102,10 +102,10 @@ def missing(record: Record) -> int:
 
 
 def has_lost_too_much(record: Record) -> bool:
-    """A stored order may lose nothing. A measured one has no limit, if it can be settled."""
+    """A stored order may lose nothing. A resumable one has no limit, if it can be settled."""
     requester, receiver = record.cursors
     longest = max(requester.lost, receiver.lost, key=len)
-    if not longest or record.ticket.terms.mode == "keep":
+    if not longest or not record.ticket.terms.is_resumable:
         return bool(longest)
     cannot_settle = any(cursor.told_at < cursor.through for cursor in record.cursors)
     return room_in(longest) < 0 or (cannot_settle and is_long(longest))
@@ -152,7 +152,8 @@ def _close(record: Record, grant: Grant, ceiling: int, *, in_doubt: bool = False
     if ceiling > grant.position:
         record.commits += (commit_of(grant, ceiling, in_doubt=in_doubt),)
     record.grant, record.committed = None, ceiling
-    record.ended = ceiling >= record.ticket.terms.pairs
+    terms = record.ticket.terms
+    record.ended = ceiling >= terms.pairs and not terms.periods
 
 
 def _trim(record: Record) -> None:
@@ -164,7 +165,7 @@ def _trim(record: Record) -> None:
     done, furthest = sorted((requester.through, receiver.through))
     if (grant := record.grant) and furthest >= grant.end:
         _close(record, grant, grant.end)
-    if record.settled.position or (record.ended and record.ticket.terms.mode == "measure"):
+    if record.settled.position or (record.ended and (requester.told_at or receiver.told_at)):
         record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
     if record.commits and record.commits[0].end <= done:
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
@@ -173,16 +174,17 @@ def _trim(record: Record) -> None:
 def _trimmed(cursor: Cursor, record: Record) -> Cursor:
     lost = reaching(cursor.lost, record.settled.position)
     if record.ended:  # nothing more is settled
-        return Cursor(cursor.through, lost)
+        return Cursor(cursor.through, lost, period=cursor.period)
     return replace(cursor, lost=lost)
 
 
 def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
     lost = one.lost + other.lost
-    if lost:
+    if one.lost and other.lost:
         lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each
     through, told_at = max(one.through, other.through), max(one.told_at, other.told_at)
-    return Cursor(through, lost, max(one.told, other.told), told_at)
+    period = one.period if one.period > other.period else other.period
+    return Cursor(through, lost, max(one.told, other.told), told_at, period)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

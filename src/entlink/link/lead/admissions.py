@@ -68,13 +68,20 @@ class Admissions:
         if quote := self._objection(request, now):
             self._answer(ticket, quote, now)
         else:
-            self._judge(request, self._job(ticket, request.deadline, now), now)
+            job = self._job(ticket, request.deadline, now)
+            if ticket.terms.periods:
+                job.not_before = self._end.clock.at_most(now)
+            self._judge(request, job, now)
 
     def job_of(self, order: Order, now: int) -> Job:
         """After a restart, or while its applications were away, an order has none."""
         if (job := self.jobs.get(order.name)) is None:
             job = self.jobs[order.name] = self._job(order.record.ticket, order.due, now)
-            job.remaining = max(rules.missing(order.record), 0)
+            if order.standing:
+                job.starts, job.share = order.record.starts, order.record.chance
+                job.first_delays = order.first_delays
+            else:
+                job.remaining = max(rules.missing(order.record), 0)
             self.policy.restore(job, self._end.clock.at_least(now))
         return job
 
@@ -164,6 +171,8 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
         record.clock = request.clock
+        if job.starts is not None:
+            record.span = record.deadline - job.starts
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None

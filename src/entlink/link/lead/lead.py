@@ -8,6 +8,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import Streams
 from entlink.link.order import Order
 from entlink.model.limits import LINGER_NS, MAX_REPLACED_HOLDERS
@@ -30,6 +31,7 @@ class Lead:
         self._policy = self._admissions.policy
         self._jobs = self._admissions.jobs
         self._streams = Streams(end)
+        self._standing = StandingOrders(end, self._epochs, self._admissions, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
         self._notices: dict[type, Handler] = {
@@ -74,6 +76,8 @@ class Lead:
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
                 self._admissions.remove(order, now)
                 self._streams.drop(order, now)
+            if order.standing:
+                self._standing.drop(order)
             if record.verdict and rules.acknowledged(record) >= record.committed:
                 self._file(order, now)
 
@@ -81,6 +85,8 @@ class Lead:
         self._end.watch.answered()
         if job := self._jobs.get(order.name):
             herald = hold.herald
+            if herald.turn:
+                self._standing.heralded(order, job, now)
             self._policy.bound(job, herald.halves, herald.spare, herald.bound_at)
             if not job.remaining:
                 self._admissions.remove(order, now)
@@ -149,14 +155,17 @@ class Lead:
         elif rules.has_lost_too_much(record):
             order.failing = order.failing or Reason.HANDOVER_MISSED
         attended = order.attended and order.attended_there
+        is_over = order.standing and self._standing.is_over(order, attended, now)
         if grant := record.grant:
-            if order.failing or not (attended and self._is_served(order, grant)):
+            if order.failing or is_over or not (attended and self._is_served(order, grant)):
                 self._close(order, grant, now)
             if record.grant or record.ended:
                 return
         if order.failing:
             self._decide(records.Ended(order.name, self._epochs.stamp(), order.failing))
-        elif rules.acknowledged(record) == record.committed and rules.missing(record) <= 0:
+        elif rules.acknowledged(record) == record.committed and (
+            is_over if order.standing else rules.missing(record) <= 0
+        ):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
             if order.vouched or not record.doubted:
                 self._decide(records.Ended(order.name, self._epochs.stamp(), None))
@@ -182,7 +191,11 @@ class Lead:
                 self._streams.update(order, job, now, attended=attended)
         elif attended and rules.acknowledged(record) == record.committed:
             job = self._admissions.job_of(order, now)
+            if order.standing:
+                self._standing.regranting(order, job, now)
             count, slot = self._policy.grant(job, end.clock.at_least(now))
+            if not count:
+                return
             granted = records.Granted(order.name, self._epochs.grant(record.committed, count))
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
             end.opened(order, slot, now)
@@ -194,7 +207,8 @@ class Lead:
 
     def _close(self, order: Order, grant: records.Grant, now: int) -> None:
         """Once both ends have fenced it, no pair beyond the further one can be handed over."""
-        self._admissions.remove(order, now)
+        if not order.standing:
+            self._admissions.remove(order, now)
         here, there = self._end.fences.fence(order), order.fenced_there
         if there is None or there.stamp != grant.stamp:
             if order.asked_to_fence != grant.stamp:  # In a new session it does so unasked.
@@ -286,6 +300,7 @@ class Lead:
     def _on_light(self, light: station.Light, now: int) -> None:
         self._epochs.station_says(light)
         self._policy.set_rate(self._epochs.light.rate)
+        self._standing.set_rate(self._epochs.light.rate, now)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:
         """Only this commit gives a measured pair to an order."""

@@ -7,10 +7,11 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import rules
 from entlink.link.order import Order
 from entlink.model.names import pair_prefix
+from entlink.model.orders import Terms
 from entlink.model.runs import covers
-from entlink.model.time import MAX_DRIFT
+from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.connection import Connection
-from entlink.wire.client_messages import LostPairs, MeasuredPairs, StoredPairs
+from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
 
 _SLOWEST = 1 - 2 * MAX_DRIFT
@@ -47,7 +48,19 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     )
     if terms.use_within_ms:
         pairs.heralded = clock.at_least(end.clock.local_before(hold.herald.bound_at))
+    if turn := hold.herald.turn:
+        pairs.period, pairs.left_ms = turn.period, _left_ms(end, terms, turn.opens, now)
     return pairs
+
+
+def period(end: End, order: Order, now: int) -> Period | None:
+    """The present one of a standing order, or its first. None if this end cannot tell yet."""
+    record, terms = order.record, order.record.ticket.terms
+    if not end.clock.known or record.clock != end.clock.name:
+        return None
+    number = max((end.clock.at_least(now) - record.starts) // terms.period_ns, 0)
+    opens = record.starts + number * terms.period_ns
+    return Period(order.name, number, _left_ms(end, terms, opens, now))
 
 
 def measured_pairs(
@@ -73,8 +86,12 @@ def lost_pairs(end: End, order: Order, start: int, stop: int) -> Iterator[LostPa
         if commit.position < stop and start < commit.end:
             pairs = _pairs(end, order, commit, max(start, commit.position), min(stop, commit.end))
             may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
-            may_be_elsewhere = may_be_sent and order.side == RECEIVER  # A holder has no forerunner.
+            may_be_elsewhere = may_be_sent and (order.side == RECEIVER or bool(record.replaced))
             yield LostPairs(*pairs, commit.in_doubt or may_be_elsewhere)
+
+
+def _left_ms(end: End, terms: Terms, opens: int, now: int) -> float:
+    return round((opens + terms.period_ns - end.clock.at_least(now)) / MS, 3)
 
 
 def _pairs(

@@ -17,7 +17,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
-from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor, Record
+from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
 
 
 class Progress:
@@ -51,17 +51,17 @@ class Progress:
         stranger = order.side == REQUESTER and record.holder != connection.client
         if order.side == REQUESTER and (request.take_over or not stranger):
             order.holder_left = stranger  # a take-over is the application's word for that
-        if stranger and (order.stored or not request.take_over):
+        if stranger and not (record.ticket.terms.is_resumable and request.take_over):
             connection.send(status(self._end, order, now))
             return
         acked = self._believed(order, connection, request, now)
         seen = 0 if stranger else request.send_from
-        is_spent = _may_have_been_fulfilled(record, order.side, acked, seen)
+        is_spent = _may_have_been_fulfilled(order, acked, seen, now)
         is_barred = is_spent and stranger and not record.verdict
         if stranger and not (is_barred or record.ended):  # before the lead can seal it
             self._end.role.tell(TakeOver(order.name, connection.client), now)
         order = self._publish(order, acked, now) if acked else order
-        if is_barred:
+        if is_barred and not order.record.verdict:
             connection.send(status(self._end, order, now))
             return
         order.seen_unfulfilled |= not is_spent
@@ -94,7 +94,10 @@ class Progress:
             remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
             answer.remaining_ms = remaining_ns / MS
             seen = max(order.cursor.through, request.through, request.send_from)
-            order.holder_was_short |= holding and seen < record.ticket.terms.pairs
+            is_short = seen < record.ticket.terms.pairs
+            order.holder_was_short |= holding and (
+                _has_periods_left(order, now) if order.standing else is_short
+            )
             if holding and request.take_over:
                 order.stated_deadline = request.deadline or request.now + remaining_ns
             elif holding and not order.stated_deadline:
@@ -122,19 +125,26 @@ class Progress:
             return rules.settling(order.record, acked)
         self._readers.taken(order, through, lost, min(connection.clock.local_after(ack.now), now))
         for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
-        return Acked(order.name, order.side, Cursor(through, lost), for_good)
+        if not order.standing:
+            return Acked(order.name, order.side, Cursor(through, lost), for_good)
+        cursor = replace(_cursor(order, through, lost, ack), period=ack.period)
+        return rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))
 
     def _publish(self, order: Order, acked: Acked, now: int) -> Order:
         """Returns the order, which this opens again if it was filed."""
         end, cursor = self._end, acked.cursor
-        pace = Pace.URGENT if cursor.lost else self._pace(order, cursor.through)
+        pace = Pace.URGENT if cursor.lost else self._pace(order, cursor)
         order = end.replica.publish(acked, pace) or order
         end.changed(order, now)
         return order
 
-    def _pace(self, order: Order, through: int) -> Pace:
+    def _pace(self, order: Order, cursor: Cursor) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
-        record, pairs = order.record, order.record.ticket.terms.pairs
+        record, terms, through = order.record, order.record.ticket.terms, cursor.through
+        if terms.periods:  # The lead waits for it to grant more, or to seal the order.
+            is_awaited = through >= record.granted or cursor.period >= terms.periods
+            return Pace.URGENT if is_awaited and not self._end.leads else Pace.LATER
+        pairs = terms.pairs
         if order.stored:  # It completes the order, or lets the lead grant more.
             is_awaited = order.side == RECEIVER if through >= pairs else not self._end.leads
             return Pace(is_awaited and through >= record.granted)
@@ -174,14 +184,24 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
     return held and unheard_of and record.doubted and not record.verdict
 
 
-def _may_have_been_fulfilled(record: Record, side: int, acked: Acked | None, seen: int) -> bool:
+def _may_have_been_fulfilled(order: Order, acked: Acked | None, seen: int, now: int) -> bool:
     """Old disks may have lost that verdict, which a new holder could contradict.
 
     The holder may have heard `complete` too, and only have yet to take the pairs that it has seen.
     """
+    record = order.record
     if not record.doubted:
         return False
+    if order.standing:
+        return not _has_periods_left(order, now)
     if acked:
         rules.apply(record := replace(record), acked)
-    has_all = max(record.cursors[side].through, seen) >= record.committed
+    has_all = max(record.cursors[order.side].through, seen) >= record.committed
     return has_all and rules.missing(record) <= 0
+
+
+def _has_periods_left(order: Order, now: int) -> bool:
+    """Whether a standing order's last period has yet to start, as far as this end can tell."""
+    record, terms = order.record, order.record.ticket.terms
+    last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
+    return order.expires is not None and now < order.expires - last_starts_ns

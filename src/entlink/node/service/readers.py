@@ -1,6 +1,6 @@
 """The connections that read one link's orders, and what each has been told so far."""
 
-from dataclasses import dataclass, field
+from msgspec import Struct, field
 
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
@@ -19,8 +19,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
 
 
-@dataclass(slots=True)
-class _Reader:
+class _Reader(Struct):
     connection: Connection
     sent: int
     """The position of the next pair to send."""
@@ -31,6 +30,7 @@ class _Reader:
     settled: int = 0
     more: bool = False
     concluded: bool = False
+    has_period: bool = False
 
 
 class Readers:
@@ -102,6 +102,8 @@ class Readers:
             return
         record, is_open = order.record, order.name in self._end.book.open
         if reader.announced or self._announce(order, reader, now):
+            if order.standing and not reader.has_period:
+                self._send_period(order, reader, now)
             is_behind = reader.sent < record.committed or reader.sent < order.heralded
             send = self._send_stored if order.stored else self._send_measured
             if not is_behind or send(order, reader, now):
@@ -140,7 +142,7 @@ class Readers:
         else:
             offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
             past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
-            connection.send(client.Incoming(*offer, *past))
+            connection.send(client.Incoming(*offer, *past, order.cursor.period))
             if 0 < order.margin_ns < 4 * (now - connection.heard_at) * connection.clock.drift:
                 connection.ping(now)
         reader.announced = True
@@ -158,6 +160,11 @@ class Readers:
         if reason and (recorded or order.name not in self._end.book.open):
             self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
             self._unlink(order.name)
+
+    def _send_period(self, order: Order, reader: _Reader, now: int) -> None:
+        if period := handover.period(self._end, order, now):
+            reader.has_period = True
+            reader.connection.send(period)
 
     def _send_stored(self, order: Order, reader: _Reader, now: int) -> bool:
         """Returns whether all that are known of have now been sent. A qubit is handed over once."""
@@ -221,7 +228,10 @@ class Readers:
     def _send_void(self, order: Order, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
         void, settled = order.far_cursor.lost, order.record.settled
-        position = settled.position if reader.sent > settled.committed else reader.settled
+        is_safe = reader.sent > settled.committed
+        if order.standing and settled.position != reader.settled:  # Its pairs need no commit.
+            is_safe = self._end.replica.is_safely_settled(order)
+        position = settled.position if is_safe else reader.settled
         if void != reader.void or position != reader.settled:
             reader.void, reader.settled = void, position
             reader.connection.send(client.Void(order.name, void, position, reader.more))
@@ -264,6 +274,6 @@ def _say_whether_more_may_follow(order: Order, reader: _Reader, more: bool) -> N
 
 def _reason_to_give_up(order: Order) -> Reason | None:
     """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
-    if order.has_missed_pairs:
+    if order.is_spoilt:
         return Reason.HANDOVER_MISSED
     return order.cancelled if order.far_cursor.through < order.record.committed else None

@@ -5,7 +5,7 @@ from entlink.link.order import Order
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
-from entlink.node.clients import Clients
+from entlink.node.clients import Clients, takes_periods
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
@@ -59,7 +59,9 @@ class Receiving:
         A new one would be told that they are lost, so that waits for the verdict.
         """
         end, record = self._end, order.record
-        if order.stored and record.doubted and record.ended and record.failure is None:
+        terms = record.ticket.terms
+        is_unsure = record.doubted and not terms.is_resumable
+        if is_unsure and record.ended and record.failure is None:
             if record.verdict is None:
                 return
             if record.verdict.state == "fulfilled":
@@ -68,8 +70,9 @@ class Receiving:
                 )
                 end.changed(order, now)
                 return
-        if accepting := self._clients.accepting(order.app, order.flow):
-            if order.stored and record.doubted and not (order.vouched or record.ended):
+        accepting = self._clients.accepting(order.app, order.flow)
+        if accepting := [each for each in accepting if takes_periods(each, terms)]:
+            if is_unsure and not (order.vouched or record.ended):
                 # Old disks may have lost pairs that it had. Only a client that resumes could tell.
                 end.cancel(order, Reason.HANDOVER_MISSED, now)
             else:

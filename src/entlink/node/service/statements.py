@@ -51,7 +51,7 @@ def verdict(order: Order, stated: client.Verdict) -> Verdict:
             return Verdict("fulfilled")
     elif stated.reason and _can_have_failed(order, stated.reason, stated.now):
         return Verdict("failed", stated.reason)
-    missed = Reason.HANDOVER_MISSED if order.has_missed_pairs else None
+    missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
     return Verdict("failed", order.record.failure or missed or Reason.CANCELLED)
 
 
@@ -91,7 +91,7 @@ def _can_be_fulfilled(order: Order) -> bool:
     sealed = record.ended and record.failure is None
     complete = sealed and order.far_cursor.through >= record.committed
     unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
-    return complete and not unsent and not order.has_missed_pairs
+    return complete and not unsent and not order.is_spoilt
 
 
 def _can_have_failed(order: Order, reason: Reason, now: int) -> bool:
@@ -104,8 +104,8 @@ def _can_have_failed(order: Order, reason: Reason, now: int) -> bool:
             early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
             return now >= order.stated_deadline - early_ns
         case Reason.HANDOVER_MISSED:
-            unacknowledged = order.stored and order.cursor.through < record.granted
-            return unacknowledged or order.has_missed_pairs
+            unacknowledged = order.cursor.through < record.granted
+            return (unacknowledged and not terms.is_resumable) or order.is_spoilt
         case Reason.LINK_DOWN:  # the verdict on a refusal
             return not order.acknowledged
     return False

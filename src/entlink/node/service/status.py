@@ -49,4 +49,5 @@ def status(
         settled=record.settled.position,
         settled_lost=record.settled.lost,
         attended=attended,
+        period=order.cursor.period,
     )

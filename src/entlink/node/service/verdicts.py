@@ -49,7 +49,8 @@ class Verdicts:
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
-            expires = order.expires if order.stored and not order.uncertainty_ns else None
+            is_timed = order.stored and not (order.uncertainty_ns or order.standing)
+            expires = order.expires if is_timed else None
             wait_ns = None if expires is None else allowed_ns - (expires - now)
             self._tally.decided(record, verdict, wait_ns, now)
         elif not record.verdict.refused:

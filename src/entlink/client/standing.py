@@ -1,0 +1,166 @@
+"""A standing order as one client sees it: each period is reported once, as served or missed.
+
+The client's own timer reports a period missed, so that goes on while its node is dead. A set that
+comes for such a period after all is lost.
+"""
+
+from msgspec.structs import replace
+
+from entlink.client import events
+from entlink.client.blocks import Block, StoredBlock
+from entlink.client.events import OutcomeState
+from entlink.client.order import Order
+from entlink.client.stream import Cursor, Pairs, PairStream
+from entlink.model.orders import Reason
+from entlink.model.runs import reaching
+from entlink.model.time import MS, NEVER
+from entlink.wire import client_messages as wire
+
+MAX_UNREAD_SETS = 1024
+"""Lost sets that wait for an application that is not reading. `on_event` still gets them all."""
+
+
+class SetStream(PairStream, eq=False, gc=False):
+    """Two more cursors move along the periods: `periods_given <= periods_told <= periods_past`."""
+
+    periods_given: int = 0
+    periods_told: int = 0
+    periods_past: int = 0
+    """The periods before this have been served, or can no longer be."""
+
+    def skip_periods(self, period: int) -> None:
+        """The application has had those before `period`, from this client or an earlier one."""
+        self.periods_given = max(self.periods_given, period)
+        self.periods_told = max(self.periods_told, period)
+        self.periods_past = max(self.periods_past, period)
+
+    def deliver(self, now: int) -> Block:
+        period, block = _period_of(self.waiting[0]), super().deliver(now)
+        assert period is not None and isinstance(block, StoredBlock)
+        self.skip_periods(period + 1)
+        return replace(block, period=period)
+
+    def lose(self, now: int) -> Block:
+        if (period := _period_of(self.waiting[0])) is not None:
+            self.periods_past = max(self.periods_past, period + 1)
+        return super().lose(now)
+
+
+class StandingOrder(Order, eq=False):
+    stream: SetStream
+    _timed_period: int = 0
+    _missed_at: int = NEVER  # when that period is, unless it has had a set
+
+    @property
+    def cursor(self) -> Cursor:
+        return replace(super().cursor, period=self.stream.periods_given)
+
+    @property
+    def wake_at(self) -> int:
+        stream = self.stream
+        is_timed = self._missed_at < NEVER and stream.periods_past < self._periods
+        if stream.waiting or self._request or not is_timed:
+            return super().wake_at
+        later_ns = (stream.periods_past - self._timed_period) * self.terms.period_ns
+        return min(self.fail_at, self._missed_at + later_ns)
+
+    @property
+    def has_blocks(self) -> bool:
+        return super().has_blocks or self.stream.periods_given < self.stream.periods_told
+
+    @property
+    def _periods(self) -> int:
+        return (self.stream.terms and self.stream.terms.periods) or 0
+
+    def offered(self, incoming: wire.Incoming) -> None:
+        super().offered(incoming)
+        self.stream.skip_periods(incoming.period)
+
+    def resume_from(self, cursor: Cursor, now: int) -> None:
+        self.stream.skip_periods(cursor.period or 0)
+        super().resume_from(cursor, now)
+
+    def take(self, now: int) -> Block | None:
+        """Voids count as saved once the application comes back from a later block."""
+        stream = self.stream
+        self.voids.blocks_saved(stream.reported)
+        self.expire(now)
+        self._report_losses(now, barred=stream.has_no_room)
+        self.voids.block_given(stream.reported)
+        if self._unread or stream.periods_given == stream.periods_told:
+            return super().take(now)
+        period, stream.periods_given = stream.periods_given, stream.periods_given + 1
+        place = self.name, stream.reported, ""
+        return StoredBlock(*place, [], [], now, True, self.is_requester, [], period=period)
+
+    def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
+        if state == "fulfilled" and not self.is_over:
+            self._report_losses(now, barred=True)
+            self._report_missed(self._periods, now)
+        super().end(state, reason, now)
+
+    def _receive_period(self, news: wire.Period, now: int) -> None:
+        """The line may have been held up, so a time that is already known stands."""
+        if self._missed_at == NEVER:
+            self._time(news.period, news.left_ms, now)
+            self._report_losses(now)
+
+    def _receive_pairs(self, pairs: Pairs, now: int) -> None:
+        stream = self.stream
+        if type(pairs) is wire.StoredPairs and pairs.position >= stream.seen:
+            if pairs.period is not None and now < pairs.deliver_by:
+                self._time(pairs.period, pairs.left_ms, now)
+            earlier = [stream.periods_past - 1, *map(_period_of, stream.waiting)]
+            if pairs.period is None or any(p is not None and p >= pairs.period for p in earlier):
+                pairs.deliver_by = 0
+        super()._receive_pairs(pairs, now)
+        self._report_losses(now)
+
+    def _adopt(self, status: wire.Status, now: int) -> None:
+        self.stream.skip_periods(status.period)
+        super()._adopt(status, now)
+
+    def _time(self, period: int, left_ms: float, now: int) -> None:
+        if self._periods:
+            self._timed_period = period
+            self._missed_at = now + int(left_ms * MS) + self.terms.period_grace_ns
+
+    def _report_losses(self, now: int, *, barred: bool = False) -> None:
+        """Then the periods before the next set in line, or with none, those whose time is up."""
+        super()._report_losses(now, barred=barred)
+        del self._unread[:-MAX_UNREAD_SETS]
+        stream, until = self.stream, 0
+        if stream.waiting:
+            until = _period_of(stream.waiting[0]) or 0
+        elif self._missed_at < NEVER:
+            until = self._timed_period + 1 + (now - self._missed_at) // self.terms.period_ns
+        if not (self.is_over or self._request):
+            self._report_missed(until, now)
+
+    def _report_missed(self, until: int, now: int) -> None:
+        stream = self.stream
+        stream.periods_past = min(max(stream.periods_past, until), self._periods)
+        if missed := range(stream.periods_told, stream.periods_past):
+            stream.periods_told = missed.stop
+            self._out.events.append(events.PeriodsMissed(now, self, missed))
+            self._out.events.append(events.PairsReady(now, self))
+
+    def _send_ack(self, known_through: int, now: int) -> None:
+        """It is sent in every period, so it leaves out the runs that the node already has."""
+        stream = self.stream
+        if stream.acknowledged > known_through:
+            self.active_at = now
+            lost, period = reaching(stream.lost, known_through), stream.periods_given
+            place = self.name, stream.acknowledged, lost, max(known_through, stream.settled)
+            can_wait = self._release_by > now and not (lost and lost[-1].end > known_through)
+            ack = wire.Ack(*place, self.voids.saved, period, now=now)
+            self._out.send(ack, self._release_by if can_wait else 0)
+
+    def _resumption(self, now: int) -> wire.Resume:
+        return replace(super()._resumption(now), period=self.stream.periods_given)
+
+    news = Order.news | {wire.StoredPairs: _receive_pairs, wire.Period: _receive_period}
+
+
+def _period_of(pairs: Pairs) -> int | None:
+    return pairs.period if type(pairs) is wire.StoredPairs else None

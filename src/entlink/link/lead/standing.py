@@ -1,0 +1,76 @@
+"""The lead's standing orders. Each keeps its booking from grant to grant, and through faults."""
+
+from collections.abc import Callable
+
+from entlink.link.end import End
+from entlink.link.lead.admissions import Admissions
+from entlink.link.lead.epochs import Epochs
+from entlink.link.order import Order
+from entlink.model.time import SECOND
+from entlink.policy.interface import Job
+
+_PATIENCE_NS = 2 * SECOND
+"""A first period may start so late."""
+_RETIME_EVERY = 4
+"""Periods. Other orders' chances allow for how long its applications keep their qubits."""
+
+
+class StandingOrders:
+    def __init__(
+        self,
+        end: End,
+        epochs: Epochs,
+        admissions: Admissions,
+        advance: Callable[[Order, int], None],
+    ) -> None:
+        self._end = end
+        self._epochs = epochs
+        self._admissions = admissions
+        self._advance = advance
+        self._rate = 1.0
+
+    def is_over(self, order: Order, attended: bool, now: int) -> bool:
+        """Whether both applications have had its last period, or are there after its end."""
+        end, record, terms = self._end, order.record, order.record.ticket.terms
+        assert terms.periods is not None
+        if min(record.cursors[0].period, record.cursors[1].period) >= terms.periods:
+            return True
+        if not self._epochs.is_equipped():
+            return False
+        job = self._admissions.job_of(order, now)
+        order.first_delays = job.first_delays = order.first_delays or job.delays
+        if (grant := record.grant) and grant.stamp != order.watched_grant:
+            order.watched_grant, sets = grant.stamp, len(grant.bells) // terms.pairs
+            end.alarms[self._plan_anew, order] = now + _PATIENCE_NS + 2 * sets * terms.period_ns
+        ends = record.starts + terms.periods * terms.period_ns + terms.period_grace_ns
+        if now < (over_at := end.clock.local_after(ends)):
+            end.alarms[self._advance, order] = over_at
+        return attended and now >= over_at
+
+    def regranting(self, order: Order, job: Job, now: int) -> None:
+        """No period that has had a set, or that an application has given up, is served again."""
+        record = order.record
+        job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
+        job.starts = record.starts
+        job.delays = self._admissions.timings.delays(record.ticket, now)
+
+    def heralded(self, order: Order, job: Job, now: int) -> None:
+        job.period = order.period
+        if not order.period % _RETIME_EVERY:
+            job.delays = self._admissions.timings.delays(order.record.ticket, now)
+
+    def drop(self, order: Order) -> None:
+        self._end.alarms.pop((self._advance, order), None)
+        self._end.alarms.pop((self._plan_anew, order), None)
+
+    def set_rate(self, rate: float, now: int) -> None:
+        """A new grant plans for it. On a dim link the turns would otherwise take the reserve."""
+        if rate != self._rate:
+            self._rate = rate
+            for order in [order for order in self._end.book.open.values() if order.standing]:
+                self._end.fence(order, now)
+
+    def _plan_anew(self, order: Order, now: int) -> None:
+        """Most of its grant's periods were missed, perhaps for a plan that is out of date."""
+        self._admissions.timings.retime(order.record.ticket, now)
+        self._end.fence(order, now)

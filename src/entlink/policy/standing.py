@@ -1,0 +1,199 @@
+"""A link's standing orders. Their turns go before all other orders, the shortest period first.
+
+So the others are served in the gaps, and can cost a standing order only by the qubits that they
+hold. It pays for that out of the difference between its stated risk and its own.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from entlink.model.cadence import Cadence
+from entlink.model.slot import Slot
+from entlink.model.time import NEVER
+from entlink.policy.duration import Cumulants, risk
+from entlink.policy.interface import Job
+from entlink.policy.interruptions import (
+    NOTHING,
+    Gaps,
+    Interruptions,
+    Series,
+    shares_halves,
+    slowing_ns,
+    waste,
+)
+from entlink.policy.periods import LEEWAY, Rhythm, follow
+from entlink.policy.plans import Plan
+from entlink.policy.service import Holds
+
+_MOST_CREDIT = 1.0
+"""The periods that others' holds may cost an order in one go."""
+
+
+@dataclass(slots=True, eq=False)
+class Booking:
+    job: Job
+    rhythm: Rhythm
+    cadence: Cadence
+    rank: int
+    shared: Rhythm = field(init=False)
+    """The same beside the other standing orders' sets."""
+    others_hold: int = 0
+    """Their qubits, on average."""
+    before: Cumulants | None = None
+    """How much of a period their turns can take."""
+    risk: float = 0.0
+    """With all of that."""
+    spent: float = 0.0
+    """The periods that holds may have cost it, and that its slack has yet to make up for."""
+    spent_at: int = 0
+
+    @property
+    def part(self) -> float:
+        return self.shared.part
+
+    @property
+    def held(self) -> float:
+        """Its qubits, on average."""
+        return self.rhythm.plan.pairs * self.kept_ns / self.rhythm.period_ns
+
+    @property
+    def kept_ns(self) -> float:
+        later_ns = self.job.delays.overstay.usual_ns - self.rhythm.overstay_ns
+        return self.rhythm.plan.kept_ns + max(later_ns, 0)
+
+    @property
+    def promised(self) -> float:
+        """The most that its risk may be."""
+        return (1 - self.job.share) / (1 + LEEWAY)
+
+    def late(self, holds: Holds) -> float:
+        """Of one period, whose turn starts beside these."""
+        rhythm = self.shared
+        (late,) = rhythm.late([rhythm.window_ns], holds, rhythm.lead_ns - rhythm.switch_ns)
+        if self.before:
+            own = rhythm.work(holds).time
+            mean, variance, third = map(sum, zip(own, self.before, strict=True))
+            late = max(late, risk(mean + rhythm.switch_ns, variance, third, rhythm.window_ns))
+        return late
+
+    def cost(self, holds: Holds, more: Holds, for_ns: float, by: float, now: int) -> float:
+        """The periods that `more` holds cost it. They last `for_ns` in all, and end by `by`."""
+        turn, period_ns = self.cadence.turn(self.job.period, now), self.cadence.period_ns
+        if turn.wakes >= by:
+            return 0.0
+        periods = min(max(for_ns / period_ns, 1), self.cadence.periods - turn.period)
+        return max(self.late([*holds, *more]) - self.late(holds), 0) * periods
+
+    def credit(self, for_ns: float, keep: float, now: int) -> float:
+        """What holds of this length may cost it, if they leave the part `keep` for others."""
+        periods, period_ns = self.cadence.periods, self.cadence.period_ns
+        slack = max(1 - self.job.share - self.risk, self.risk * LEEWAY)
+        most = min(slack * periods / 2, _MOST_CREDIT)
+        rate = (slack - most / periods) / period_ns
+        self.spent, self.spent_at = max(self.spent - rate * (now - self.spent_at), 0), now
+        return most * (1 - keep) - self.spent + rate * max(for_ns - period_ns, 0)
+
+
+class Standing:
+    def __init__(self) -> None:
+        self.bookings: dict[Job, Booking] = {}
+        self.part = 0.0
+        """Of the link, for all together."""
+        self.free = 1.0
+        """What they leave. It is never 0."""
+
+    def clear(self) -> None:
+        self.bookings, self.part, self.free = {}, 0.0, 1.0
+
+    def booked(self, flow: str) -> tuple[float, float]:
+        """The parts of the link that this flow has, and that the others have."""
+        own = sum([b.part for job, b in self.bookings.items() if job.flow == flow])
+        return own, self.part - own
+
+    def booking(self, job: Job, rhythm: Rhythm, now: int) -> Booking:
+        """A new one starts as soon as it can. Of equal periods, the older goes first."""
+        if (starts := job.starts) is None:
+            starts = max(now, job.not_before) + rhythm.plan.opening_ns + rhythm.lead_ns
+        rank, taken = rhythm.period_ns - NEVER, {b.rank for b in self.bookings.values()}
+        while rank in taken:
+            rank += 1
+        return Booking(job, rhythm, _cadence(job, rhythm, starts), rank, spent_at=now)
+
+    def add(self, booking: Booking) -> None:
+        self.bookings[booking.job], booking.job.starts = booking, booking.cadence.starts
+        self._review()
+
+    def remove(self, job: Job) -> None:
+        del self.bookings[job]
+        self._review()
+
+    def grant(self, job: Job, rhythm: Rhythm, now: int) -> tuple[int, Slot]:
+        """No pairs if its last period is over."""
+        assert job.starts is not None and rhythm.plan.recipe is not None
+        booking, cadence = self.bookings[job], _cadence(job, rhythm, job.starts)
+        booking.cadence = cadence
+        if booking.rhythm != rhythm:
+            booking.rhythm = rhythm
+            self._review()
+        sets = min(rhythm.sets, cadence.periods - cadence.turn(0, now).period)
+        slot = Slot(booking.rank, cadence.ends, rhythm.plan.recipe, cadence=cadence)
+        return sets * job.terms.pairs, slot
+
+    def interruptions(self, plans: list[Plan], now: int, *new: Booking) -> Interruptions:
+        """Those that a queue of orders with these plans can expect."""
+        turns = {b: b.cadence.turn(b.job.period, now) for b in (*self.bookings.values(), *new)}
+        coming = {
+            b: (turn.wakes - now, b.cadence.periods - turn.period) for b, turn in turns.items()
+        }
+        return _interruptions(plans, {b: each for b, each in coming.items() if each[1]})
+
+    def _review(self) -> None:
+        bookings = list(self.bookings.values())
+        place(bookings)
+        self.part = sum([booking.part for booking in bookings])
+        self.free = max(1 - self.part, 0.01)
+
+
+def place(bookings: list[Booking]) -> None:
+    """Work out how each fares among the others. At worst, all their turns start together."""
+    bookings = sorted(bookings, key=lambda booking: booking.rank)
+    held = sum([booking.held for booking in bookings])
+    for index, booking in enumerate(bookings):
+        rhythm, others = booking.rhythm, [other for other in bookings if other is not booking]
+        if others:
+            sets = max([b.kept_ns for b in others]), sum([b.rhythm.plan.pairs for b in others])
+            rhythm = follow(rhythm._replace(beside=(sets,)))
+        booking.shared, booking.risk, booking.before = rhythm, rhythm.risk, None
+        booking.others_hold = math.ceil(held - booking.held - 1e-9)
+        if before := {other: (0, other.cadence.periods) for other in bookings[:index]}:
+            alone = booking.late([])
+            booking.before = _interruptions([rhythm.plan], before).within(rhythm.window_ns)
+            later = follow(rhythm._replace(switch_ns=rhythm.switch_ns + int(booking.before[0])))
+            booking.risk = min(max(later.risk, rhythm.risk + booking.late([]) - alone), 1)
+
+
+def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) -> Interruptions:
+    """`coming` has when each one's next turn starts, and how many it has left."""
+    if not coming:
+        return Interruptions([], NOTHING)
+    turns_a_ns = sum([1 / booking.cadence.period_ns for booking in coming])
+    gap_ns = max((1 - sum([booking.part for booking in coming])) / turns_a_ns, 1)
+    gaps = Gaps(int(gap_ns), int(math.sqrt(max([booking.shared.busy[1] for booking in coming]))))
+    wastes = {
+        plan: waste(plan, gaps, all(shares_halves(plan, b.rhythm.plan) for b in coming))
+        for plan in dict.fromkeys(plans)
+    }
+    series = []
+    for booking, (first_ns, turns) in coming.items():
+        (mean, variance, third), kept_ns = booking.shared.busy, int(booking.kept_ns)
+        held = booking.rhythm.plan.pairs + booking.others_hold
+        mean += booking.rhythm.switch_ns
+        mean += max([slowing_ns(plan, held, kept_ns) + lost[0] for plan, lost in wastes.items()])
+        series.append(Series(first_ns, booking.cadence.period_ns, turns, (mean, variance, third)))
+    mean, variance, third = map(sum, zip(*(wastes[plan][1] for plan in plans), strict=True))
+    return Interruptions(series, (mean, variance, third))
+
+
+def _cadence(job: Job, rhythm: Rhythm, starts: int) -> Cadence:
+    turns = rhythm.lead_ns, rhythm.window_ns, rhythm.grace_ns
+    return Cadence(starts, rhythm.period_ns, job.terms.periods or 0, job.period, *turns)

@@ -1,0 +1,160 @@
+"""The admission of a standing order. It gets in if all of these hold.
+
+1. The share of its periods that will be served is at least its confidence, with some leeway.
+2. Every other standing order keeps its share, and every queued order its chance. For that its
+   first period may start up to two seconds late.
+3. It leaves the reserve, as a booking.
+"""
+
+import math
+from collections.abc import Iterator
+from copy import copy
+from functools import lru_cache
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from entlink.model.orders import Cause, CounterOffer, Quote, Reason, Terms, least_deadline_ms
+from entlink.model.physics import Calibration
+from entlink.model.time import MS
+from entlink.policy import explanations
+from entlink.policy.interface import Delays, Job
+from entlink.policy.periods import best_share, most_for, promise, rhythm_for
+from entlink.policy.plans import BARE, plan_for
+from entlink.policy.queue import Change
+from entlink.policy.schedule import Schedule
+from entlink.policy.standing import Booking, place
+
+_WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
+_CLOCKS_APART = 0.008
+"""Of its length, an order ends this long before its deadline. A take-over shortens that too."""
+_LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
+_RETRY_MS = 250.0
+
+
+class Ruling(NamedTuple):
+    quote: Quote
+    booking: Booking | None = None
+    """If it gets in."""
+    changes: list[Change] = []  # noqa: RUF012 (never changed)
+
+
+def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
+    """The refusal, if no state of the link's queue could change it."""
+    if (quote := _objection(link := schedule.link, reserve, job.terms)) is None:
+        return None
+    if not _objection(schedule.calibrated, reserve, job.terms):
+        quote = Quote(quote.chance, Reason.LINK_NOISY, explanations.RETRY_WHEN_NOISY_MS)
+    return replace(quote, counter_offers=_offers(link, 1.0, job.terms, job.delays, 1 - reserve))
+
+
+def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
+    terms, queue, standing = job.terms, schedule.queue, schedule.standing
+    most = most_for(terms, schedule.room_for(job))
+    rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
+    if (share := promise(rhythm.risk, terms)) < terms.confidence or rhythm.part > most:
+        return _refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
+
+    new = standing.booking(job, rhythm, now)
+    others = {copy(b): max(b.risk, b.promised) + 1e-6 for b in standing.bookings.values()}
+    place([new, *others])
+    share = promise(new.risk, terms)
+    if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
+        return _refuse(schedule, job, share, Cause.QUEUE, now)
+    if new.part + sum([other.part for other in others]) - standing.part > most + 1e-6:
+        return _refuse(schedule, job, share, Cause.RESERVE, now)
+    if holds := queue.holds(now, len(queue.entries)):
+        new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
+        share = promise(new.risk + new.spent / new.cadence.periods, terms)
+        if share < terms.confidence:
+            return _refuse(schedule, job, share, Cause.QUBITS, now)
+
+    soonest, cause = new.cadence, Cause.DELAY
+    latest = job.deadline - _CLOCKS_APART * (soonest.ends - soonest.starts) - terms.period_grace_ns
+    for wait_ms in _WAITS_MS:
+        new.cadence = replace(soonest, starts=soonest.starts + wait_ms * MS)
+        if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
+            break
+        if (changes := queue.interrupting(new, now)) is not None:
+            return Ruling(Quote(share), new, changes)
+        cause = Cause.QUEUE
+    return _refuse(schedule, job, share, cause, now)
+
+
+def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
+    def would_do(rate: float, link: Calibration = schedule.link) -> bool:
+        return _share(link, rate, job.terms, job.delays, 1 - schedule.reserve) > 0
+
+    if would_do(schedule.rate):
+        return Cause.RESERVE
+    if schedule.rate < 1 and would_do(1.0):
+        return Cause.DIM
+    if would_do(1.0, schedule.calibrated):
+        return Cause.NOISY
+    return Cause.CPU if job.delays.is_cpu_short else Cause.DELAY
+
+
+def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> Ruling:
+    """Only the room that bookings leave is sure enough for an offer."""
+    ends = [booking.cadence.ends - now for booking in schedule.standing.bookings.values()]
+    ends += filter(None, [int(schedule.bookings.soonest_end_ns(schedule.full_rate))])
+    retry_ms, offers = _RETRY_MS, tuple[CounterOffer, ...]()
+    if cause is Cause.RESERVE:
+        retry_ms = max(min(ends, default=0) / MS, retry_ms)
+    if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
+        most = math.floor(schedule.room_for(job) * 64) / 64
+        offers = _offers(schedule.link, schedule.rate, job.terms, job.delays, most)
+    reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
+    return Ruling(Quote(share, reason, float(math.ceil(retry_ms)), offers, cause))
+
+
+@lru_cache(maxsize=256)
+def _objection(link: Calibration, reserve: float, terms: Terms) -> Quote | None:
+    if quote := explanations.impossible(link, terms):
+        return quote
+    if _share(link, 1.0, terms, Delays(), 1 - reserve):
+        return None
+    if (share := best_share(link, terms, Delays())) < terms.confidence:
+        return Quote(share, Reason.HOPELESS)
+    return Quote(share, Reason.OVER_SHARE, cause=Cause.RESERVE)
+
+
+def _share(link: Calibration, rate: float, terms: Terms, delays: Delays, most: float) -> float:
+    """On a link that has nothing else to do; 0 if it would not be admitted."""
+    most = most_for(terms, most)
+    rhythm = rhythm_for(link, rate, terms, delays, most)
+    share = promise(rhythm.risk, terms)
+    return share if share >= terms.confidence and rhythm.part <= most else 0.0
+
+
+@lru_cache(maxsize=256)
+def _offers(
+    link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
+) -> tuple[CounterOffer, ...]:
+    """With a longer period, and with fewer pairs."""
+
+    def first(family: Iterator[Terms]) -> Iterator[CounterOffer]:
+        for near in family:
+            mean_ns = plan_for(link, rate, near, delays, BARE).alone.time[0]
+            is_near = mean_ns < most * near.period_ns and not near.objection
+            if is_near and (share := _share(link, rate, near, delays, most)):
+                yield CounterOffer(near, share)
+                return
+
+    possible = explanations.possible(link, terms, delays)
+    if explanations.impossible(link, possible):
+        return ()
+    if possible != terms and (offers := tuple(first(iter([possible])))):
+        return offers
+    slower = (_slower(possible, factor) for factor in _LONGER)
+    fewer = (replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1))
+    return *first(slower), *first(fewer)
+
+
+def _slower(terms: Terms, factor: float) -> Terms:
+    """For about as long."""
+    assert terms.period_ms and terms.periods
+    spare_ms = terms.deadline_ms - least_deadline_ms(terms.period_ms, terms.periods)
+    period_ms, periods = terms.period_ms * factor, max(int(terms.periods / factor), 1)
+    deadline_ms = least_deadline_ms(period_ms, periods) + spare_ms
+    return replace(terms, period_ms=period_ms, periods=periods, deadline_ms=deadline_ms)
