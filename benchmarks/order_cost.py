@@ -5,6 +5,7 @@ python benchmarks/order_cost.py [KIND]
 With KIND, it also lists the functions that run the most bytecodes. Orders come from each end in
 turn, two seconds apart as on a link of the metro. What an idle link costs is taken off. Test pairs
 do not depend on the orders, and have their own rows: one sample, with a cold memory and a warm one.
+So does a sensing loop: each set of a standing order, and of single orders at the same pace.
 """
 
 import sys
@@ -12,6 +13,9 @@ from functools import cache
 from pathlib import Path
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
+from entlink.audit.records import Stored
 from entlink.model.orders import Terms
 from entlink.scenario import Link
 from entlink.station import sampler
@@ -28,6 +32,8 @@ KINDS = {
 }
 ORDERS, GAP_S = 40, 2.0
 SAMPLES, PERIOD_S = 20, 30
+LOOP = Terms.standing(8, 0.9, 100, 200, use_within_ms=10)
+LOOP_LINK = replace(LINK, decay_ms=775.4)  # 90 ms above 0.9
 
 
 @cache
@@ -72,6 +78,22 @@ def each_sample(is_warm):
     return {name: n / SAMPLES - idle[name] / ORDERS / GAP_S * PERIOD_S for name, n in cost.items()}
 
 
+def each_set(is_standing):
+    cluster, single = Cluster([LOOP_LINK]), replace(LOOP, period_ms=None, periods=None)
+
+    def place():
+        for period in range(LOOP.periods):
+            if not is_standing:
+                cluster.app("a").order("b", replace(single, deadline_ms=200))
+            elif not period:
+                cluster.app("a").order("b", LOOP)
+            cluster.run(LOOP.period_ms / 1000)
+
+    cost = counts(cost_of(cluster, place))
+    sets = sum(isinstance(record, Stored) for record in cluster.history) / 2
+    return {name: count / sets for name, count in cost.items()}
+
+
 def main():
     idle = measure(None)
     print(f"{'':12}", *(f"{name:>14}" for name in counts(idle)))
@@ -79,6 +101,8 @@ def main():
     for is_warm in () if sys.argv[1:] else (False, True):
         name = f"{'warm' if is_warm else 'cold'} sample"
         print(f"{name:12}", *(f"{count:14.1f}" for count in each_sample(is_warm).values()))
+    for name in () if sys.argv[1:] else ("standing set", "single set"):
+        print(f"{name:12}", *(f"{n:14.1f}" for n in each_set(name == "standing set").values()))
     for kind in sys.argv[1:] or KINDS:
         print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(KINDS[kind]).values()))
         functions = measure(KINDS[kind]).by_function - idle.by_function

@@ -10,7 +10,6 @@ from msgspec import structs
 from entlink.audit import records
 from entlink.audit.report import Kind
 from entlink.client import events
-from entlink.client.session import Session
 from entlink.hardware.device import Discard, Keep, Release
 from entlink.link.end import End
 from entlink.link.hardware import qubits
@@ -22,7 +21,6 @@ from entlink.link.lead.streams import Streams
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.connection import Connection
-from entlink.node.service import handover
 from entlink.scenario import Link
 from entlink.station.station import Station
 from entlink.storage.ledger import DiskLedger
@@ -32,6 +30,7 @@ from entlink.virtual.search import checks
 from entlink.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.wire import client_messages as wire
 from entlink.wire.records import Closed
+from tests.support.defects import tamper, withhold, wrap
 from tests.support.virtual import delivered, recorded
 
 LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 690)  # 80 ms above 0.9
@@ -162,24 +161,6 @@ def follower_dies_in_a_grant(cluster):
 
 
 # The defects
-
-
-def wrap(patch, owner, name, replacement):
-    """`replacement` gets the original, and then its arguments."""
-    original = getattr(owner, name)
-    patch.setattr(owner, name, lambda *args, **kwargs: replacement(original, *args, **kwargs))
-
-
-def tamper(patch, kind, change, nodes="ab"):
-    """Alter, or with None withhold, what nodes are about to send to their applications."""
-
-    def tampered(original, end, *args):
-        pairs = original(end, *args)
-        here = "a" if end.leads else "b"
-        return change(pairs) if isinstance(pairs, kind) and here in nodes else pairs
-
-    for name in ("stored_pairs", "measured_pairs"):
-        wrap(patch, handover, name, tampered)
 
 
 def reuse_an_epoch(patch):
@@ -318,14 +299,6 @@ def drift_by_one_herald(patch):
         return structs.replace(pairs, seqs=[seq + 1 for seq in pairs.seqs])
 
     tamper(patch, wire.MeasuredPairs, slip, nodes="b")
-
-
-def withhold(patch, unwanted):
-    def next_event(original, session):
-        event = original(session)
-        return next_event(original, session) if unwanted(event) else event
-
-    wrap(patch, Session, "next_event", next_event)
 
 
 def hide_lost_pairs(patch):

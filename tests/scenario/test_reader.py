@@ -153,3 +153,14 @@ def test_the_time_of_use_is_an_optional_column(tmp_path):
     assert [order.terms.use_within_ms for order in orders] == [10, None]
     with pytest.raises(ScenarioError, match="use_within_ms: '21' is longer than"):
         read(tmp_path, orders=header + row.format(21))
+
+
+def test_two_optional_columns_make_a_standing_order(tmp_path):
+    header, row = ORDERS.replace("\n", ",period_ms,periods\n"), "0,s,x,y,keep,8,0.9,{},true,5,{}\n"
+    orders = read(
+        tmp_path, orders=header + row.format(9000, "100,50") + row.format(200, ",")
+    ).orders
+    assert [(order.period_ms, order.terms.periods) for order in orders] == [(100, 50), (None, None)]
+    for deadline_ms, cells, complaint in (9000, "100,", "needs both"), (5000, "100,50", "5300"):
+        with pytest.raises(ScenarioError, match=complaint):
+            read(tmp_path, orders=header + row.format(deadline_ms, cells))

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from benchmarks.order_cost import KINDS, each_order
+from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
     "set": (31_000, 8_000, 22, 2.1),
@@ -24,3 +24,9 @@ def test_an_order_keeps_to_its_budget(kind):
     slack = 1 if sys.version_info < (3, 12) else 1.15  # Each version has its own bytecodes.
     assert 0 < cost["service"] <= service * slack
     assert cost["simulator"] <= simulator * slack
+
+
+def test_a_standing_order_s_set_costs_far_less_than_a_single_order_s():
+    standing, single = each_set(is_standing=True), each_set(is_standing=False)
+    for name in ("service", "node turns", "syncs", "datagrams"):
+        assert 0 < standing[name] < 0.7 * single[name]

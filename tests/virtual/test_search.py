@@ -22,7 +22,8 @@ SHARES = 6
 
 @pytest.mark.parametrize("share", range(SHARES))
 @pytest.mark.parametrize(
-    ("draw", "seeds"), [("mixed", SEEDS), ("turmoil", TURMOIL_SEEDS), ("attrition", 24)]
+    ("draw", "seeds"),
+    [("mixed", SEEDS), ("turmoil", TURMOIL_SEEDS), ("attrition", 24), ("standing", 48)],
 )
 def test_no_seed_breaks_a_promise(draw, seeds, share):
     failures = {
@@ -38,6 +39,11 @@ def test_no_seed_breaks_a_promise(draw, seeds, share):
 )
 def test_chances_hold_for_bursts_and_slow_applications(seed):
     assert not run_seed(seed).failures
+
+
+def test_a_standing_order_keeps_its_share_when_a_restart_finds_longer_delays():
+    (result,) = sweep(range(7100553, 7100554), jobs=1, draw="standing")
+    assert result.tally["periods served"] and not result.failures
 
 
 def test_a_seed_gives_the_same_result_on_any_number_of_cores():

@@ -21,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--measure", action="store_true", help="measure each pair at once, instead of storing it")
     add("-n", "--pairs", type=int, default=1, help="how many (default: 1)")
     add("--min-fidelity", type=float, default=0.8, metavar="F", help="default: 0.8")
-    add("--deadline-ms", type=float, default=10_000, metavar="MS", help="default: 10000")
+    add("--deadline-ms", type=float, metavar="MS", help="default: 10000, or after the last period")
     add("--together", action="store_true", help="hand over all the stored pairs at once")
     add(
         "--use-within-ms",
@@ -29,6 +29,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="MS",
         help="stored pairs stay at the fidelity for this long after their delivery",
     )
+    add("--periods", type=numbers.count, metavar="N", help="a standing order: a set in each period")
+    add("--period-ms", type=numbers.positive, metavar="MS", help="the length of those periods")
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
     add("--id", help="lets a repeated command carry on with the order (default: random)")
     add("--quote", action="store_true", help="only ask what the link would answer")
@@ -37,13 +39,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if args.bases != DEFAULT_BASES and not args.measure:
         raise CommandError("--bases applies only with --measure")
-    asked = args.pairs, args.min_fidelity, args.deadline_ms, args.together
-    if args.use_within_ms and args.measure:
-        raise CommandError("--use-within-ms applies only to stored pairs")
-    holding = args.use_within_ms or 0.0, args.confidence, args.use_within_ms
-    terms = Terms("measure" if args.measure else "keep", *asked, *holding)
+    terms = _terms(args)
     with pairs.connected(args) as client:
         return _order(client, terms, args)
+
+
+def _terms(args: argparse.Namespace) -> Terms:
+    if args.measure and (args.use_within_ms or args.periods):
+        raise CommandError("--use-within-ms and --periods apply only to stored pairs")
+    if bool(args.periods) != bool(args.period_ms):
+        raise CommandError("a standing order needs both --periods and --period-ms")
+    if args.periods:
+        return Terms.standing(
+            *(args.pairs, args.min_fidelity, args.period_ms, args.periods),
+            use_within_ms=args.use_within_ms,
+            hold_ms=args.use_within_ms or 0.0,
+            confidence=args.confidence,
+            deadline_ms=args.deadline_ms,
+        )
+    deadline_ms = 10_000 if args.deadline_ms is None else args.deadline_ms
+    asked = args.pairs, args.min_fidelity, deadline_ms, args.together
+    holding = args.use_within_ms or 0.0, args.confidence, args.use_within_ms
+    return Terms("measure" if args.measure else "keep", *asked, *holding)
 
 
 def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
@@ -69,6 +86,7 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
         printer.say("resumed", f"{order.name} was placed earlier", order=order.name)
     else:
         text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
+        text += " for each period" * bool(terms.periods)
         printer.say("acknowledged", text, order=order.name, chance=order.chance)
     try:
         return int(not printer.follow(client, order).fulfilled)

@@ -56,6 +56,7 @@ class Printer:
         for block in order:
             if isinstance(block, StoredBlock):
                 client.release(block)
+                self._period(block)
             self._write([self._pair(pair) for pair in block])
             # The nodes forget a long order's voids, so print them now; but the last may yet grow.
             void = union(void, order.take_void(forget=True))
@@ -67,6 +68,11 @@ class Printer:
         text = f"{order.name} {outcome}"
         self.say("outcome", text, order=order.name, state=outcome.state, reason=outcome.reason)
         return outcome
+
+    def _period(self, block: StoredBlock) -> None:
+        if block.period is not None:
+            text = f"{block.order}: period {block.period} {'missed' if block.lost else 'served'}"
+            self.say("period", text, order=block.order, period=block.period, served=not block.lost)
 
     def _void(self, order: BlockingOrder[Any], runs: Runs) -> None:
         for run in runs:
@@ -84,7 +90,7 @@ class Printer:
 
     def _write(self, lines: list[str]) -> None:
         with self._lock:
-            sys.stdout.write("\n".join(lines) + "\n")
+            sys.stdout.write("".join(line + "\n" for line in lines))
             sys.stdout.flush()
 
 

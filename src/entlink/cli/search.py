@@ -31,7 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--draw",
         choices=DRAWS,
         default="mixed",
-        help="what a seed stands for: any faults (default), or restarts with old disks",
+        help="what a seed stands for: any faults (default), restarts with old disks, "
+        "many lost runs, or standing orders among any of those",
     )
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(

@@ -119,6 +119,6 @@ def _in_use(client: Client) -> list[str]:
                 f"the stored order {order.order}"
                 for detailed in client.inspect(link.peer).links
                 for order in detailed.queue
-                if order.terms and order.terms.mode == "keep"
+                if order.terms and not order.terms.is_resumable
             ]
     return in_use

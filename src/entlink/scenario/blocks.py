@@ -74,6 +74,8 @@ def order(rng: random.Random, at_s: float, kind: str, link: Link, terms: Terms) 
         terms.together,
         terms.hold_ms,
         terms.use_within_ms,
+        terms.period_ms,
+        terms.periods,
     )
 
 

@@ -6,7 +6,14 @@ from pathlib import Path
 from typing import TypeVar
 
 from entlink.model.names import link_name
-from entlink.model.orders import MAX_DEADLINE_MS, MAX_HOLD_MS, MAX_PAIRS, MIN_DEADLINE_MS, Mode
+from entlink.model.orders import (
+    MAX_DEADLINE_MS,
+    MAX_HOLD_MS,
+    MAX_PAIRS,
+    MIN_DEADLINE_MS,
+    MIN_PERIOD_MS,
+    Mode,
+)
 from entlink.model.physics import LIMITS
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.faults import EVERYTHING, Fault
@@ -83,7 +90,7 @@ def read_links(path: Path) -> list[Link]:
 
 
 def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
-    table = Table(path, Order.__struct_fields__, optional=("use_within_ms",))
+    table = Table(path, Order.__struct_fields__, optional=("use_within_ms", "period_ms", "periods"))
     nodes = {end for link in links for end in (link.a, link.b)}
     modes = table.column("mode", partial(cells.word, _MODES))
 
@@ -118,6 +125,8 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
             for_stored_pairs("together", cells.truth, False),
             for_stored_pairs("hold_ms", partial(cells.number, table, 0, MAX_HOLD_MS), 0.0),
             optional("use_within_ms", partial(cells.number, table, 0, MAX_HOLD_MS)),
+            optional("period_ms", partial(cells.number, table, MIN_PERIOD_MS, MAX_DEADLINE_MS)),
+            optional("periods", partial(cells.count, table, MAX_PAIRS)),
         )
     )
     joined = {ends for link in links for ends in ((link.a, link.b), (link.b, link.a))}
@@ -129,6 +138,11 @@ def read_orders(path: Path, links: Sequence[Link]) -> list[Order]:
                 table.complain(index, "use_within_ms", "applies only to a keep order")
             elif order.use_within_ms > order.hold_ms:
                 table.complain(index, "use_within_ms", "is longer than the order's hold_ms")
+        if (order.periods or order.period_ms) and table.sound(index, *Order.__struct_fields__):
+            objection = order.terms.objection if order.mode == "keep" else "it needs a keep order"
+            if objection:
+                column = "periods" if order.periods else "period_ms"
+                table.complain(index, column, f"cannot be served: {objection}")
     table.check()
     return orders
 

@@ -54,6 +54,8 @@ class Order(Struct, frozen=True, gc=False):
     together: bool
     hold_ms: float
     use_within_ms: float | None = None
+    period_ms: float | None = None
+    periods: int | None = None
 
     @property
     def link(self) -> str:
@@ -69,7 +71,10 @@ class Order(Struct, frozen=True, gc=False):
         if self.mode == "measure":
             return Terms("measure", self.pairs, self.min_fidelity, self.deadline_ms)
         asked = self.pairs, self.min_fidelity, self.deadline_ms, self.together, self.hold_ms
-        return Terms("keep", *asked, use_within_ms=self.use_within_ms)
+        use_ms, period_ms = self.use_within_ms, self.period_ms
+        return Terms(
+            "keep", *asked, use_within_ms=use_ms, period_ms=period_ms, periods=self.periods
+        )
 
 
 class Scenario(Struct, frozen=True):

@@ -6,10 +6,11 @@ from typing import Any
 
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
+from entlink.bench.load.player import LIMITS
 from entlink.client import events
 from entlink.client.credential import Credential
 from entlink.client.order import Order
-from entlink.client.session import MAX_OPEN_ORDERS, Question, Session
+from entlink.client.session import Question, Session
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
 from entlink.virtual.loop import TRUE_CLOCK, Loop, SystemClock
@@ -100,7 +101,7 @@ class ApplicationProcess(Process):
 
     def accept_orders(self, *, accepting: bool) -> None:
         senders = [f"*/{self.credential.app}"] * accepting
-        self.post(lambda: self.session.accept(senders, self.now(), max_open=MAX_OPEN_ORDERS))
+        self.post(lambda: self.session.accept(senders, self.now(), **LIMITS))
 
     def stream_data(self, stream: Stream, data: bytes) -> None:
         self.post(self._read, stream, data)

@@ -53,7 +53,7 @@ class Habits(Struct, frozen=True):
     measure: float = 0
     """The chance that it flips its qubits and measures them, and does not release them."""
     resumes: bool = True
-    """Whether, after a kill, it takes its measured orders over and asks about its other ones."""
+    """Whether, after a kill, it takes over the orders that it can, and asks about the others."""
     saves_outcomes: bool = True
     """If not, after a kill it takes over even the measured orders that had ended."""
     retries: bool = True
@@ -203,7 +203,7 @@ class QuirkyPlayer(Player):
 
     def _follow(self, order: Order) -> None:
         super()._follow(order)
-        if order.terms.mode == "measure":
+        if order.is_resumable:
             self._notebook.cursors.setdefault(order.name, order.cursor)
 
     def _close(self, order: Order, state: str) -> None:
@@ -222,6 +222,8 @@ class QuirkyPlayer(Player):
             self._sooner_or_later(partial(self._save, order, block.end))
         else:
             super()._keep(order, block)
+            if order.terms.periods and order.name in self._notebook.cursors:
+                self._notebook.cursors[order.name] = order.cursor
 
     def _save(self, order: Order, through: int) -> None:
         saved = self._notebook.cursors.get(order.name)

@@ -12,10 +12,12 @@ from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.order import Order as LiveOrder
 from entlink.client.session import MAX_OPEN_ORDERS, Session
 from entlink.client.stream import Cursor
-from entlink.model.orders import Quote, Terms
+from entlink.model.orders import MAX_PAIRS, Quote, Terms
 from entlink.model.time import NEVER
 from entlink.scenario import Order
 from entlink.wire import client_messages as wire
+
+LIMITS = {"max_open": MAX_OPEN_ORDERS, "max_periods": MAX_PAIRS}
 
 
 class Player:
@@ -65,10 +67,10 @@ class Player:
             order = self._streams[cursor.order] = self._session.resume(cursor, now)
             if order.is_requester:
                 self._hold(order)
-        self._accept_ref = self._session.accept([f"*/{self._app}"], now, max_open=MAX_OPEN_ORDERS)
+        self._accept_ref = self._session.accept([f"*/{self._app}"], now, **LIMITS)
 
     def cursors(self) -> list[Cursor]:
-        """Where a successor would carry on with the measured orders."""
+        """Where a successor would carry on with the measured and standing orders."""
         return [order.cursor for order in self._streams.values()]
 
     def submit(self, row: int, order: Order) -> None:
@@ -101,7 +103,7 @@ class Player:
 
     def handle(self, event: events.Event) -> None:
         if type(event) is events.PairsReady:
-            while self._session.take(event.order, self._clock()):
+            while self._session.take(event.order, self._clock()) is not None:
                 pass
         elif type(event) is events.PairsReported:
             self._keep(event.order, event.block)
@@ -120,7 +122,7 @@ class Player:
                 self._follow(order)
                 self._record(records.Incoming(*about, _asked(order.terms)))
                 if self.has_predecessor:
-                    self._record(records.Resumed(*about, event.position))
+                    self._record(records.Resumed(*about, event.position, order.cursor.period))
             case events.OrderEnded():
                 state, reason = event.outcome.state, event.outcome.reason
                 if order.is_requester and not order.holding:
@@ -133,8 +135,10 @@ class Player:
                 self._close(order, "refused")
             case events.PairsVoided():
                 self._record(records.Void(*about, event.run.first_pair, event.run.last_pair))
+            case events.PeriodsMissed():
+                self._record(records.Missed(*about, event.periods.start, len(event.periods)))
             case events.OrderResumed():
-                self._record(records.Resumed(*about, event.position))
+                self._record(records.Resumed(*about, event.position, order.cursor.period))
             case events.OrderKnown():
                 status = event.status
                 self._record(records.LookedUp(*about, about[0], status.state, status.reason))
@@ -148,7 +152,7 @@ class Player:
             if isinstance(block, MeasuredBlock) and order.stream.has_given_up:
                 self._save(order, block.end)
         elif isinstance(block, StoredBlock):
-            self._record(records.Stored(*about, *pairs, block.fidelities))
+            self._record(records.Stored(*about, *pairs, block.fidelities, block.period))
             release_at = block.at_ns + order.terms.hold_ns
             heapq.heappush(self._holds, (release_at, order.name, block.ids))
             self.wake_at = min(self.wake_at, release_at)
@@ -172,7 +176,7 @@ class Player:
         self.tally["open"] += 1
 
     def _follow(self, order: LiveOrder) -> None:
-        if order.terms.mode == "measure":
+        if order.is_resumable:
             self._streams[order.name] = order
 
     def _close(self, order: LiveOrder, state: str) -> None:
@@ -202,4 +206,6 @@ def _asked(terms: Terms) -> records.Asked:
         float(terms.hold_ms),
         float(terms.confidence),
         terms.use_within_ms,
+        terms.period_ms,
+        terms.periods,
     )

@@ -22,7 +22,7 @@ class Legacy(Struct):
     obituaries: list[HistoryRecord] = []
     """`Killed` records, each at the last sign of life of its process, under that clock's header."""
     cursors: dict[Seat, list[Cursor]] = {}
-    """For each application that ran before, its unfinished measured orders."""
+    """For each application that ran before, its unfinished measured and standing orders."""
 
 
 def read_legacy(parts: Iterable[Path], seats: Iterable[Seat]) -> Legacy:
@@ -50,17 +50,26 @@ def read_legacy(parts: Iterable[Path], seats: Iterable[Seat]) -> Legacy:
 
 _ABOUT_STREAMS = (
     records.Submitted, records.Incoming, records.Measured, records.Lost, records.Resumed,
-    records.Refused, records.Outcome, records.LookedUp,
+    records.Refused, records.Outcome, records.LookedUp, records.Stored, records.Missed,
 )  # fmt: skip
+
+
+def _start(name: str, peer: str, terms: records.Asked) -> dict[str, Cursor]:
+    cursor = Cursor(name, peer, period=0 if terms.periods else None)
+    return {name: cursor} if terms.periods or terms.mode == "measure" else {}
 
 
 def _follow(cursors: dict[str, Cursor], record: records.OrderRecord) -> None:
     name = record.order
     match record, cursors.get(name):
-        case records.Submitted(terms=records.Asked(mode="measure"), peer=peer), _:
-            cursors[name] = Cursor(name, peer)
-        case records.Incoming(terms=records.Asked(mode="measure")), None:
-            cursors[name] = Cursor(name, name.partition("/")[0])
+        case records.Submitted(terms=terms, peer=peer), _:
+            cursors |= _start(name, peer, terms)
+        case records.Incoming(terms=terms), None:
+            cursors |= _start(name, name.partition("/")[0], terms)
+        case records.Stored(seqs=seqs, period=int(period)), Cursor() as cursor:
+            cursors[name] = replace(cursor, through=cursor.through + len(seqs), period=period + 1)
+        case records.Missed(period=period, count=count), Cursor() as cursor:
+            cursors[name] = replace(cursor, period=period + count)
         case records.Measured(seqs=seqs), Cursor() as cursor:
             cursors[name] = replace(cursor, through=cursor.through + len(seqs))
         case records.Lost(prefix=prefix, seqs=seqs), Cursor() as cursor:
@@ -71,6 +80,6 @@ def _follow(cursors: dict[str, Cursor], record: records.OrderRecord) -> None:
                 settled, lost = lost[0].end + 1, lost[1:]
             cursors[name] = replace(cursor, through=through, lost=lost, settled=settled)
         case records.Resumed(through=through), Cursor() as cursor:
-            cursors[name] = replace(cursor, through=through)
+            cursors[name] = replace(cursor, through=through, period=record.period)
         case records.Refused() | records.Outcome() | records.LookedUp(), Cursor():
             del cursors[name]

@@ -32,6 +32,16 @@ class Cores(Struct, frozen=True):
     """The applications, which `service_cores` leaves out."""
 
 
+class Periods(Struct, frozen=True):
+    """Of all standing orders together."""
+
+    reported: int
+    served: int
+    stated: float
+    """The served periods that their shares predict, at least."""
+    longest_gap_ms: float
+
+
 class Figures(Struct, kw_only=True):
     """docs/scenarios.md explains each. What a virtual run cannot measure is None."""
 
@@ -66,6 +76,7 @@ class Figures(Struct, kw_only=True):
     by_link: dict[str, Shares]
     stored_fulfilled_per_s: float
     capacity: Capacity | None
+    periods: Periods | None
     refusal_reasons: dict[str, int]
     failure_reasons: dict[str, int]
     unanswered_reasons: dict[str, int]
@@ -105,7 +116,9 @@ def compute_figures(
 ) -> Figures:
     """`usages` has one entry for each machine."""
     seconds = scenario.last_order_s
-    stored = [result for result in results if result.order.mode == "keep"]
+    stored = [
+        result for result in results if result.order.mode == "keep" and not result.order.periods
+    ]
     fulfilled = [result for result in stored if result.outcome == "fulfilled"]
     kinds = shares_by(lambda order: order.kind, results)
     handover = spread(result.handover_ms for result in fulfilled)
@@ -139,6 +152,7 @@ def compute_figures(
         by_link=shares_by(lambda order: order.link, results),
         stored_fulfilled_per_s=round(len(fulfilled) / max(seconds, SHORTEST_WINDOW_S), 1),
         capacity=capacity(scenario, stored),
+        periods=_periods([result for result in results if result.periods]),
         refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),
         failure_reasons=_reasons(r for r in results if r.outcome in ("failed", "unanswered")),
         unanswered_reasons=_reasons(r for r in results if r.outcome == "unanswered"),
@@ -186,6 +200,17 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
     figures.generator_stalls = sum(generator.stalls for generator in generators)
     longest_ns = max((generator.longest_stall_ns for generator in generators), default=0)
     figures.longest_generator_stall_ms = round(longest_ns / MS, 1)
+
+
+def _periods(standing: Sequence[Result]) -> Periods | None:
+    if not standing:
+        return None
+    return Periods(
+        sum(result.periods or 0 for result in standing),
+        sum(result.periods_served or 0 for result in standing),
+        round(sum((result.periods or 0) * (result.chance or 0) for result in standing), 1),
+        max(result.longest_gap_ms or 0 for result in standing),
+    )
 
 
 def _reasons(results: Iterable[Result]) -> dict[str, int]:

@@ -13,7 +13,7 @@ from entlink.scenario import Order, Scenario
 
 COLUMNS = (
     "outcome", "reason", "chance", "answer_ms", "outcome_ms", "pairs", "submit_ms", "handover_ms",
-    "cause",
+    "cause", "periods", "periods_served", "longest_gap_ms",
 )  # fmt: skip
 
 
@@ -32,6 +32,9 @@ class Result(Struct, gc=False):
     has_counter_offer: bool = False
     tested: bool = False
     cause: str | None = None
+    periods: int | None = None
+    periods_served: int | None = None
+    longest_gap_ms: float | None = None
 
     @property
     def acknowledged(self) -> bool:
@@ -46,6 +49,8 @@ class Result(Struct, gc=False):
         """Fulfilled, or cut short by the end of the run with its share of pairs for the time."""
         if not self.cancelled or self.outcome_ms is None:
             return self.outcome == "fulfilled"
+        if self.periods is not None:
+            return (self.periods_served or 0) >= (self.chance or 0) * self.periods
         return self.pairs * self.order.deadline_ms >= self.order.pairs * self.outcome_ms
 
 
@@ -75,6 +80,7 @@ def _result(order: Order, facts: OrderFacts | None, started: int | None) -> Resu
     def since_due_ms(at: int | None) -> float | None:
         return None if at is None else round((at - due) / MS, 3)
 
+    periods = facts.periods
     return Result(
         order,
         "failed" if facts.outcome == "open" else facts.outcome,
@@ -88,4 +94,7 @@ def _result(order: Order, facts: OrderFacts | None, started: int | None) -> Resu
         bool(facts.counter_offers),
         facts.tested,
         facts.cause,
+        periods.reported if periods else None,
+        periods.served if periods else None,
+        round(periods.longest_gap_ns / MS, 3) if periods else None,
     )

@@ -65,6 +65,10 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         and f"{figures.capacity.fulfilled_share:.3f} of the physical "
         f"{figures.capacity.orders_per_s:,.1f} orders a second fulfilled, "
         f"{figures.capacity.offered_share:.2f} offered",
+        "Standing": (periods := figures.periods)
+        and f"{percent(periods.served / periods.reported)} of {periods.reported:,} periods served, "
+        f"{percent(periods.stated / periods.reported)} stated; "
+        f"longest gap {periods.longest_gap_ms:,.0f} ms",
         "Links": _range_of_links(figures),
         "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided, "
         f"{figures.heralds_per_s:,.0f} heralds a second",

@@ -33,7 +33,7 @@ class Request(Struct, frozen=True):
     peer: str
     terms: Terms
     patient: bool = False
-    """A measured order whose deadline leaves ample time after the last fault."""
+    """A measured or standing order whose deadline leaves ample time after the last fault."""
     meddling: tuple[Meddling, ...] = ()
 
 

@@ -88,7 +88,7 @@ def drains(cluster: Cluster, case: Case) -> list[Failure]:
 
 
 def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
-    """A measured order with time to spare outlasts every fault that leaves it a reader."""
+    """A resumable order with time to spare outlasts every fault that leaves it a reader."""
     facts = {order.name: order for order in report.orders}
     gone = {
         strike.fault.target

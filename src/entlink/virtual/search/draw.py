@@ -6,6 +6,7 @@ sooner than an even mix does (Groce et al., "Swarm Testing").
 
 import math
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from entlink.virtual.search import amnesia
 from entlink.virtual.search.attrition import with_attrition
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
 from entlink.virtual.search.noise import with_noise
+from entlink.virtual.search.standing import with_standing
 from entlink.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -47,6 +49,7 @@ AMNESIA_CHANCE = 0.2
 TWIST_CHANCE = 0.1
 NOISE_CHANCE = 0.08
 ATTRITION_CHANCE = 0.02
+STANDING_CHANCE = 0.2
 BOTH_AT_ONCE_CHANCE = 0.35
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
@@ -103,10 +106,22 @@ def draw_attrition_case(seed: int) -> Case:
     return _with_enough_retention(case)
 
 
+def draw_standing_case(seed: int) -> Case:
+    draws = draw_case, draw_turmoil_case, draw_attrition_case
+    (draw,) = Random(f"base/{seed}").choices(draws, (15, 4, 1))
+    return _perhaps_standing(draw, 1, seed)
+
+
+def _perhaps_standing(draw: Callable[[int], Case], chance: float, seed: int) -> Case:
+    case, rng = draw(seed), Random(f"standing/{seed}")
+    return with_standing(rng, case, PATIENCE_S) if rng.random() < chance else case
+
+
 DRAWS: dict[str, Callable[[int], Case]] = {
-    "mixed": draw_case,
-    "turmoil": draw_turmoil_case,
-    "attrition": draw_attrition_case,
+    "mixed": partial(_perhaps_standing, draw_case, STANDING_CHANCE),
+    "turmoil": partial(_perhaps_standing, draw_turmoil_case, STANDING_CHANCE),
+    "attrition": partial(_perhaps_standing, draw_attrition_case, STANDING_CHANCE),
+    "standing": draw_standing_case,
 }
 
 

@@ -115,6 +115,8 @@ def _tally(cluster: Cluster, report: Report) -> Counter[str]:
         for order in report.orders
         if order.app != PROBE
     )
+    for periods in filter(None, (order.periods for order in report.orders)):
+        tally.update({"periods reported": periods.reported, "periods served": periods.served})
     tally["pairs delivered"] = report.pairs_delivered
     tally["pairs one-sided"] = report.pairs_one_sided
     tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))
