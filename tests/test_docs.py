@@ -60,7 +60,7 @@ def test_the_tutorial_works_from_an_empty_folder(tmp_path):
             elif language == "sh":
                 output += "".join(shell(line, tmp_path, jobs) for line in text.splitlines())
     assert output.count("fulfilled") == 3
-    assert "2000 outcomes" in output
+    assert re.search(r"period \d+ \[", output) and "2000 outcomes" in output
     assert re.search(r"refused: hopeless.*\n0\.\d+ for \d+ stored pair", output)
 
 
@@ -69,7 +69,7 @@ def test_the_reference_runs_as_one_program(cluster, tmp_path):
     code = "".join(text for language, text in blocks("docs/client.md") if language == "python")
     (tmp_path / "reference.py").write_text(code)
     with ExitStack() as jobs:
-        shell("entlink receive --as b/bob --orders 2 &", tmp_path, jobs)
+        shell("entlink receive --as b/bob --orders 3 &", tmp_path, jobs)
         assert shell("python reference.py", tmp_path, jobs).endswith("fulfilled\n")
 
 

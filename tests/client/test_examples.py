@@ -50,7 +50,7 @@ def receiver(cluster):
 
 
 def test_the_sensing_loop_finds_the_phase(cluster):
-    with example(cluster, "sensing.py", "--rounds", 50) as process:
+    with example(cluster, "sensing.py", "--periods", 60, "--period-ms", 50) as process:
         estimate, true = numbers(r"= # rad \(true: #", output_of(process))
     assert estimate == pytest.approx(true, abs=0.3)  # five standard deviations
 
@@ -92,6 +92,17 @@ def test_order_and_receive_print_the_same_pairs(cluster, options):
         theirs = [json.loads(line) for line in output_of(far).splitlines()]
     assert outcome.endswith("fulfilled")
     assert [line.split()[0] for line in pairs] == [line["id"] for line in theirs[1:6]]
+
+
+def test_order_and_receive_print_each_period_of_a_standing_order(cluster):
+    order = *ENTLINK, "order", "--credential", cluster.credential("a", "alice"), "b/bob", "-n", 2
+    with receiver(cluster) as far, started(*order, "--periods", 4, "--period-ms", 300) as near:
+        ours = output_of(near)
+        theirs = [json.loads(line) for line in output_of(far).splitlines()]
+    assert re.findall(r"period (\d) (?:served|missed)", ours) == list("0123")
+    assert [line["period"] for line in theirs if line["type"] == "period"] == [0, 1, 2, 3]
+    assert re.findall(r"^a:b/\S+", ours, re.M) == [x["id"] for x in theirs if x["type"] == "pair"]
+    assert "served" in ours and ours.endswith("fulfilled\n")
 
 
 def test_order_prints_its_pairs_on_a_terminal_without_greek(cluster, monkeypatch):
