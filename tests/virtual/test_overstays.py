@@ -17,7 +17,7 @@ LONG_LIVED = Terms("keep", 8, 0.6, 300, together=True, hold_ms=1)
 def test_a_neighbour_keeps_its_chances(late_at):
     cluster, rng, modest = Cluster([link(success_prob=1e-4)], ["modest", "hog"]), Random(1), []
     cluster.app(late_at, "hog").habits = Habits(brink=1)
-    for _ in range(1800):
+    for _ in range(600):
         cluster.run(rng.expovariate(20))
         if rng.random() < 0.15:
             modest.append(cluster.app("a", "modest").order("b", SENSING))

@@ -116,7 +116,7 @@ class Lags:
                 state.taking = Samples(max(state.last_ns, taking_ns))
             # No ping shows how long it keeps qubits. The next release will, or it wears off.
             if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
-                state.overstay = Samples(overstay.slow_ns)
+                state.overstay = Samples(overstay.usual_ns, overstay.slow_ns, overstay.slow_ns)
                 state.overstay.delay = overstay
             elif taking_ns < overstay.slow_ns or state.overstay.at < 0:
                 slow_ns = max(overstay.slow_ns // 2, 3 * round_trip_ns)

@@ -214,7 +214,7 @@ class Admission(Schedule):
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
-        wanted += (1 - confidence) / 4 * bool(is_passed and room)
+        wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if self._takes_the_reserve(entry, keep, now):
@@ -376,5 +376,7 @@ class Admission(Schedule):
         part = job.remaining / full_rate / limit
         if own + part > allowed(1, others, self.reserve):
             return Judgement(chance, Cause.RESERVE)
+        if own + part > self._shares.share * job.weight:  # Only a link with time to spare has more.
+            return Judgement(chance, Cause.SHARE)
         needed = (job.remaining + 3 * job.remaining**0.5) / full_rate / limit
         return Judgement(chance, part=min(needed, 1 - own - others))

@@ -93,9 +93,29 @@ def given_up(work: Work, source: Emitters, pairs: int, holds: Holds, deadline_ns
 
 
 def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:
-    """Each pair keeps a qubit for `kept_ns`. The first few are followed, and the rest are alike."""
+    """Each pair keeps a qubit for `kept_ns`."""
+    work = _following(source, pairs, kept_ns, holds)
+    if pairs <= source.qubits:
+        return work
+    (mean, variance, third), part = work.time, _left_to_chance(source, pairs, kept_ns)
+    # A pair that waits both for a qubit and for luck comes later than either would on average.
+    mean += (1 - part) * math.sqrt(variance * part) / 2
+    return Work((mean, variance * part, third * part**1.5), work.leaves)
+
+
+@lru_cache(maxsize=256)
+def _left_to_chance(source: Emitters, pairs: int, kept_ns: float) -> float:
+    """Of the variance. Waiting for a qubit has none, and a faster source would not shorten it."""
+    mean, variance, _ = _following(source, pairs, kept_ns, []).time
+    attempting_ns = (_following(source.faster(0.8), pairs, kept_ns, []).time[0] - mean) * 4
+    return min(1.2 * attempting_ns / source.rate_beside(0) / variance, 1)
+
+
+def _following(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:
+    """The first pairs are followed one by one. Later rounds of the whole memory are alike."""
     busy, held = [(free_at, count, False) for free_at, count in holds], sum(c for _, c in holds)
-    followed, at, variance, third = min(pairs, 2 * source.qubits), 0.0, 0.0, 0.0
+    followed = min(pairs, source.qubits + (pairs - 1) % source.qubits + 1)
+    at = variance = third = 0.0
     for _ in range(followed):
         left = 1.0
         while busy and (made := source.rate_beside(held) * (busy[0][0] - at)) <= left:

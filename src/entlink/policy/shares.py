@@ -73,6 +73,8 @@ class Shares:
         self.flows: dict[str, Flow] = {}
         self.level = math.inf
         """Infinite while the link has time for everything that is asked of it."""
+        self.share = math.inf
+        """The level; or an equal part of the whole link, if bookings have left less than that."""
         self.load = 0.0
         """What is asked of the link, over what it has. It follows a clear jump quickly."""
         self.shortest_ns = NEVER
@@ -115,7 +117,9 @@ class Shares:
         return flow
 
     def is_modest(self, flow: Flow) -> bool:
-        return flow.asked <= self.level
+        """Whether it asks for no more than its share, or luck can explain the rest."""
+        excess = flow.asked - self.share
+        return excess <= 0 or excess**2 <= _SIGMAS**2 * self.share * flow.grain / 2
 
     def room(self, flow: Flow) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.
@@ -134,17 +138,18 @@ class Shares:
         self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
         flows = list(self.flows.values())
         self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(flows))
-        self.level, asked = math.inf, 0.0
+        self.level, self.share, asked = math.inf, math.inf, 0.0
         for flow in flows:
             flow.fade(now)
             asked += flow.asked * flow.job.weight
         self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
         capacity = min(capacity, asked / self.load) if self.load > 1 else capacity
         if asked > capacity:
-            weight = sum([flow.job.weight for flow in flows])
+            weight = total = sum([flow.job.weight for flow in flows])
             for flow in sorted(flows, key=lambda flow: flow.asked):
                 if flow.asked * weight > capacity:
                     self.level = capacity / weight
+                    self.share = max(self.level, 1 / total)
                     break
                 capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
         under = sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)

@@ -123,7 +123,7 @@ class Station:
             optics.abandoned = []
             for channel in self.channels:
                 channel.send(Abandoned(halves))
-        if optics.longest_cutoff_ns > (optics.cutoff_ns or HANDOVER_LIMIT_NS):
+        if optics.longest_cutoff_ns > optics.cutoff_ns:
             self._drop(now)
         if now >= self._sampler.due_at:
             self._sample(now)

@@ -1,10 +1,11 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from entlink.link.end import End
 from entlink.link.order import Order
-from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
+from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import refusal, too_busy
@@ -31,6 +32,7 @@ class _Asked:
 class Placing:
     def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
         self.asked: dict[str, _Asked] = {}
+        self._by_flow: Counter[str] = Counter()
         self._end = end
         self._readers = readers
         self._tally = tally
@@ -42,15 +44,18 @@ class Placing:
         self, request: Request, connection: Connection, ref: int | None, deadline: int, now: int
     ) -> None:
         end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
-        earlier = self.asked.get(ticket.name)
+        earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
-        elif not earlier and len(self.asked) >= MAX_OPEN_PER_LINK:
+        elif not earlier and (
+            len(self.asked) >= MAX_OPEN_PER_LINK or self._by_flow[flow] >= MAX_OPEN_PER_APPLICATION
+        ):
             self._tell(asked, refusal(Reason.TOO_MANY_ORDERS), now)
         else:
             patience_ns = min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
             end.alarms[self._give_up, ticket.name] = now + patience_ns
             self.asked[ticket.name] = asked
+            self._by_flow[flow] += not earlier
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line = earlier.is_in_line
@@ -58,7 +63,7 @@ class Placing:
                 end.role.tell(request, now)
             else:
                 asked.is_in_line = True
-                end.host.turns.put_off(end.link, flow_of(ticket.name), request, self._ask_late, now)
+                end.host.turns.put_off(end.link, flow, request, self._ask_late, now)
 
     def _ask_late(self, request: Request, is_too_late: bool, now: int) -> None:
         name = request.ticket.name
@@ -123,6 +128,7 @@ class Placing:
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
         del self._end.host.link_of_request[name]
+        self._by_flow[flow_of(name)] -= 1
         return self.asked.pop(name)
 
     def _tell(self, asked: _Asked, quote: Quote, now: int) -> None:
