@@ -36,7 +36,7 @@ def test_slow_and_uneven_disks(quiet_s):
 @pytest.mark.parametrize("slow_at", "ab")
 def test_one_slow_disk_refuses_tight_orders_until_it_has_recovered(slow_at):
     cluster = Cluster([FAST])
-    cluster.inject("disk_slow", slow_at, for_s=10, value=30)
+    cluster.inject("disk_slow", slow_at, for_s=10, value=20)
     cluster.inject("kill", slow_at, for_s=0)
     cluster.run(5)
     assert burst(cluster, deadline_ms=28) == []
