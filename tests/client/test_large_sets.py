@@ -5,6 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from entlink import AsyncClient
+from entlink.runtime.config import changes
+from entlink.runtime.config.network_file import save_network
 from tests.support.cluster import FAST
 
 
@@ -12,7 +14,11 @@ def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(make_cluster)
     here, there = "a" * 64, "b" * 64  # which make the longest pair IDs
     perfect = replace(FAST, qubits=1024, emitters=100, fidelity=1, decay_ms=1e12)
     cluster = make_cluster({(here, there): perfect})
-    wanted = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 950}
+    with changes.editing(cluster.layout) as network:
+        network.reserve = 0  # or a quarter of the qubits could not be held for so long
+        save_network(cluster.layout, network)
+    cluster.kill_and_restart(here)
+    wanted = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 10_000}
 
     async def work(client, order):
         block = await anext(order)

@@ -176,7 +176,8 @@ def test_ctrl_c_spares_the_commands_order_only_if_it_has_an_id(cluster, alice, b
     command = [sys.executable, "-m", "entlink", "order", "--credential", credential, "b/bob"]
     command += ["--measure", "-n", "3000", "--deadline-ms", "120000", "--json"]
     command += ["--id", "key"] * own_id
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as first:
+    interruptible = ["env", "--default-signal=INT", *command]  # A background job ignores it.
+    with subprocess.Popen(interruptible, stdout=subprocess.PIPE) as first:
         name = json.loads(first.stdout.readline())["order"]
         first.stdout.readline()
         first.send_signal(signal.SIGINT)

@@ -160,8 +160,7 @@ def test_a_new_client_is_told_of_lost_pairs_once_the_order_has_failed(requester,
 
 
 def test_pairs_that_an_earlier_client_was_sent_are_left_alone_whatever_a_later_one_loses():
-    links = [link(emitters=1, success_prob=5e-4, decay_ms=1e9)]
-    cluster = Cluster(links, policy="admit-all")  # which keeps no qubits in reserve
+    cluster = Cluster([link(qubits=27, emitters=1, success_prob=5e-4, decay_ms=1e9)])
     cluster.app("b").kill()
     earlier, later = (RawClient(cluster, "b", "app", name) for name in ("earlier", "later"))
     earlier.answer_to(earlier.line("accept", ref=1, senders=["*"]))

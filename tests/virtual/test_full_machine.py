@@ -4,6 +4,7 @@ from random import Random
 
 from entlink.model.orders import Terms
 from entlink.model.time import US
+from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
 from tests.support.virtual import audited, key, link, run_to_end
 
@@ -44,6 +45,23 @@ def test_a_full_machine_refuses_more_and_keeps_what_it_admits():
     cluster.run(2)
     assert share_fulfilled(offer(cluster, 20, for_s=0.5)) > 0.95
     audited(cluster, unverified=["owed_orders_refused_for_cpu"])
+
+
+def test_it_refuses_the_heaviest_users_first():
+    cluster, random = Cluster(LINKS, ("modest", "flood")), Random(0)
+    cluster.confine(2, turn_ns=400 * US)
+    orders = {"modest": [], "flood": []}
+
+    def place(each, app):
+        orders[app].append(cluster.app(each.a, app).order(each.b, FOUR_PAIRS))
+
+    for each in LINKS:
+        for app, per_s in (("modest", 1), ("flood", 40)):
+            for at_s in arrivals(random, 8, per_s):
+                cluster.at(at_s, place, each, app)
+    cluster.run(8.3)
+    assert share_fulfilled(orders["modest"]) > 0.85
+    assert 0.1 < share_fulfilled(orders["flood"]) < 0.6
 
 
 def test_a_slow_link_closes_none_of_its_nodes_others():

@@ -1,0 +1,134 @@
+"""Whole workloads on one link: chances stay true, nobody is shut out and keys keep pace."""
+
+import math
+from random import Random
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND, US
+from entlink.scenario.blocks import arrivals
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Span, Timing
+from tests.support.virtual import ONE_PAIR, SENSING, delivered, key, link
+
+KEY = key(50_000, 3 * 3_600_000)
+STREAM = replace(SENSING, together=False)
+LARGE = Terms("keep", 50, 0.9, 400, hold_ms=5)
+"""A link takes one of these at a time, about three a second, and cannot gather one beforehand."""
+
+
+def hardware(qubits, emitters, life_ms, emitter_rate=10):
+    decay_ms = life_ms / math.log(0.73 / 0.65)
+    return link(
+        qubits=qubits, emitters=emitters, success_prob=emitter_rate / 1e5, decay_ms=decay_ms
+    )
+
+
+GOOD = hardware(20, 20, 80)
+SERIAL = hardware(12, 1, 50)
+
+
+class Request(NamedTuple):
+    at_s: float
+    app: str
+    terms: Terms
+
+
+def traffic(seconds, **flows):
+    """Poisson requests for each `app=(terms, rate)`."""
+    rng = Random(1)
+    return [
+        Request(at_s, app, terms)
+        for app, (terms, rate) in flows.items()
+        for at_s in arrivals(rng, seconds, rate)
+    ]
+
+
+class Run:
+    """The requests, played for some seconds."""
+
+    def __init__(self, requests, seconds, link=GOOD, **options):
+        self.cluster = Cluster([link], sorted({request.app for request in requests}), **options)
+        self._placed = []
+        for request in requests:
+            self.cluster.at(request.at_s, self._place, request)
+        self.cluster.run(seconds)
+
+    def _place(self, request):
+        self._placed.append((request, self.cluster.app("a", request.app).order("b", request.terms)))
+
+    def orders(self, app="", after_s=0):
+        """Of the applications whose names start so."""
+        return [o for r, o in self._placed if r.app.startswith(app) and r.at_s >= after_s]
+
+    def fulfilled(self, app="", after_s=0):
+        return sum(str(order.outcome) == "fulfilled" for order in self.orders(app, after_s))
+
+    def share_fulfilled(self, app="", after_s=0):
+        return self.fulfilled(app, after_s) / len(self.orders(app, after_s))
+
+    def pairs(self, order):
+        return len(delivered(self.cluster, "a", order))
+
+    def surprise(self):
+        """Standard deviations by which the failures exceed the stated risks."""
+        ended = [order for order in self.orders() if order.chance and order.outcome]
+        stated = sum(1 - order.chance for order in ended)
+        failed = sum(not order.outcome.fulfilled for order in ended)
+        return 2 * (math.sqrt(failed + 0.25) - math.sqrt(stated))
+
+
+RIVALS = {
+    "a flood of the same orders": [(SENSING, 58)],
+    "a flood with 5 s deadlines": [(replace(SENSING, deadline_ms=5000), 58)],
+    "a flood of large one-by-one orders": [(Terms("keep", 100, 0.9, 3000, False, 5), 6)],
+    "a flood of short measured orders": [(key(100, 10_000), 6)],
+    "holding 8 qubits for 100 ms": [(Terms("keep", 8, 0.9, 1000, True, 100), 30)],
+    "holding 8 qubits for 1 s": [(Terms("keep", 8, 0.9, 1000, True, 1000), 5)],
+    "holding single qubits for 10 s": [(Terms("keep", 1, 0.9, 1000, False, 10_000), 5)],
+    "booking 15% for 3 hours, again and again": [(replace(KEY, pairs=324_000), 1)],
+    "a flood, and two that hold for 100 ms": [
+        (SENSING, 50),
+        (Terms("keep", 4, 0.9, 500, False, 100), 2),
+        (Terms("keep", 2, 0.9, 120, True, 100), 2),
+    ],
+}
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+def test_a_modest_application_gets_in_beside(rival):
+    rivals = {f"rival{i}": flow for i, flow in enumerate(RIVALS[rival])}
+    run = Run(traffic(20, modest=(SENSING, 3), **rivals), 21)
+    assert run.share_fulfilled("modest", after_s=10) > 0.75
+
+
+def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
+    run = Run(traffic(40, modest=(SENSING, 2), flood=(SENSING, 50)), 41, hardware(20, 20, 55))
+    assert run.share_fulfilled("modest") > 0.7
+    assert run.fulfilled() / 40 > 9
+
+
+def test_a_link_does_not_stand_idle_for_a_flow_that_has_gone():
+    run = Run(traffic(3, gone=(LARGE, 1)) + traffic(30, flood=(LARGE, 12)), 31)
+    assert run.fulfilled(after_s=20) > 25
+
+
+def test_a_link_does_not_stand_mostly_idle_for_a_rare_flow():
+    rare = [Request(at_s, "rare", LARGE) for at_s in range(0, 30, 10)]
+    assert Run(rare + traffic(30, flood=(LARGE, 12)), 31).fulfilled("flood") > 45
+
+
+def test_long_measured_orders_all_keep_pace():
+    long = [Request(0, f"key{pairs}", replace(KEY, pairs=pairs)) for pairs in (10_000, 50_000)]
+    run = Run(long + traffic(300, single=(ONE_PAIR, 2)), 300, SERIAL)
+    for order in run.orders("key"):
+        assert run.pairs(order) / order.terms.pairs > 300 * SECOND / order.terms.deadline_ns
+
+
+def test_chances_allow_for_slow_applications_on_a_link_of_fleeting_pairs():
+    requests = traffic(200, one=(ONE_PAIR, 3), eight=(STREAM, 1))
+    slow = Timing(stream=Span(1250 * US, 1400 * US))
+    assert Run(requests, 201, hardware(12, 12, 7, 50), timing=slow).surprise() < 3
