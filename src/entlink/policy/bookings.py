@@ -11,8 +11,8 @@ from entlink.policy.interface import Job
 
 LEAD_NS = SECOND
 """Gaps put the bookings at most this far ahead of their pace."""
-TOLERANCE = 0.02
-"""They may fall behind by this part of the time that they have left."""
+TOLERANCE, MOST_BEHIND_NS = 0.02, 5 * SECOND
+"""They may fall behind by this part of the time that they have left, up to this long."""
 _GAP_YIELD = 0.9
 """The part of a gap that is counted on. The next batch shows the truth."""
 MAX_BATCH_NS = 4 * SECOND
@@ -89,7 +89,7 @@ class Bookings:
             return 0
         behind_ns = until - self._paid_until
         if lenient:
-            behind_ns -= TOLERANCE * (self._soonest - now)
+            behind_ns -= min(TOLERANCE * (self._soonest - now), MOST_BEHIND_NS)
         return max(math.ceil(behind_ns * self.pace), 0)
 
     def soonest_end_ns(self, full_rate: float) -> float:

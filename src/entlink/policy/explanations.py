@@ -20,6 +20,8 @@ Trial = Callable[[Job], float | None]
 
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_FAR_LATER = 16
+"""A deadline that is this many times as far off is offered only as a last resort."""
 _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
@@ -226,8 +228,9 @@ def _nearby(
         quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)
     )
     needs_ms = (needs_ns + plan.opening_ns + plan.closing_ns) / MS * 1.025 + 3
-    if needs_ms > terms.deadline_ms:
-        yield (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
+    later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
+    if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:
+        yield later
 
     within_ns = terms.deadline_ns * (1 if terms.deadline_ns < SECOND else 1 - reserve) * 0.98
     made = within_ns * plan.source.rate_beside(0)
@@ -241,6 +244,8 @@ def _nearby(
         fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, age_ns))
         if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
             yield iter([replace(terms, min_fidelity=fidelity)])
+    if needs_ms / terms.deadline_ms > _FAR_LATER and not (terms.together and terms.pairs > 1):
+        yield later
 
 
 def counting_down(count: int) -> Iterator[int]:
