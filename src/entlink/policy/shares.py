@@ -124,13 +124,18 @@ class Shares:
     def room(self, flow: Flow) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.
 
-        So does a hoarder, if they hold for far less long. No two flows wait for each other.
+        A hoarder does so for those that hold for far less long. So no two wait for each other.
         """
         is_over = not self.is_modest(flow) and any(_has_less(o, flow) for o in self._least)
         if not (is_over or flow.holding > _HOARDING):
             return None
-        had, kept_ns = flow.had + flow.grain, math.inf if is_over else flow.plan.kept_ns / 2
-        examples = [o for o in self._examples if o.had + o.grain < had and o.plan.kept_ns < kept_ns]
+        had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
+        examples = [
+            other
+            for other in self._examples
+            if other.had < had
+            and (other.plan.kept_ns < kept_ns or (is_over and other.had + other.grain < had))
+        ]
         return Room(self._owed, examples) if examples else None
 
     def _survey(self, capacity: float, now: int) -> None:
