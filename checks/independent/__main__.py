@@ -17,6 +17,7 @@ def parser() -> argparse.ArgumentParser:
     whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
     whole.add_argument("--hub", action="store_true", help="give one node 26 links")
+    whole.add_argument("--tunable", action="store_true", help="also orders with a time to use")
     whole.add_argument("--disk-faults", action="store_true", help="also fill and corrupt disks")
 
     scripted = commands.add_parser("drills", help="stage what a random run cannot show")
@@ -57,7 +58,7 @@ def main() -> int:
         return int("MISSED" in results.values())
     if args.command == "run":
         load = args.out, args.seed, args.seconds
-        options = {"hub": args.hub, "disk_faults": args.disk_faults}
+        options = {"hub": args.hub, "disk_faults": args.disk_faults, "tunable": args.tunable}
         run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":

@@ -1,13 +1,14 @@
 """Forges a real record in one way at a time, to show that the checks can fail."""
 
 import pickle
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from .files import Records
 from .findings import Findings
-from .history import MS, SECOND, History, Order
+from .forger import Forger
+from .history import MS, SECOND
 from .service import MODEST_APP
 from .verdict import judge
 
@@ -43,54 +44,6 @@ def _attempt(original: bytes, honest: Findings, name: str) -> str:
         for findings in (honest, judge(forged))
     )
     return "caught" if after > before else "MISSED"
-
-
-class Forger:
-    def __init__(self, records: Records):
-        self.records = records
-        self.history = History(records.parts)
-        self._parts = {part[0]["name"]: part for part in records.parts}
-
-    def orders(self, mode: str = "keep", state: str = "fulfilled") -> Iterator[Order]:
-        """Those of two or more pairs, whose applications both lived to the end."""
-        for order in self.history.orders:
-            fits = order.terms["mode"] == mode and order.terms["pairs"] > 1
-            lived = not (order.requester.was_killed or order.receiver.was_killed)
-            if fits and lived and order.outcome and order.outcome["state"] == state:
-                yield order
-
-    def order(self, mode: str = "keep") -> Order:
-        """One that was fulfilled with nothing lost."""
-        return next(o for o in self.orders(mode) if len(o.receiver.reports) == o.terms["pairs"])
-
-    def uncancelled(self) -> Order:
-        """A stored one that was read promptly, too."""
-        return next(
-            order
-            for order in self.orders()
-            if not any(end["cancel"] or end["dawdled"] for _, end, _ in order.ends)
-        )
-
-    def edit(self, entry: dict, **changes) -> None:
-        part = self._parts[entry["client"].name]
-        next(e for e in part if e["t"] == entry["t"] and e["kind"] == entry["kind"]).update(changes)
-
-    def remove(self, entries: list[dict]) -> None:
-        for entry in entries:
-            self.edit(entry, kind="removed")
-
-    def add(self, like: dict, **changes) -> None:
-        entry = {key: value for key, value in like.items() if key != "client"}
-        self._parts[like["client"].name].append(entry | changes)
-
-    def forget_faults(self) -> None:
-        for part in self.records.parts:
-            part[:] = [entry for entry in part if entry["kind"] not in ("fault", "stall")]
-
-    def birth(self, order: Order) -> dict:
-        pair_id = next(iter(order.requester.got))
-        born = (entry for entry in self.records.truth if entry["type"] == "born")
-        return next(entry for entry in born if f"{entry['prefix']}{entry['seq']:012x}" == pair_id)
 
 
 @forgery("1.1")
@@ -274,6 +227,16 @@ def weights_ignored(f: Forger):
     next(order for order in f.orders("measure") if order.terms["pairs"] >= 500)  # enough to tell
     for order in f.history.orders:
         order.submit["bases"][0][2] = 100
+
+
+@forgery("2.12")
+def a_pair_better_than_its_setting(f: Forger):
+    f.birth(f.order())["fidelity"] = 0.9999
+
+
+@forgery("2.13")
+def a_pair_that_fades_before_its_use(f: Forger):
+    f.order().terms["use_within_ms"] = 2000
 
 
 @forgery("3.1")

@@ -5,7 +5,7 @@ from collections import defaultdict
 from . import odds
 from .findings import Findings
 from .history import MS, History, Order
-from .truth import Truth, chance_of_agreeing, fidelity
+from .truth import Truth, chance_of_agreeing, link_of
 
 ROUNDING = 1e-9
 LATEST_T = 200 * MS  # after the commit, and so after the delivery
@@ -20,20 +20,20 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         calibration = history.calibrations[order.link]
         if order.terms["mode"] == "keep":
             _stored(order, calibration, truth, findings)
+            _good_until_used(order, history, truth, findings)
             _held_as_agreed(order, history, findings)
             _reclaimed_on_time(order, history, truth, findings)
             samples = _stored_samples(order, calibration, truth)
         else:
-            samples = _measured_samples(order, calibration)
-            if order.requester.got or order.receiver.got:
-                holds = calibration["fidelity"] >= order.terms["min_fidelity"]
-                findings.expect("2.1 above the minimum", holds, order.id)
+            _measured(order, calibration, truth, findings)
+            samples = _measured_samples(order, calibration, truth)
         for bell, agreed, chance in samples:
             # Count the less likely result, so that errors of both kinds add up and cannot cancel.
             sample = (agreed, chance) if chance < 0.5 else (not agreed, 1 - chance)
             surprises[order.link, order.terms["mode"], bell, sample[1] < 0.25].append(sample)
     _forgotten_qubits_come_back(history, truth, findings)
     _draws_are_fair(history, findings)
+    _rate_costs_fidelity(history, truth, findings)
     for group, samples in surprises.items():
         seen, expected = map(sum, zip(*samples, strict=True))
         holds = odds.is_plausible(seen, expected, len(samples))
@@ -60,7 +60,7 @@ def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -
             endings = [truth.ending(pair["id"], name) for name in order.link.split(":")]
             ruined = any(t <= at and not by_app for t, by_app in filter(None, endings))
             # An application's early release would slow the decay, but that does not count.
-            actual = 0.25 if ruined else fidelity(calibration, at - true.born)
+            actual = 0.25 if ruined else true.fidelity_at(at - true.born, calibration)
             evidence = order.id, node, pair["id"], f"true {actual}, bound {pair['bound']}"
             holds = true.born <= at and actual + ROUNDING >= order.terms["min_fidelity"]
             findings.expect("2.1 above the minimum", holds, evidence)
@@ -68,6 +68,53 @@ def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -
             open_record = not truth.closed.get(order.link)
             freed = truth.ending(pair["id"], node) is not None
             findings.expect("2.6 qubits come back", freed, evidence, open_record)
+
+
+def _measured(order: Order, calibration: dict, truth: Truth, findings: Findings) -> None:
+    for pair_id in order.requester.got.keys() | order.receiver.got.keys():
+        if (actual := _when_new(pair_id, calibration, truth)) is None:
+            findings.cannot_decide("2.1 above the minimum")
+        else:
+            holds = actual + ROUNDING >= order.terms["min_fidelity"]
+            findings.expect("2.1 above the minimum", holds, (order.id, pair_id, actual))
+
+
+def _when_new(pair_id: str, calibration: dict, truth: Truth) -> float | None:
+    """On a tunable link only the truth can say."""
+    if true := truth.pairs.get(pair_id):
+        return true.fidelity_at(0, calibration)
+    return None if calibration.get("best_fidelity") else calibration["fidelity"]
+
+
+def _rate_costs_fidelity(history: History, truth: Truth, findings: Findings) -> None:
+    for pair_id, true in truth.pairs.items():
+        if link := history.calibrations.get(link_of(pair_id)):
+            best, setting = link.get("best_fidelity"), true.setting or 1
+            due = best - setting * (best - link["fidelity"]) if best else link["fidelity"]
+            holds = abs(true.fidelity_at(0, link) - due) < ROUNDING and due > 0.5 and setting > 0
+            findings.expect("2.12 rate costs fidelity", holds and (best or setting == 1), pair_id)
+
+
+def _good_until_used(order: Order, history: History, truth: Truth, findings: Findings) -> None:
+    """A pair that both ends got keeps its minimum for `use_within_ms` after each delivery."""
+    check, calibration = "2.13 good until used", history.calibrations[order.link]
+    if not (use_ms := order.terms.get("use_within_ms")):
+        return
+    for pair_id in order.requester.got.keys() & order.receiver.got.keys():
+        true = truth.pairs.get(pair_id)
+        for pair in (end.got[pair_id] for _, end, _ in order.ends):
+            if true is None or true.clock != pair["client"].clock:
+                findings.cannot_decide(check)
+                continue
+            used = pair["delivered"] + use_ms * MS
+            actual = true.fidelity_at(used - true.born, calibration)
+            holds = actual + ROUNDING >= order.terms["min_fidelity"]
+            findings.expect(check, holds, (order.id, pair_id, actual))
+            for node in order.link.split(":"):
+                ended, by_app = truth.ending(pair_id, node) or (used, True)
+                excused = history.may_lose_qubits(order.link, node, true.clock, true.born, ended)
+                evidence = order.id, pair_id, f"reset at {node} {(used - ended) / MS:.2f} ms early"
+                findings.expect(check, by_app or ended >= used, evidence, excused)
 
 
 def _held_as_agreed(order: Order, history: History, findings: Findings) -> None:
@@ -80,10 +127,8 @@ def _held_as_agreed(order: Order, history: History, findings: Findings) -> None:
                     continue
                 delivered = end.got[pair_id]["delivered"]
                 if entry["t"] < delivered + order.terms["hold_ms"] * MS:
-                    faults = history.faults_during(
-                        order.link, entry["client"].clock, delivered, entry["t"]
-                    )
-                    excused = not history.faults_known or any(f["target"] == node for f in faults)
+                    span = entry["client"].clock, delivered, entry["t"]
+                    excused = history.may_lose_qubits(order.link, node, *span)
                     evidence = order.id, node, pair_id
                     findings.expect("2.5 held as agreed", bit is not None, evidence, excused)
 
@@ -100,7 +145,7 @@ def _reclaimed_on_time(order: Order, history: History, truth: Truth, findings: F
             faults = history.faults_during(order.link, clock, delivered, ended)
             evidence = order.id, node, pair_id, f"{(ended - due) / MS:.2f} ms after its hold"
             if not by_app:
-                excused = not history.faults_known or any(f["target"] == node for f in faults)
+                excused = history.may_lose_qubits(order.link, node, clock, delivered, ended)
                 findings.expect("2.7 not reclaimed early", ended >= due, evidence, excused)
             excused = not history.faults_known or any("app" not in f for f in faults)
             holds = ended <= due + LATEST_T + RECLAIM_SLACK
@@ -155,11 +200,12 @@ def _draws_are_fair(history: History, findings: Findings) -> None:
         findings.expect("2.10 draws are fair", odds.is_plausible(*tally), (group, tally))
 
 
-def _measured_samples(order: Order, calibration: dict):
+def _measured_samples(order: Order, calibration: dict, truth: Truth):
     for pair_id in order.requester.got.keys() & order.receiver.got.keys():
         a, b = order.requester.got[pair_id], order.receiver.got[pair_id]
-        chance = chance_of_agreeing(a["bell"], calibration["fidelity"], a["basis"], b["basis"])
-        yield a["bell"], a["bit"] == b["bit"], chance
+        if fidelity := _when_new(pair_id, calibration, truth):
+            chance = chance_of_agreeing(a["bell"], fidelity, a["basis"], b["basis"])
+            yield a["bell"], a["bit"] == b["bit"], chance
 
 
 def _stored_samples(order: Order, calibration: dict, truth: Truth):
@@ -180,7 +226,6 @@ def _stored_samples(order: Order, calibration: dict, truth: Truth):
         if all(endings):
             age = sum(t for t, _ in endings) / 2 - truth.pairs[pair_id].born
             bell = order.requester.got[pair_id]["bell"]
-            chance = chance_of_agreeing(
-                bell, fidelity(calibration, age), a[pair_id][0], b[pair_id][0]
-            )
+            fidelity = truth.pairs[pair_id].fidelity_at(age, calibration)
+            chance = chance_of_agreeing(bell, fidelity, a[pair_id][0], b[pair_id][0])
             yield bell, a[pair_id][1] == b[pair_id][1], chance

@@ -150,6 +150,13 @@ class History:
             and (fault["clock"] != clock or (fault["t"] < end and start < fault["end"] + RECOVERY))
         ]
 
+    def may_lose_qubits(self, link: str, node: str, clock: str, start: int, end: int) -> bool:
+        """The node had a fault, or one was dropping its commands to its own memory."""
+        return not self.faults_known or any(
+            fault["target"] == node or ([link, node] in fault["devices"] and start < fault["end"])
+            for fault in self.faults_during(link, clock, start, end)
+        )
+
     def is_calm(self, order: Order, start: int, end: int) -> bool:
         """No fault touched the link or either application, and neither stood still."""
         pair = {(order.client.node, order.client.app), (order.submit["peer"], order.client.app)}
@@ -178,10 +185,12 @@ class History:
 
     def _add_witness(self, header: dict, entries: list[dict]) -> None:
         ended = {entry["name"]: entry["t"] for entry in entries if entry["kind"] == "fault_ended"}
+        cut = {e["name"]: e["devices"] for e in entries if e["kind"] == "devices_cut"}
         for entry in entries:
             if entry["kind"] == "fault":
-                end = ended.get(entry["name"], FOREVER)
-                self.faults.append(entry | {"clock": header["clock"], "end": end})
+                end, devices = ended.get(entry["name"], FOREVER), cut.get(entry["name"], [])
+                more = {"clock": header["clock"], "end": end, "devices": devices}
+                self.faults.append(entry | more)
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
 

@@ -57,8 +57,8 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
         _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
-        refusals = Counter(f"{a['reason']} at {a.get('chance', 0):.1f}" for a in answers)
-        findings.figures["5.5 refusals, by their stated chance"] = dict(refusals.most_common())
+        refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
+        findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:
@@ -107,7 +107,8 @@ def _refusal_helps(order: Order, findings: Findings) -> None:
     answer = order.requester["answer"][0]
     if "offers" in answer and answer["reason"] in NEVER + NOT_NOW:
         final = answer["retry_ms"] is None
-        holds = final and answer["offers"] > 0 if answer["reason"] in NEVER else not final
+        never = answer["reason"] in NEVER or (final and answer.get("cause") == "reserve")
+        holds = final and answer["offers"] > 0 if never else not final
         evidence = order.id, answer["reason"], answer["retry_ms"], answer["offers"], order.terms
         findings.expect("5.9 a refusal helps", holds, evidence)
 
@@ -116,7 +117,7 @@ def _needs_no_spares(terms: dict, link: dict) -> bool:
     """Pairs that happen to be stored already can fill an order that is otherwise hopeless."""
     per_ms = link["emitters"] * link["attempt_hz"] * link["success_prob"] / 1000
     fall = (link["fidelity"] - 0.25) / max(terms["min_fidelity"] - 0.25, 1e-9)
-    in_one_life = per_ms * link["decay_ms"] * math.log(fall)
+    in_one_life = per_ms * (link["decay_ms"] * math.log(fall) - terms.get("use_within_ms", 0))
     in_time = per_ms * terms["deadline_ms"] >= 2 * terms["pairs"] + 10
     return in_time and (not terms["together"] or in_one_life >= terms["pairs"])
 

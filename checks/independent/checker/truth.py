@@ -14,7 +14,13 @@ class TruePair:
     bell: int
     clock: str
     born: int
+    fidelity: float | None  # when it was new, if not the calibration's
+    setting: float | None
     readings: tuple | None = None  # if measured at once: (basis index, bit) at each end
+
+    def fidelity_at(self, mean_age_ns: float, calibration: dict) -> float:
+        decay = math.exp(-mean_age_ns / 1e6 / calibration["decay_ms"])
+        return 0.25 + ((self.fidelity or calibration["fidelity"]) - 0.25) * decay
 
 
 class Truth:
@@ -31,7 +37,7 @@ class Truth:
                 case "header":
                     clock = entry["clock"]
                 case "born":
-                    self._add(entry, entry["seq"], TruePair(entry["bell"], clock, entry["t"]))
+                    self._add(entry, entry["seq"], entry["bell"], clock)
                 case "measured_batch":
                     self._add_measured(entry, clock)
                 case "halves_ended":
@@ -45,7 +51,9 @@ class Truth:
         """When the half at this node stopped being stored, and whether its application did it."""
         return self.endings.get((link_of(pair_id), node, self.pairs[pair_id].born))
 
-    def _add(self, entry: dict, seq: int, pair: TruePair) -> None:
+    def _add(self, entry: dict, seq: int, bell: int, clock: str, readings=None) -> None:
+        made = entry["t"], entry.get("fidelity"), entry.get("setting")
+        pair = TruePair(bell, clock, *made, readings)
         pair_id = f"{entry['prefix']}{seq:012x}"
         if pair_id in self.pairs:
             self.reused.append(pair_id)
@@ -57,16 +65,11 @@ class Truth:
         columns = (b64decode(entry[k]) for k in ("bells", "bases_a", "bits_a", "bases_b", "bits_b"))
         for seq, bell, *read in zip(entry["seqs"], *columns, strict=True):
             readings = tuple(read[:2]), tuple(read[2:])
-            self._add(entry, seq, TruePair(bell, clock, entry["t"], readings))
+            self._add(entry, seq, bell, clock, readings)
 
 
 def link_of(pair_id: str) -> str:
     return pair_id.partition("/")[0]
-
-
-def fidelity(calibration: dict, mean_age_ns: float) -> float:
-    decay = math.exp(-mean_age_ns / 1e6 / calibration["decay_ms"])
-    return 0.25 + (calibration["fidelity"] - 0.25) * decay
 
 
 def chance_of_agreeing(bell: int, pair_fidelity: float, basis_a: list, basis_b: list) -> float:

@@ -120,6 +120,8 @@ class Application(ABC):
             for peer in self.rng.choices(list(peers), weights, k=burst if per_s else 0):
                 count += 1
                 terms = load.terms(self.app, peers[peer], self.rng)
+                if self.layout.is_tunable and self.app not in load.CONTESTANTS:
+                    terms = load.with_time_to_use(terms, self.rng)
                 self.spawn(self.place(f"{self.life}-{count}", peer, terms))
             if self.known and self.rng.random() < 0.3:
                 self.spawn(self.note_status(self.rng.choice(self.known)))

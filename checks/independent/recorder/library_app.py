@@ -57,7 +57,7 @@ class LibraryApplication(Application):
         except entlink.Refused as refusal:
             quote = refusal.quote
             answer |= {"retry_ms": quote.retry_after_ms, "offers": len(quote.counter_offers)}
-            answer["chance"] = quote.chance
+            answer |= {"chance": quote.chance, "cause": quote.cause}
             self.record.write("answer", **answer, state="refused", reason=refusal.reason)
             if self.rng.random() < CANCELLED:
                 self.spawn(self._cancel_refused(name))

@@ -36,6 +36,13 @@ def terms(app: str, calibration: dict, rng: Random) -> dict:
     return usual | _stored(calibration, rng)
 
 
+def with_time_to_use(terms: dict, rng: Random) -> dict:
+    """Half of the orders that hold their qubits also want them good for a part of that time."""
+    if terms["hold_ms"] and rng.random() < 0.5:
+        return terms | {"use_within_ms": terms["hold_ms"] * rng.choice([0.1, 0.5, 1])}
+    return terms
+
+
 def _stored(calibration: dict, rng: Random) -> dict:
     """From easy to hopeless, with many close to what the link can do."""
     return {

@@ -25,11 +25,21 @@ c,d,4,4,40,100000,0.0005,0.95,400
 d,e,12,12,2,100000,0.0005,0.97,60
 b,e,20,20,15,100000,0.0002,0.93,800
 """
+BEST_FIDELITIES = ["", "0.99", "0.995", "", "1", "0.98"]  # the first link serves the probes
 
 
-def create(folder: Path, apps: list[str], link_count: int | None = None, hub: bool = False) -> None:
+def create(
+    folder: Path,
+    apps: list[str],
+    link_count: int | None = None,
+    hub: bool = False,
+    tunable: bool = False,
+) -> None:
     folder.parent.mkdir(parents=True, exist_ok=True)
     header, *rows = LINKS_CSV.splitlines()
+    if tunable:
+        header += ",best_fidelity"
+        rows = [f"{row},{best}" for row, best in zip(rows, BEST_FIDELITIES, strict=True)]
     # Half of the spokes have a lower name than the hub, and so lead their links.
     spokes = [
         f"{HUB},{'az'[n % 2]}{SPOKE}{n},{rows[n % len(rows)].split(',', 2)[2]}"
@@ -50,6 +60,10 @@ class Layout:
         self.nodes: dict[str, dict] = described["nodes"]
         self.stations: dict[str, dict] = described["stations"]
         self.links: dict[str, dict] = described["links"]
+
+    @property
+    def is_tunable(self) -> bool:
+        return any(link["calibration"].get("best_fidelity") for link in self.links.values())
 
     def links_of(self, part: str) -> list[str]:
         """The links that depend on a node or a station."""

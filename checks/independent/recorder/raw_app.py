@@ -226,7 +226,8 @@ class RawApplication(Application):
                 quote = event["quote"]
                 retry_ms, offers = quote.get("retry_after_ms"), len(quote.get("counter_offers", ()))
                 reason = quote["reason"]
-                self._answer(order, "refused", reason=reason, retry_ms=retry_ms, offers=offers)
+                advice = {"retry_ms": retry_ms, "offers": offers, "cause": quote.get("cause")}
+                self._answer(order, "refused", reason=reason, **advice)
                 if reason == "link_down":
                     self._give_verdict(order, "failed", reason)
             case {"type": "refused"}:

@@ -30,11 +30,12 @@ def whole_network(
     calm_s: float = 0,
     hub: bool = False,
     disk_faults: bool = False,
+    tunable: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
     firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
-    network.create(out / "network", ALL_APPS, link_count, hub)
+    network.create(out / "network", ALL_APPS, link_count, hub, tunable)
     layout = Layout(out / "network")
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
     service, apps = network.service_processes(layout, seed, out / "logs"), {}

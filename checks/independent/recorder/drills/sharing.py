@@ -51,6 +51,10 @@ def modest_beside(stage: Stage, rival: dict, per_s: float, dawdle_s: float = 0) 
     rivalry = Flow("stranger", "b", "a", rival, per_s, dawdle_s=dawdle_s)
     flows = [Flow("probe", "a", "b", SENSING, 2), rivalry]
     modest, _ = side_by_side(stage.layout, flows, seconds=50, skip_s=12)
+    expect_served(stage, modest, rival)
+
+
+def expect_served(stage: Stage, modest: list[Fate], rival: object) -> None:
     missed = len(modest) - _states(modest)["fulfilled"]
     risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
     holds = odds.at_least(missed, risks) >= odds.SIGNIFICANCE

@@ -1,0 +1,54 @@
+"""Finds orders in a record, and edits what was written about them."""
+
+from collections.abc import Iterator
+
+from .files import Records
+from .history import History, Order
+
+
+class Forger:
+    def __init__(self, records: Records):
+        self.records = records
+        self.history = History(records.parts)
+        self._parts = {part[0]["name"]: part for part in records.parts}
+
+    def orders(self, mode: str = "keep", state: str = "fulfilled") -> Iterator[Order]:
+        """Those of two or more pairs, whose applications both lived to the end."""
+        for order in self.history.orders:
+            fits = order.terms["mode"] == mode and order.terms["pairs"] > 1
+            lived = not (order.requester.was_killed or order.receiver.was_killed)
+            if fits and lived and order.outcome and order.outcome["state"] == state:
+                yield order
+
+    def order(self, mode: str = "keep") -> Order:
+        """One that was fulfilled with nothing lost."""
+        return next(o for o in self.orders(mode) if len(o.receiver.reports) == o.terms["pairs"])
+
+    def uncancelled(self) -> Order:
+        """A stored one that was read promptly, too."""
+        return next(
+            order
+            for order in self.orders()
+            if not any(end["cancel"] or end["dawdled"] for _, end, _ in order.ends)
+        )
+
+    def edit(self, entry: dict, **changes) -> None:
+        part = self._parts[entry["client"].name]
+        next(e for e in part if e["t"] == entry["t"] and e["kind"] == entry["kind"]).update(changes)
+
+    def remove(self, entries: list[dict]) -> None:
+        for entry in entries:
+            self.edit(entry, kind="removed")
+
+    def add(self, like: dict, **changes) -> None:
+        entry = {key: value for key, value in like.items() if key != "client"}
+        self._parts[like["client"].name].append(entry | changes)
+
+    def forget_faults(self) -> None:
+        for part in self.records.parts:
+            part[:] = [entry for entry in part if entry["kind"] not in ("fault", "stall")]
+
+    def birth(self, order: Order) -> dict:
+        pair_id = next(iter(order.requester.got))
+        born = (entry for entry in self.records.truth if entry["type"] == "born")
+        return next(entry for entry in born if f"{entry['prefix']}{entry['seq']:012x}" == pair_id)
