@@ -6,6 +6,63 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
+## The rebuilt core, at 5c2c770
+
+**No wrong pair or outcome was found. Promise 5 broke in several ways.** Each run of 120 s was made once, on an 8-core machine
+of its own. c0a837b then ran with the same seed on the same machine.
+
+| | Seed 31000001 | 31000002, datagrams | 31000003, long gap | 31000004, hub | 31000005, disks |
+|---|---|---|---|---|---|
+| Faults | 122 | 33 | 3 | 107 | 60 |
+| Orders fulfilled; at c0a837b | 5,825; 4,609 | 8,025; 6,105 | 7,154; 5,073 | 7,827; 4,144 | 5,906; 5,182 |
+| 5.5, calm modest orders fulfilled | 45 of 62 | **52 of 151** | **124 of 231** | **15 of 116** | **65 of 143** |
+| The same at c0a837b | 30 of 50 | **92 of 184** | 170 of 210 | **3 of 60** | 123 of 158 |
+| 5.9, refusals with no advice | **78** | **117** | **94** | **53** | **67** |
+
+| Check | Found | Why |
+|---|---|---|
+| 5.5 | The long gap's orders on a:b, replayed in virtual time, give the modest application 163 of 235. c0a837b gives 224. | Bookings lower the level of the shares, and a flow counts as over it with no allowance for luck. |
+| 5.9, 5.22 | Hopeless orders on a slow link get no counter-offer, and some offers are refused for the reserve. | The last resort of one pair is never offered itself. Offers and admission test the reserve differently. |
+| 5.15, 5.3 | Weights of 3 and 1 got 483 and 371, and a stream waited 7.9 s. c0a837b has 601 and 215, and 4.0 s. | In virtual time the weights hold until one slow stream is added. |
+| 5.13 | Beside hoarded single qubits, 46 of 75. c0a837b has 70. | Not traced. Most refusals in virtual time are for `qubits`. |
+| 5.20 | A distant requester at the lead was first told 0.98, where 0.4 was true. | Probably its order comes before its first `pong`. |
+| 5.16 | With one emitter the stated chance is 0.111%, above the Poisson tail of 0.110%. | The gamma approximation. |
+| 2.5, 2.7 | Two delivered halves were reset within their hold, while 30% of their nodes' datagrams to the station were dropped. | A pair is handed over before its device has confirmed `Keep`. |
+
+Two checks were ported, and each now allows something that it did not.
+
+- **2.5 and 2.7.** The firewall cannot tell a node's commands to its own memory from its messages to the station, and the promise
+  assumes that the former are not lost. An early reset is now undecided while a fault drops that node's datagrams on that route.
+  It still breaks the check at the 1% background loss.
+- **5.9.** A refusal for the reserve may give a counter-offer in place of a retry time, as waiting would not help.
+
+The promises were listed afresh, which gave 2.12, 2.13, 3.20 and 5.21 to 5.23. Four runs with `--tunable` broke only 5.5 and 5.9.
+Beside 2,400 quotes or hopeless orders a second, each with new terms, a modest application got 65 to 68 of 75.
+`doctor` caught 61 of 62 forgeries. The other cannot show in records that already break 5.5.
+
+### On separate machines
+
+Eight machines of 8 cores, with a tunnelled network whose speed varies. Each run was made once.
+
+The independent check (seed 31000030, 120 s, 1% real loss) had five partitions, five power cuts and a pause. One cut was on every
+machine, and one emptied a disk. It broke only 5.9, in 148,046 pairs and 3,463 fulfilled orders.
+
+| Replay | Commit | Fulfilled | Kept | Violations |
+|---|---|---|---|---|
+| `overload`, 30 s, two seeds | 5c2c770 | 0.889 and 0.896 of capacity | 98.45%, 98.24% | one outcome 0.3 ms late |
+| The first seed | c0a837b | 0.853 | 98.23% | none |
+| `tidewater`, 45 s | 5c2c770 | 91.5% of possible orders | 98.74% | 2 `share_denied` |
+| The same | c0a837b | 88.1% | 98.95% | none, by its older audit |
+| `tidewater`, 150 s | 5c2c770 | 87.5% | 98.65% | 4 `share_denied`, 1 `chances_overstated` |
+| With four partitions and four power cuts | 5c2c770 | 71.0% | 98.40% | 6 and 1, and 2 late outcomes |
+| Again, with the truth on a safe disk | 5c2c770 | 65.7% | 98.18% | 11 `share_denied`, 1 late outcome |
+
+No run leaked a qubit. In the first run with faults, links that none touched fulfilled 89.4% both during them and between them.
+The second had three machines short of CPU, and 74% against 76%.
+
+`share_denied` came from slow pings while the applications connected. They left an `overstay` of 50 to 130 ms. The refusals that
+followed blamed the disk, and only one that blames a delay has the application timed again.
+
 ## At eeca190
 
 Two runs of 100 s on 8 CPUs, while a seed search filled the machine's other 24. Promises 1 to 4 held, and so did 5.2.

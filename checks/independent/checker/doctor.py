@@ -446,6 +446,12 @@ def modest_orders_kept_waiting(f: Forger):
             f.edit(order.requester["answer"][0], t=order.deadline - 50 * MS)
 
 
+@forgery("5.23")
+def a_good_link_called_noisy(f: Forger):
+    f.forget_faults()
+    f.edit(f.uncancelled().requester["answer"][0], state="refused", reason="link_noisy")
+
+
 @forgery("7.2")
 def a_paused_node_that_admits(f: Forger):
     order = f.order()

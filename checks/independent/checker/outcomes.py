@@ -14,7 +14,7 @@ REASONS = {
     *("fidelity_unreachable", "too_few_qubits", "hopeless", "overloaded", "over_share"),
     *("link_dark", "link_down", "catching_up", "disk_trouble", "draining", "too_many_orders"),
     *("no_such_link", "not_accepting", "over_receiver_limit", "id_in_use", "deadline"),
-    *("handover_missed", "cancelled", "node_unreachable", "history_lost"),
+    *("handover_missed", "cancelled", "node_unreachable", "history_lost", "link_noisy"),
 }
 CANCELLED_WITHIN = SECOND
 TIMER = 3 * MS

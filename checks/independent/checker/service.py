@@ -17,6 +17,7 @@ LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
 NOT_NOW = ("overloaded", "over_share", "too_many_orders")
+OFF_CALIBRATION = ("link_dark", "link_noisy", "dim", "noisy")
 OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP = "modest"
@@ -37,6 +38,12 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
             modest.append(order)
         if order.answer == "refused":
             _refusal_helps(order, findings)
+        if order.answer == "refused" and calm:
+            answer = order.requester["answer"][0]
+            blamed = answer.get("cause") or answer["reason"]
+            findings.expect(
+                "5.23 sound hardware", blamed not in OFF_CALIBRATION, (order.id, blamed)
+            )
         if order.answer != "acknowledged":
             continue
         holds = _chance(order) >= order.terms["confidence"]

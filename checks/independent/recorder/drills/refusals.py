@@ -44,7 +44,10 @@ def reserve(stage: Stage, hoard: dict, most: int, newcomer: dict, count: int) ->
 
 
 def idle_link(stage: Stage, **calibration) -> None:
-    """It blames no other order. What it will never admit gets an offer that it would."""
+    """It blames no other order. What it will never admit gets an offer that it would.
+
+    An offer that is refused only because these quotes have filled the node is left out.
+    """
     check, line = "5.22 an idle link's refusals", stage.connect(stage.a)
     stage.recalibrate(**calibration)
     offers, refused = 0, []
@@ -60,9 +63,10 @@ def idle_link(stage: Stage, **calibration) -> None:
         holds = quote.get("cause") not in OTHERS and (quote["counter_offers"] or not final)
         stage.record.observe(check, holds, (calibration, terms, quote))
         for offer in quote["counter_offers"]:
-            offers += 1
             again = line.ask("get_quote", peer=stage.b, terms=offer["terms"])["quote"]
-            refused += [(offer["terms"], again)] * bool(again.get("reason"))
+            if again.get("cause") != "cpu":
+                offers += 1
+                refused += [(offer["terms"], again)] * bool(again.get("reason"))
     holds = offers and odds.at_least(len(refused), [STALE_OFFERS] * offers) >= odds.SIGNIFICANCE
     stage.record.observe(check, holds, f"{len(refused)} of {offers} offers refused: {refused[:1]}")
 
@@ -75,7 +79,7 @@ def flood_of(stage: Stage, request: str, node: str) -> None:
     flood.start()
     try:
         (modest,) = side_by_side(stage.layout, [Flow("probe", "a", "b", SENSING, 2)], seconds=40)
-        stage.record.observe("6.6 floods", flood.is_alive(), f"the flood of {request} was cut off")
+        stage.record.observe("6.6 floods", flood.is_alive(), f"the flood of {request}")
     finally:
         flood.kill()
     expect_served(stage, modest, f"{sent.value} of {request} at {node}")
