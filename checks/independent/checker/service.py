@@ -17,6 +17,7 @@ LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
 NOT_NOW = ("overloaded", "over_share", "too_many_orders")
+OFF_CALIBRATION = ("link_dark", "link_noisy", "dim", "noisy")
 OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP = "modest"
@@ -37,6 +38,12 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
             modest.append(order)
         if order.answer == "refused":
             _refusal_helps(order, findings)
+        if order.answer == "refused" and calm:
+            answer = order.requester["answer"][0]
+            blamed = answer.get("cause") or answer["reason"]
+            findings.expect(
+                "5.23 sound hardware", blamed not in OFF_CALIBRATION, (order.id, blamed)
+            )
         if order.answer != "acknowledged":
             continue
         holds = _chance(order) >= order.terms["confidence"]
@@ -57,8 +64,8 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
         _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
-        refusals = Counter(f"{a['reason']} at {a.get('chance', 0):.1f}" for a in answers)
-        findings.figures["5.5 refusals, by their stated chance"] = dict(refusals.most_common())
+        refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
+        findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:
@@ -107,7 +114,8 @@ def _refusal_helps(order: Order, findings: Findings) -> None:
     answer = order.requester["answer"][0]
     if "offers" in answer and answer["reason"] in NEVER + NOT_NOW:
         final = answer["retry_ms"] is None
-        holds = final and answer["offers"] > 0 if answer["reason"] in NEVER else not final
+        never = answer["reason"] in NEVER or (final and answer.get("cause") == "reserve")
+        holds = final and answer["offers"] > 0 if never else not final
         evidence = order.id, answer["reason"], answer["retry_ms"], answer["offers"], order.terms
         findings.expect("5.9 a refusal helps", holds, evidence)
 
@@ -116,7 +124,7 @@ def _needs_no_spares(terms: dict, link: dict) -> bool:
     """Pairs that happen to be stored already can fill an order that is otherwise hopeless."""
     per_ms = link["emitters"] * link["attempt_hz"] * link["success_prob"] / 1000
     fall = (link["fidelity"] - 0.25) / max(terms["min_fidelity"] - 0.25, 1e-9)
-    in_one_life = per_ms * link["decay_ms"] * math.log(fall)
+    in_one_life = per_ms * (link["decay_ms"] * math.log(fall) - terms.get("use_within_ms", 0))
     in_time = per_ms * terms["deadline_ms"] >= 2 * terms["pairs"] + 10
     return in_time and (not terms["together"] or in_one_life >= terms["pairs"])
 
