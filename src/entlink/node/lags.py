@@ -27,8 +27,11 @@ class _Application:
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     retime_at: int = 0
     slow_since: int = NEVER
-    """Quick pings must not hide a slow reader, so they wait for half as long as it has been so."""
     last_ns: int = 0
+
+    def distrust_ns(self, now: int) -> int:
+        """Quick pings must not hide a slow reader, so they wait half as long as it has been so."""
+        return min((now - self.slow_since) // 2, _LONGEST_DISTRUST_NS)
 
 
 @dataclass(slots=True)
@@ -63,7 +66,7 @@ class Lags:
             state.slow_since = NEVER
         else:
             state.slow_since = min(state.slow_since, now)
-            state.retime_at = now + min((now - state.slow_since) // 2, _LONGEST_DISTRUST_NS)
+            state.retime_at = now + state.distrust_ns(now)
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
@@ -76,7 +79,7 @@ class Lags:
 
     def retime(self, app: str, now: int) -> None:
         if (state := self._apps.get(app)) and now >= state.retime_at:
-            state.retime_at = now + _FIRST_PAUSE_NS
+            state.retime_at = now + max(state.distrust_ns(now), _FIRST_PAUSE_NS)
             for connection in self._connections.get(app, {}).values():
                 self._pinging[connection] = _Pinging(
                     now, pause_ns=_LAST_OPENING_PAUSE_NS, last_ns=NEVER

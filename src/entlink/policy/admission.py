@@ -301,14 +301,16 @@ class Admission(Schedule):
         An idle link takes a short order whatever it leaves, unless it is idle only between turns.
         """
         queue = self.queue
-        if entry.toll:  # A gap serves the bookings as well, and keeps nobody waiting.
-            return False
+        examples = [
+ f for f in room.examples if not (f.job.terms.periods or self._is_booking(f.job, now))]
+        if entry.toll and any(map(self._shares.is_modest, examples)):
+            return False  # A gap serves the bookings as well, and keeps nobody waiting.
         is_idle = not queue.entries and self.standing.part < self.reserve
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
-            return all(self._fits(flow, holds, now) for flow in room.examples)
+            return all(self._fits(flow, holds, now) for flow in examples)
 
     def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
         """Whether the flow's order would get in now, and also later, beside these `holds`.
@@ -320,11 +322,10 @@ class Admission(Schedule):
         bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
-        if last.terms.periods or self._is_booking(example, now):
-            return True
         limit = deadline - now - plan.closing_ns
         work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
-        if work and risk(*work.time, limit) > 1 - last.terms.confidence:
+        allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
+        if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
             return False
         example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
         entry = self._forecast(example, plan, flow, deadline, now)

@@ -18,6 +18,8 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import Epoch, Known, Record, Ticket
 
+_SLOW_NS = 20 * MS
+
 
 class Admissions:
     def __init__(self, end: End, epochs: Epochs, expire: Callable[[Order, int], None]) -> None:
@@ -116,7 +118,7 @@ class Admissions:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
         if request.holder is None:
-            self._answer(ticket, self.policy.quote(job, link_now), now)
+            self._pass_on(ticket, job, self.policy.quote(job, link_now), now)
             return
         warmth = self.policy.warmth
         quote = self.policy.admit(job, link_now)
@@ -127,7 +129,7 @@ class Admissions:
             self._waiting[job] = request
             self._watch_the_waiting()
         elif quote.reason:
-            self._answer(ticket, quote, now)
+            self._pass_on(ticket, job, quote, now)
         else:
             self._admit(request, request.holder, job, quote.chance, link_now, now)
 
@@ -180,10 +182,14 @@ class Admissions:
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)
 
+    def _pass_on(self, ticket: Ticket, job: Job, quote: Quote, now: int) -> None:
+        """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
+        if quote.cause is Cause.DELAY or (quote.cause and job.delays.overstay.slow_ns > _SLOW_NS):
+            self.timings.retime(ticket, now)
+        self._answer(ticket, quote, now)
+
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
-        if quote.cause is Cause.DELAY:
-            self.timings.retime(ticket, now)
         if origin_of(ticket.name) == end.config.peer:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)
         end.applications.answered(ticket.name, quote, now)
