@@ -47,6 +47,28 @@ def traffic(seconds, **flows):
     ]
 
 
+def motley(seconds):
+    """A flood, and six applications whose every order has a shape of its own."""
+    rng = Random(1)
+    requests = [Request(at_s, "rival", SENSING) for at_s in arrivals(rng, seconds, 50)]
+    for i, rate in enumerate((8, 4, 2, 2, 0.5, 0.5)):
+        for at_s in list(arrivals(rng, seconds, rate)):
+            if rate < 1 or (rate < 4 and rng.random() < 0.15):
+                terms = key(rng.choice((2, 20, 100, 300)), rng.choice((2e3, 15e3, 40e3)))
+            else:
+                terms = Terms(
+                    "keep",
+                    rng.choice((1, 1, 2, 3, 4, 8, 8, 24)),
+                    rng.choice((0.96, 0.91, 0.91, 0.68)),
+                    rng.choice((30, 200, 200, 500, 1500, 3000)),
+                    rng.random() < 0.5,
+                    rng.choice((0, 10, 30, 100)),
+                    rng.choice((0.5, 0.9, 0.95, 0.95)),
+                )
+            requests.append(Request(at_s, f"rival{i}", terms))
+    return requests
+
+
 class Run:
     """The requests, played for some seconds."""
 
@@ -103,6 +125,16 @@ def test_a_modest_application_gets_in_beside(rival):
     rivals = {f"rival{i}": flow for i, flow in enumerate(RIVALS[rival])}
     run = Run(traffic(20, modest=(SENSING, 3), **rivals), 21)
     assert run.share_fulfilled("modest", after_s=10) > 0.75
+
+
+def test_a_modest_application_gets_through_a_crowd_of_every_shape():
+    run = Run(traffic(30, modest=(SENSING, 2)) + motley(30), 31)  # an eighth is its share
+    assert run.share_fulfilled("modest") > 0.7
+
+
+def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
+    run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
+    assert run.share_fulfilled("modest") > 0.85
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():

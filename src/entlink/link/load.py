@@ -1,15 +1,18 @@
-"""How late one process runs, and whose orders it refuses for that."""
+"""How late a node and its machine run, and whose orders it refuses for that."""
 
 import math
 
 from entlink.model.delays import Samples
+from entlink.model.machine import Machine
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND, US
 
-LATE_NS = 700 * US
-"""A process whose timers run no later than this, on average, limits nobody."""
-RATE_WHEN_LATE, HALVING_NS = 500, 100 * US
+LATE_NS = 250 * US
+"""A machine whose nodes' timers run no later than this, on average, limits nobody."""
+RATE_WHEN_LATE, HALVING_NS = 500, 30 * US
 """At that point a flow may place so many orders a second, and half for each step later."""
+_OWN_LEEWAY = 4
+"""One node's lateness is far noisier than the machine's, and counts for so much less."""
 _MOST_HALVINGS, _LATEST_NS = 14, 5 * MS
 _SMOOTHING_NS, _FADING_NS = 150 * MS, 400 * MS
 BURST = 3
@@ -21,14 +24,11 @@ _REMEMBERED_FLOWS = 16_384
 
 
 class Load:
-    """A full machine limits each flow's rate, and so cuts its heaviest users first. Its processes
-    all run about as late, and so come to about the same limit.
-    """
+    """A full machine limits each flow's rate, and so cuts its heaviest users first."""
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
-        self.cores = 1.0
-        """The node's share of its machine."""
+        self.machine = Machine(1.0, 1, [0.0])
         self._spared_until = 0
         self._late_ns = 0.0
         self._at = 0
@@ -37,19 +37,26 @@ class Load:
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
         late_ns, weight = self._late(now), min((now - self._at) / _SMOOTHING_NS, 0.25)
-        self._late_ns, self._at = late_ns + (min(ns, _LATEST_NS) - late_ns) * weight, now
+        ns, machine = min(ns, _LATEST_NS), self.machine
+        self._late_ns, self._at = late_ns + (ns - late_ns) * weight, now
+        if machine.is_crowded:
+            machine.late_ns[0] += (ns - machine.late_ns[0]) * weight * min(4 / machine.nodes, 1)
 
     def gap_ns(self, now: int) -> int:
         """The least mean time between one flow's orders, for each unit of weight; or 0."""
-        if self._late_ns < LATE_NS or (excess_ns := self._late(now) - LATE_NS) < 0:
+        late_ns = self.machine.late_ns[0]
+        if self._late_ns > _OWN_LEEWAY * LATE_NS:
+            late_ns = max(late_ns, self._late(now) / _OWN_LEEWAY)
+        if late_ns < LATE_NS:
             return 0
-        return SECOND // RATE_WHEN_LATE << min(int(excess_ns / HALVING_NS), _MOST_HALVINGS)
+        return SECOND // RATE_WHEN_LATE << min(int(late_ns - LATE_NS) // HALVING_NS, _MOST_HALVINGS)
 
     def wait_ns(self, flow: str, weight: float, elsewhere_ns: int, now: int) -> int:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
         if not (gap_ns := max(self.gap_ns(now), elsewhere_ns) / weight):
             return 0
-        spared_until = max(self._spared_until, now) + int(SECOND / SPARED_PER_CORE / self.cores)
+        spared_ns = int(SECOND / SPARED_PER_CORE / self.machine.cores)
+        spared_until = max(self._spared_until, now) + spared_ns
         is_spared = spared_until <= now + SECOND
         credit, at = self._credits.get(flow) or (now % 997 / 997, 0)
         credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)

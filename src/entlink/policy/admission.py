@@ -125,7 +125,7 @@ class Admission(Schedule):
             return self._judge_booking(job, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
-        if judgement.cause is Cause.QUEUE:
+        if judgement.cause in (Cause.QUEUE, Cause.RESERVE):
             narrower = TIGHT if self.queue.entries else BARE
             if narrower < worth:
                 return self._judge_queued(job, self.plan(job, narrower), flow, now)
@@ -302,7 +302,8 @@ class Admission(Schedule):
         """
         queue = self.queue
         examples = [
- f for f in room.examples if not (f.job.terms.periods or self._is_booking(f.job, now))]
+            f for f in room.examples if not (f.job.terms.periods or self._is_booking(f.job, now))
+        ]
         if entry.toll and any(map(self._shares.is_modest, examples)):
             return False  # A gap serves the bookings as well, and keeps nobody waiting.
         is_idle = not queue.entries and self.standing.part < self.reserve

@@ -31,6 +31,10 @@ def risk(mean: float, variance: float, third: float, limit: float) -> float:
         cube = 1 + excess * skew / 2
         if cube <= 0:
             return 1.0
+        if cube < 0.3:  # So far out, the gamma law's own series is the better.
+            shape = 4 / skew**2
+            first = math.exp(shape * (math.log(shape * cube) - cube) - math.lgamma(shape + 1))
+            return 1 - first / (1 - shape * cube / (shape + 1))
         return math.erfc(((math.cbrt(cube) - 1) * 6 / skew + skew / 6) / math.sqrt(2)) / 2
     chance, scale = _occasional_wait(skew)
     waits = excess / scale + chance

@@ -26,10 +26,10 @@ _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
 
-def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
+def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
-    work = plan.alone
+    work, limit = plan.alone, limit - late_ns
     late = work.risk(limit)
     if is_warm and work.gathering and plan.recipe and plan.recipe.keeps_warm:
         late = min(late, work.gathering.risk(limit, 0, math.inf))
@@ -174,7 +174,7 @@ def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: D
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
     plan = plan_for(link, 1.0, terms, delays, BARE)
-    chance = alone(plan, terms, is_warm=False)
+    chance = alone(plan, terms, is_warm=False, late_ns=MS + delays.peer_ns)  # for its way here
     held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
     if is_too_long or held >= (1 - reserve) * link.qubits + 1:

@@ -13,6 +13,7 @@ from entlink.audit.report import Report
 from entlink.audit.script import links_of
 from entlink.bench.ending import SETTLE_S
 from entlink.client.credential import Credential
+from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.model.time import MS, SECOND
 from entlink.runtime.config.keyring import as_written, node_config, station_configs
@@ -133,8 +134,9 @@ class Cluster:
     def confine(self, cpus: int, turn_ns: int) -> Cpus:
         """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
         shared = Cpus(cpus, turn_ns)
+        machine = Machine(min(cpus / len(self.nodes), 1), len(self.nodes), [0.0])
         for node in self.nodes.values():
-            node.node.load.cores = min(cpus / len(self.nodes), 1)
+            node.node.load.machine = machine
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.cpus = shared

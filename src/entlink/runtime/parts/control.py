@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from entlink.model.machine import Machine
 from entlink.runtime.config import files
 from entlink.runtime.faults import Fault
 
@@ -29,8 +30,8 @@ class PartOptions:
     record_truth: bool = False
     log_to_file: bool = False
     schedule_file: Path | None = None
-    cores: float = 1.0
-    """How much of its machine a node can count on, if that is less than one core."""
+    machine: Machine | None = None
+    """A node that runs by itself has none."""
 
 
 class Schedule(files.Versioned):

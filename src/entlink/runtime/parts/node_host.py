@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.node.node import Node
 from entlink.runtime.config.network import UNREADY_STATES
@@ -21,7 +22,9 @@ from entlink.storage.ledger import DiskLedger
 
 
 class NodeHost:
-    def __init__(self, loop: Loop, settings: NodeSettings, folder: Path, cores: float = 1) -> None:
+    def __init__(
+        self, loop: Loop, settings: NodeSettings, folder: Path, machine: Machine | None = None
+    ) -> None:
         self._settings = settings
         config = settings.config
         try:
@@ -32,7 +35,8 @@ class NodeHost:
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
-        self._node.load.cores = cores
+        if machine:
+            self._node.load.machine = machine
         self._syncer = Syncer(loop, self._node.synced)
         self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
         self._listener = Listener(

@@ -93,7 +93,7 @@ class _Part:
         from entlink.runtime.parts.node_settings import read_node_settings
 
         settings = read_node_settings(layout, name)
-        return NodeHost(loop, settings, layout.node_disk(name), self._options.cores)
+        return NodeHost(loop, settings, layout.node_disk(name), self._options.machine)
 
     def _serve(self) -> None:
         loop = Loop()

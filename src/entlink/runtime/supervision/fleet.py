@@ -1,6 +1,7 @@
 """The processes of one machine, forked from a parent that has already loaded all their code."""
 
 import logging
+import mmap
 import os
 import random
 import resource
@@ -9,13 +10,14 @@ import signal
 import socket
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, MutableSequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
+from entlink.model.machine import Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
@@ -32,7 +34,7 @@ from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
-NODE_NICENESS = 5
+NODE_NICENESS = 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
@@ -91,7 +93,9 @@ class Fleet:
         cpus = list(os.sched_getaffinity(0))
         nodes = sum(not is_station(part) for part in self.parts)
         cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
-        self._options = replace(options, cores=min(cores, 1.0))
+        late_ns = cast(MutableSequence[float], memoryview(mmap.mmap(-1, 8)).cast("d"))
+        self._machine = Machine(min(cores, 1.0), nodes, late_ns)  # shared across each fork
+        self._options = replace(options, machine=self._machine)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
@@ -218,7 +222,7 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-        if self._options.cores < 0.5 and not is_station(part):
+        if self._machine.is_crowded and not is_station(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 
