@@ -12,6 +12,7 @@ from entlink.runtime.parts import station_host
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.station_host import StationHost
 from entlink.runtime.setup import create_network
+from entlink.simulator import driver
 from entlink.simulator.midpoint import Conditions
 from tests.support.cluster import CHAIN
 
@@ -87,7 +88,7 @@ def machine():
 def host(machine, tmp_path, monkeypatch):
     monkeypatch.setattr(station_host, "now_ns", machine.clock)
     monkeypatch.setattr(station_host, "StampedUdpPort", machine.port)
-    monkeypatch.setattr(station_host, "Midpoint", machine.midpoint)
+    monkeypatch.setattr(driver, "Midpoint", machine.midpoint)
     with contextlib.closing(Loop()) as loop:
         host = StationHost(loop, create_network(tmp_path, CHAIN, {}), "station.0", PartOptions())
         host.turn()

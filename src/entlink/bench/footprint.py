@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from entlink.runtime import linux
-from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network import is_hardware
 from entlink.runtime.supervisor import Supervisor
 
 SAMPLE_EVERY_S = 60
@@ -30,11 +30,11 @@ class Footprint(Struct, frozen=True):
 def measure_footprint(supervisor: Supervisor, nodes: Iterable[str]) -> Footprint:
     layout = supervisor.layout
     memory = {part: linux.pss_bytes(pid) / MB for part, pid in supervisor.pids().items()}
-    nodes_mb = [mb for part, mb in memory.items() if not is_station(part)]
+    nodes_mb = [mb for part, mb in memory.items() if not is_hardware(part)]
     disks_mb = [_folder_mb(layout.node_disk(node)) for node in nodes]
     return Footprint(
         nodes_memory_mb=sum(nodes_mb),
-        stations_memory_mb=sum(mb for part, mb in memory.items() if is_station(part)),
+        stations_memory_mb=sum(mb for part, mb in memory.items() if is_hardware(part)),
         largest_node_memory_mb=max(nodes_mb, default=0),
         nodes_disk_mb=sum(disks_mb),
         largest_node_disk_mb=max(disks_mb, default=0),

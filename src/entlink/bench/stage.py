@@ -21,7 +21,7 @@ from entlink.bench.usage import SHORTEST_WINDOW_S, Sample, Usage
 from entlink.model.time import SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network import is_hardware
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.linux import now_ns
@@ -137,7 +137,7 @@ class Stage:
     def _measuring(self, usage: Usage) -> Iterator[None]:
         def read() -> tuple[float, float, float, float]:
             by_part = self.supervisor.cpu_by_part()
-            stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_station(part))
+            stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_hardware(part))
             nodes_s = sum(by_part.values()) - stations_s
             return time.monotonic(), nodes_s, stations_s, self._pool.cpu_s()
 

@@ -26,7 +26,7 @@ COMMANDS = {
         "init": "write a network's files from a links.csv",
         "up": "start a whole network, or one host's share of it",
         "node": "run one node",
-        "station": "run one station process",
+        "station": "run the process of one station or one device",
         "export": "copy the files that one host needs",
     },
     "Watch a running network": {
@@ -39,6 +39,7 @@ COMMANDS = {
         "apply": "make the network match an edited links.csv, after showing what will change",
         "link": "list, add or remove links",
         "app": "list, add or remove applications",
+        "driver": "list hardware drivers, put a link on one, or test one",
         "remove": "remove a node and its links",
         "rotate": "replace all secrets, in three phases",
         "reload": "make this machine's processes read the files again",

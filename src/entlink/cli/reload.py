@@ -10,7 +10,7 @@ import signal
 
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.config.keyring import load_keyring, node_config, station_configs
+from entlink.runtime.config.keyring import device_configs, load_keyring, node_config, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import control, locks
@@ -38,6 +38,8 @@ def reload_here(layout: Layout) -> bool:
         node_config(network, node, load_keyring(layout, node))
     for station in running.keys() & network.stations.keys():
         station_configs(network, station, load_keyring(layout, station))
+    for device in running.keys() & network.devices.keys():
+        device_configs(network, device, load_keyring(layout, device))
     supervised = {
         part
         for part, at in network.parts.items()

@@ -1,4 +1,4 @@
-"""What one node or station needs to know about the network."""
+"""What one node, station or device needs to know about the network."""
 
 from msgspec import Struct
 
@@ -20,9 +20,11 @@ class LinkEnd(Struct, frozen=True):
     peer_secrets: tuple[bytes, ...]
     """Shared with the peer. The first is used and all are accepted, so that they can rotate."""
     station_secrets: tuple[bytes, ...]
-    """Shared with the station, and with this end's device."""
+    device_address: Address
+    device_secrets: tuple[bytes, ...]
+    """Both are the station's if its process also simulates the device."""
     device_is_local: bool = False
-    """On the node's own machine, a device has a command as soon as it has been sent."""
+    """Simulated on the node's own machine, a device has a command as soon as it has been sent."""
 
 
 class Application(Struct, frozen=True):
@@ -53,6 +55,21 @@ class StationConfig(Struct, frozen=True):
     calibration: Calibration
     addresses: tuple[Address, Address]
     secrets: tuple[tuple[bytes, ...], tuple[bytes, ...]]
+
+    @property
+    def link(self) -> str:
+        return link_name(*self.ends)
+
+
+class DeviceConfig(Struct, frozen=True):
+    """One end's quantum memory, in a process of its own."""
+
+    ends: tuple[str, str]
+    calibration: Calibration
+    node: str
+    address: Address
+    """The node's."""
+    secrets: tuple[bytes, ...]
 
     @property
     def link(self) -> str:

@@ -82,7 +82,7 @@ class Links:
             link = self._by_name.get(name)
             if link is None:
                 self._add(end)
-            elif link.end.config.calibration == end.calibration:
+            elif _hardware(link.end.config) == _hardware(end):
                 _readdress(link, end)
             else:  # new hardware: as a restart of this link alone
                 self._remove(name, now)
@@ -91,6 +91,7 @@ class Links:
 
     def _add(self, config: LinkEnd) -> Link:
         link = Link(self._host, config, self._clients, self.parking)
+        _readdress(link, config)
         self._by_name[link.end.link] = link
         self.by_channel.update({channel.id: (link, channel) for channel in link.end.channels})
         return link
@@ -109,12 +110,17 @@ class Links:
             self._host.link_of_order.pop(order, None)
 
 
+def _hardware(config: LinkEnd) -> object:
+    return config.calibration, config.device_is_local
+
+
 def _readdress(link: Link, config: LinkEnd) -> None:
     link.end.config = config
-    for channel in link.end.channels:
-        to_peer = channel is link.end.peer
-        address = config.peer_address if to_peer else config.station_address
-        secrets = config.peer_secrets if to_peer else config.station_secrets
+    for channel, address, secrets in (
+        (link.end.peer, config.peer_address, config.peer_secrets),
+        (link.end.hardware.station, config.station_address, config.station_secrets),
+        (link.end.hardware.device, config.device_address, config.device_secrets),
+    ):
         withdrawn = not set(channel.secrets) <= set(secrets)
         channel.route, channel.secrets = channel.route._replace(address=address), secrets
         if withdrawn:

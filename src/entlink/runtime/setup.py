@@ -10,12 +10,12 @@ from types import MappingProxyType
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.runtime.config import addresses, files
-from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
     STATION_PREFIX,
     ApplicationEntry,
+    HardwareEntry,
     LinkEntry,
     Network,
     NodeEntry,
@@ -112,7 +112,7 @@ def plan_network(
         led_here = [n for n in sorted(calibrations) if network.nodes[ends_of(n)[0]].host == host]
         for group in _station_groups(led_here, size, alone):
             station = f"{STATION_PREFIX}{len(network.stations)}"
-            network.stations[station] = Endpoint(host, next(ports[host]))
+            network.stations[station] = HardwareEntry(host, next(ports[host]))
             network.links.update({link: LinkEntry(station, calibrations[link]) for link in group})
     network.links = dict(sorted(network.links.items()))
     check_network(network)

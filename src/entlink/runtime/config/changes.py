@@ -13,6 +13,7 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
@@ -22,8 +23,11 @@ from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
+    DEFAULT_DRIVER,
+    DEVICE_PREFIX,
     OPERATOR,
     STATION_PREFIX,
+    HardwareEntry,
     LinkEntry,
     Network,
     check_network,
@@ -39,6 +43,13 @@ from entlink.runtime.config.vault import (
 from entlink.runtime.errors import NetworkError
 
 Links = Mapping[tuple[str, str], Calibration]
+
+
+class Drivers(NamedTuple):
+    station: str
+    devices: str | None
+    """None if the station's driver plays them too."""
+    options: dict[str, Any]
 
 
 def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
@@ -77,9 +88,24 @@ def match_links(
 def remove_link(layout: Layout, link: str) -> list[str]:
     """Its nodes stay, and so does its station if that has other links."""
     with editing(layout) as network:
-        if link_name(*ends_of(link)) not in network.links:
-            raise NetworkError(f"the network has no link {link!r}")
-        _remove_link(network, link_name(*ends_of(link)))
+        _remove_link(network, network.link_named(link))
+        return _save(layout, network)
+
+
+def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
+    """Give a link a new station, and perhaps a device beside each of its nodes."""
+    with editing(layout) as network:
+        link = network.link_named(link)
+        old = network.links[link]
+        host, driver, options = network.stations[old.station].host, drivers.devices, drivers.options
+        station = _new_hardware(network, STATION_PREFIX, host, drivers.station, options)
+        devices = {
+            end: _new_hardware(network, DEVICE_PREFIX, network.nodes[end].host, driver, options)
+            for end in ends_of(link)
+            if driver
+        }
+        network.links[link] = LinkEntry(station, old.calibration, devices)
+        _remove_unused(network, old)
         return _save(layout, network)
 
 
@@ -146,9 +172,15 @@ def _add_link(
 
 
 def _remove_link(network: Network, link: str) -> None:
-    station = network.links.pop(link).station
-    if all(entry.station != station for entry in network.links.values()):
-        del network.stations[station]
+    _remove_unused(network, network.links.pop(link))
+
+
+def _remove_unused(network: Network, former: LinkEntry) -> None:
+    if all(entry.station != former.station for entry in network.links.values()):
+        del network.stations[former.station]
+    for device in former.devices.values():
+        if all(device not in entry.devices.values() for entry in network.links.values()):
+            del network.devices[device]
 
 
 def _add_application(
@@ -193,13 +225,20 @@ def _own_files(layout: Layout, network: Network) -> set[Path]:
 
 def _station_with_room(network: Network, host: str) -> str:
     load = Counter(link.station for link in network.links.values())
-    here = [name for name, station in network.stations.items() if station.host == host]
+    here = [name for name, station in network.stations.items() if (station.host, station.driver) == (host, DEFAULT_DRIVER)]
     emptiest = min(here, key=load.__getitem__, default=None)
     if emptiest and load[emptiest] < setup.default_links_per_station(len(network.links) + 1):
         return emptiest
-    names = (f"{STATION_PREFIX}{number}" for number in itertools.count())
-    name = next(name for name in names if name not in network.stations)
-    network.stations[name] = _new_endpoint(network, host)
+    return _new_hardware(network, STATION_PREFIX, host, DEFAULT_DRIVER, {})
+
+
+def _new_hardware(
+    network: Network, prefix: str, host: str, driver: str, options: dict[str, Any]
+) -> str:
+    entries = network.stations if prefix == STATION_PREFIX else network.devices
+    names = (f"{prefix}{number}" for number in itertools.count())
+    name = next(name for name in names if name not in entries)
+    entries[name] = HardwareEntry(host, _new_endpoint(network, host).port, driver, options)
     return name
 
 

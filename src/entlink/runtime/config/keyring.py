@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from entlink.model.config import Address, Application, LinkEnd, NodeConfig, StationConfig
+from entlink.model.config import Address, Application, DeviceConfig, LinkEnd, NodeConfig, StationConfig
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint
@@ -26,7 +26,7 @@ class Keyring(files.Versioned):
     """Each tuple has one value, or two during a rotation: the first is used, both are accepted."""
 
     shared: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012 (msgspec copies defaults)
-    """By `peer_key` or `station_key`."""
+    """By `peer_key`, `station_key` or `device_key`."""
     token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
     """By application."""
     identities: tuple[Identity, ...] = ()
@@ -40,6 +40,11 @@ def peer_key(link: str) -> str:
 def station_key(link: str, node: str) -> str:
     """Names the secret that one end shares with the link's station."""
     return f"{link}/{node}"
+
+
+def device_key(link: str, node: str) -> str:
+    """Names the secret that one end shares with its own device, which the station never has."""
+    return f"{link}/{node}/device"
 
 
 def load_keyring(layout: Layout, part: str) -> Keyring:
@@ -57,14 +62,20 @@ def node_config(
     for link in links_at(name, network.links):
         lead, follower = ends_of(link)
         peer, entry = follower if name == lead else lead, network.links[link]
+        station = device = network.stations[entry.station]
+        key = station_key(link, name)
+        if entry.devices:
+            device, key = network.devices[entry.devices[name]], device_key(link, name)
         end = LinkEnd(
             peer,
             entry.calibration,
             locate(network.nodes[peer]),
-            locate(network.stations[entry.station]),
+            locate(station),
             _required(name, keyring.shared, peer_key(link)),
             _required(name, keyring.shared, station_key(link, name)),
-            network.stations[entry.station].host == network.nodes[name].host,
+            locate(device),
+            _required(name, keyring.shared, key),
+            not entry.devices and station.host == network.nodes[name].host,
         )
         links.append(end)
     applications = {
@@ -89,6 +100,23 @@ def station_configs(
             )
             configs.append(StationConfig((lead, follower), entry.calibration, addresses, secrets))
     return configs
+
+
+def device_configs(
+    network: Network, name: str, keyring: Keyring, locate: Locate = as_written
+) -> list[DeviceConfig]:
+    return [
+        DeviceConfig(
+            ends_of(link),
+            entry.calibration,
+            node,
+            locate(network.nodes[node]),
+            _required(name, keyring.shared, device_key(link, node)),
+        )
+        for link, entry in network.links.items()
+        for node, device in entry.devices.items()
+        if device == name
+    ]
 
 
 def _required(part: str, secrets: dict[str, tuple[bytes, ...]], key: str) -> tuple[bytes, ...]:

@@ -7,7 +7,7 @@ from typing import Literal
 
 @dataclass(frozen=True)
 class Layout:
-    """A network's folder. A part is a node or a station process, and their names never clash."""
+    """A network's folder. A part is the process of a node, station or device. No names clash."""
 
     directory: Path
 
@@ -41,6 +41,9 @@ class Layout:
     def nature(self) -> Path:
         """The simulator's clocks and stored halves, which outlive its processes."""
         return self.directory / "nature"
+
+    def driver_files(self, driver: str) -> Path:
+        return self.directory / "drivers" / driver
 
     def truth(self, station: str) -> Path:
         return self.directory / "truth" / f"{station}.jsonl"

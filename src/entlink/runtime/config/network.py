@@ -2,7 +2,8 @@
 
 import re
 from collections.abc import Callable, Iterable
-from typing import Annotated
+from functools import partial
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
@@ -17,7 +18,9 @@ from entlink.runtime.errors import NetworkError, listed
 OPERATOR = "operator"
 """The application that every node has for its operator."""
 STATION_PREFIX = "station."
+DEVICE_PREFIX = "device."
 """No node's name has a dot."""
+DEFAULT_DRIVER = "simulator"
 UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
 
@@ -34,9 +37,19 @@ class NodeEntry(Endpoint, omit_defaults=True):
     """Ignored. A stored file may have it."""
 
 
-class LinkEntry(Struct, forbid_unknown_fields=True):
+class HardwareEntry(Endpoint, omit_defaults=True):
+    """A station's process or a device's."""
+
+    driver: str = DEFAULT_DRIVER
+    options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies defaults)
+    """For the driver."""
+
+
+class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
     station: str
     calibration: Calibration
+    devices: dict[str, str] = {}
+    """By node. Without them, the station's driver plays both devices too."""
 
 
 class NetworkSettings(files.Versioned, kw_only=True):
@@ -44,7 +57,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
 
     policy: str
     retention_s: Annotated[float, Meta(gt=0)]
-    stations: dict[str, Endpoint]
+    stations: dict[str, HardwareEntry]
+    devices: dict[str, HardwareEntry] = {}  # noqa: RUF012
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
 
 
@@ -53,8 +67,12 @@ class Network(NetworkSettings, kw_only=True):
     links: dict[str, LinkEntry]
 
     @property
+    def hardware(self) -> dict[str, HardwareEntry]:
+        return self.stations | self.devices
+
+    @property
     def parts(self) -> dict[str, Endpoint]:
-        return {**self.stations, **self.nodes}
+        return {**self.stations, **self.devices, **self.nodes}
 
     def placed_on(self, host: str | None) -> list[str]:
         """The parts on one host, or with None all of them. Stations come first."""
@@ -69,9 +87,15 @@ class Network(NetworkSettings, kw_only=True):
             raise NetworkError(f"the network has no node {name!r}")
         return self.nodes[name]
 
+    def link_named(self, link: str) -> str:
+        """Its name, given its ends as `a:b` in either order."""
+        if (name := link_name(*ends_of(link))) not in self.links:
+            raise NetworkError(f"the network has no link {link!r}")
+        return name
+
     def part_for(self, target: str) -> str:
-        """The process that runs a node, a station, or a link written `a:b` in either order."""
-        if target in self.nodes or target in self.stations:
+        """The process that runs a part, or the station of a link written `a:b` in either order."""
+        if target in self.nodes or target in self.stations or target in self.devices:
             return target
         a, _, b = target.partition(":")
         if link := self.links.get(link_name(a, b)):
@@ -79,8 +103,9 @@ class Network(NetworkSettings, kw_only=True):
         raise NetworkError(f"the network has no node, link or station {target!r}")
 
 
-def is_station(part: str) -> bool:
-    return part.startswith(STATION_PREFIX)
+def is_hardware(part: str) -> bool:
+    """Whether it is a station or a device, and so runs a driver."""
+    return part.startswith((STATION_PREFIX, DEVICE_PREFIX))
 
 
 def check_name(kind: str, name: str) -> None:
@@ -107,7 +132,8 @@ def check_network(network: Network) -> None:
 
     attempt(_check_settings, [network.policy])
     attempt(_check_node, network.nodes)
-    attempt(_check_station, network.stations)
+    attempt(partial(_check_hardware, STATION_PREFIX), network.stations)
+    attempt(partial(_check_hardware, DEVICE_PREFIX), network.devices)
     attempt(_check_link, network.links)
     if problems:
         raise NetworkError(listed(problems))
@@ -125,10 +151,11 @@ def _check_node(network: Network, name: str) -> None:
         check_name("application", app)
 
 
-def _check_station(_network: Network, name: str) -> None:
-    if not is_station(name):
-        raise NetworkError(f"station name {name!r} does not start with {STATION_PREFIX!r}")
-    check_name("station", name.removeprefix(STATION_PREFIX))
+def _check_hardware(prefix: str, _network: Network, name: str) -> None:
+    kind = prefix.removesuffix(".")
+    if not name.startswith(prefix):
+        raise NetworkError(f"{kind} name {name!r} does not start with {prefix!r}")
+    check_name(kind, name.removeprefix(prefix))
 
 
 def _check_link(network: Network, name: str) -> None:
@@ -140,6 +167,11 @@ def _check_link(network: Network, name: str) -> None:
     _check_calibration(name, link.calibration)
     if link.station not in network.stations:
         raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
+    if link.devices and (link.devices.keys() != {lead, follower} or len({*link.devices.values()}) < 2):
+        raise NetworkError(f"link {name!r} needs a device at {lead} and another at {follower}")
+    for device in link.devices.values():
+        if device not in network.devices:
+            raise NetworkError(f"link {name!r} has the unknown device {device!r}")
 
 
 def _check_hosts(hosts: set[str]) -> None:

@@ -15,7 +15,7 @@ from entlink.runtime.config.network import (
     NetworkSettings,
     NodeEntry,
     check_network,
-    is_station,
+    is_hardware,
 )
 from entlink.runtime.errors import NetworkError
 
@@ -34,11 +34,11 @@ def load_network(layout: Layout) -> Network:
 def load_neighbourhood(layout: Layout, part: str) -> Network:
     """Only one part's links and their ends. The other entries are skipped, not parsed."""
     whole = files.read(layout.network_file, _Unparsed)
-    if part not in whole.nodes and part not in whole.stations:
-        raise NetworkError(f"{layout.network_file} has no node or station {part!r}")
-    if is_station(part):
+    if not any(part in entries for entries in (whole.nodes, whole.stations, whole.devices)):
+        raise NetworkError(f"{layout.network_file} has no node, station or device {part!r}")
+    if is_hardware(part):
         links = _parse(layout, whole.links, whole.links, LinkEntry)
-        links = {name: link for name, link in links.items() if link.station == part}
+        links = {n: link for n, link in links.items() if part in (link.station, *link.devices.values())}
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]
@@ -47,6 +47,7 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         retention_s=whole.retention_s,
         reserve=whole.reserve,
         stations=whole.stations,
+        devices=whole.devices,
         nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
         links=links,
     )
@@ -78,6 +79,8 @@ def save_network(layout: Layout, network: Network) -> None:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
+        if field == "devices" and not value:
+            continue  # An earlier release can then read the file.
         if isinstance(value, dict):
             entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
             fields.append(b" %s: {%s\n }" % (encode(field), entries))

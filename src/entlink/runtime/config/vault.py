@@ -11,7 +11,7 @@ from entlink.client.credential import Credential
 from entlink.model.names import ends_of
 from entlink.runtime.config import files
 from entlink.runtime.config.certificates import self_signed
-from entlink.runtime.config.keyring import Identity, Keyring, load_keyring, peer_key, station_key
+from entlink.runtime.config.keyring import Identity, Keyring, device_key, load_keyring, peer_key, station_key
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 
@@ -43,6 +43,8 @@ def issue_secrets(
         share(peer_key(link), *ends_of(link))
         for end in ends_of(link):
             share(station_key(link, end), end, entry.station)
+        for end, device in entry.devices.items():
+            share(device_key(link, end), end, device)
 
     for name, node in network.nodes.items():
         keyring = vault.keyrings[name]

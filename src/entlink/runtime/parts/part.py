@@ -14,7 +14,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network import is_hardware
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
 from entlink.runtime.io.impairment import Impairment
@@ -85,7 +85,7 @@ class _Part:
         layout, name = self._layout, self._name
         locks.claim(layout, name)
         # Imported here, because a node must not pay for the simulator.
-        if is_station(name):
+        if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 
             return StationHost(loop, layout, name, self._options)
@@ -107,7 +107,7 @@ class _Part:
         log.info("started", extra={"pid": os.getpid()})
 
         phase_ns = random.Random().randrange(GC_EVERY_NS)
-        collect_at = NEVER if is_station(self._name) else linux.now_ns() + phase_ns
+        collect_at = NEVER if is_hardware(self._name) else linux.now_ns() + phase_ns
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
@@ -156,7 +156,7 @@ class _Part:
         host.udp.impairment = Impairment(
             schedule.faults,
             schedule.start_ns,
-            node=None if is_station(self._name) else self._name,
+            node=None if is_hardware(self._name) else self._name,
             rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
         )
         self._timeline = Timeline(schedule.faults, schedule.start_ns)

@@ -1,16 +1,16 @@
-"""A station process: the midpoints of many links behind one socket."""
+"""A station's process, or a device's: the hardware of many links behind one socket."""
 
 import heapq
-import os
 import secrets
 
-from entlink.model.config import StationConfig
+from entlink.model.config import Address
 from entlink.model.time import NEVER
-from entlink.runtime.config.addresses import Endpoint, Resolver, listening_address
+from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
-from entlink.runtime.config.keyring import load_keyring, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_neighbourhood
+from entlink.runtime.drivers.rigs import Rig
+from entlink.runtime.drivers.setups import Setup, setups_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
 from entlink.runtime.io.loop import Loop
@@ -18,9 +18,7 @@ from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.head_start import HeadStart
-from entlink.simulator.clock import Host
-from entlink.simulator.midpoint import Conditions, Midpoint
-from entlink.simulator.store import NatureStore, StoreError
+from entlink.simulator.midpoint import Conditions
 from entlink.simulator.truth import TruthFile
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
@@ -35,12 +33,12 @@ def conditions_of(faults: Timeline, link: str, now: int) -> Conditions:
 
 
 class _Link:
-    __slots__ = ("alarm_at", "config", "midpoint", "name", "wake_at")
+    __slots__ = ("alarm_at", "name", "rig", "setup", "wake_at")
 
-    def __init__(self, config: StationConfig, midpoint: Midpoint) -> None:
-        self.name = config.link
-        self.config = config
-        self.midpoint = midpoint
+    def __init__(self, setup: Setup, rig: Rig) -> None:
+        self.name = setup.config.link
+        self.setup = setup
+        self.rig = rig
         self.wake_at = NEVER
         self.alarm_at = NEVER
         """For a herald, earlier by the head start."""
@@ -57,14 +55,14 @@ class StationHost:
         self._alarms: list[tuple[int, str]] = []
         self._head_start = HeadStart(now_ns)
         self._faults = Timeline((), 0)
-        self._endpoint, configs = self._read_files()
-        self._port = StampedUdpPort(loop, listening_address(self._endpoint), self._receive)
+        self._address, setups = self._read_files()
+        self._port = StampedUdpPort(loop, self._address, self._receive)
         self.udp: UdpPort = self._port
         self._truth = None
         if options.record_truth:
             make_private_directory(layout.truth(name).parent)
             self._truth = TruthFile(layout.truth(name))
-        self._configure(configs)
+        self._configure(setups)
 
     def turn(self) -> int:
         port, stirred, alarms = self._port, self._stirred, self._alarms
@@ -73,7 +71,7 @@ class StationHost:
             if count:
                 now = self._hear()
             del stirred[link]
-            self._send(link, link.midpoint.advance(now), now)
+            self._send(link, link.rig.advance(now), now)
         while alarms and alarms[0][0] <= now:
             at, name = heapq.heappop(alarms)
             link = self._links[name]
@@ -84,10 +82,10 @@ class StationHost:
         return now if stirred else min(self._next_alarm(), port.wake_at, self._faults.changes_at)
 
     def reload(self) -> None:
-        endpoint, configs = self._read_files()
-        if endpoint != self._endpoint:
-            raise NetworkError("a station's address changes only with a restart")
-        self._configure(configs)
+        address, setups = self._read_files()
+        if address != self._address:
+            raise NetworkError("a station's or a device's address changes only with a restart")
+        self._configure(setups)
 
     def follow(self, timeline: Timeline) -> None:
         now = self._hear()
@@ -111,23 +109,23 @@ class StationHost:
     def _receive(self, data: bytes, now: int, arrived_at: int) -> None:
         self._follow_faults(arrived_at)
         link = self._by_channel.get(data[CHANNEL_ID])
-        if link and link.midpoint.datagram_received(data, now, arrived_at):
+        if link and link.rig.datagram_received(data, now, arrived_at):
             self._stirred[link] = None
 
     def _ring(self, link: _Link) -> None:
         now, at, link.alarm_at = self._hear(), link.wake_at, NEVER
         if link in self._stirred:
             return  # Its forecast may be void, and its next turn makes another.
-        is_early = link.midpoint.ahead_from < at
-        datagrams = link.midpoint.advance(max(at, now))
+        is_early = link.rig.ahead_from < at
+        datagrams = link.rig.advance(max(at, now))
         # The link may have run ahead of time, so nothing is sent or read until that has come.
         self._send(link, datagrams, self._head_start.wait_for(at) if is_early else now)
 
     def _send(self, link: _Link, datagrams: list[Datagram], now: int) -> None:
         if datagrams:
             self.udp.send(datagrams, now)
-        link.wake_at = at = link.midpoint.wake_at()
-        if (ahead_from := link.midpoint.ahead_from) < at:
+        link.wake_at = at = link.rig.wake_at()
+        if (ahead_from := link.rig.ahead_from) < at:
             at = max(at - self._head_start.ns, ahead_from)
         if at != link.alarm_at:
             link.alarm_at = at
@@ -156,53 +154,39 @@ class StationHost:
     def _update_conditions(self, now: int) -> None:
         self._faults.active(now)
         for link in self._links.values():
-            if link.midpoint.set_conditions(conditions_of(self._faults, link.name, now), now):
+            if link.rig.set_conditions(conditions_of(self._faults, link.name, now), now):
                 self._stirred[link] = None
 
-    def _read_files(self) -> tuple[Endpoint, dict[str, StationConfig]]:
+    def _read_files(self) -> tuple[Address, dict[str, Setup]]:
         network = load_neighbourhood(self._layout, self._name)
-        endpoint = network.stations[self._name]
-        keyring = load_keyring(self._layout, self._name)
-        configs = station_configs(network, self._name, keyring, Resolver(endpoint.host))
-        return endpoint, {config.link: config for config in configs}
+        address = listening_address(network.hardware[self._name])
+        return address, setups_of(self._layout, network, self._name)
 
-    def _configure(self, configs: dict[str, StationConfig]) -> None:
+    def _configure(self, setups: dict[str, Setup]) -> None:
         now = self._hear()
         for name, link in list(self._links.items()):
-            config = configs.get(name)
-            if config is None or config.calibration != link.config.calibration:
+            setup = setups.get(name)
+            if setup is None or setup.mount != link.setup.mount:
                 self._close(link, now)
-            elif config != link.config:
-                link.config = config
-                link.midpoint.reconfigure(config)
+            elif setup != link.setup:
+                link.setup = setup
+                link.rig.reconfigure(setup.config)
                 self._stirred[link] = None
         self._rebuild_alarms()
-        for name, config in configs.items():
+        for name, setup in setups.items():
             if name not in self._links:
-                self._open(config)
+                self._open(setup)
         self._update_conditions(now)
 
-    def _open(self, config: StationConfig) -> None:
-        try:
-            store = NatureStore.open(self._layout.nature, config)
-        except (StoreError, OSError) as error:
-            raise NetworkError(f"cannot simulate {config.link}: {error}") from error
-        midpoint = Midpoint(
-            config,
-            store,
-            seed=self._seed,
-            host=Host.this_machine(),
-            random_bytes=os.urandom,
-            now=now_ns(),
-            write_truth=self._truth.write if self._truth else None,
-        )
-        link = self._links[config.link] = _Link(config, midpoint)
-        self._by_channel.update(dict.fromkeys(midpoint.channel_ids, link))
+    def _open(self, setup: Setup) -> None:
+        rig = setup.open(self._seed, now_ns(), self._truth.write if self._truth else None)
+        link = self._links[setup.config.link] = _Link(setup, rig)
+        self._by_channel.update(dict.fromkeys(rig.channel_ids, link))
         self._stirred[link] = None
 
     def _close(self, link: _Link, now: int) -> None:
-        link.midpoint.close(now)
+        link.rig.close(now)
         del self._links[link.name]
         self._stirred.pop(link, None)
-        for channel in link.midpoint.channel_ids:
+        for channel in link.rig.channel_ids:
             del self._by_channel[channel]

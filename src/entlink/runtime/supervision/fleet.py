@@ -20,7 +20,7 @@ from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network import is_hardware
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
@@ -89,7 +89,7 @@ class Fleet:
         self._failing: dict[str, Death] = {}
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
-        nodes = sum(not is_station(part) for part in self.parts)
+        nodes = sum(not is_hardware(part) for part in self.parts)
         cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
         self._options = replace(options, cores=min(cores, 1.0))
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
@@ -218,7 +218,7 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-        if self._options.cores < 0.5 and not is_station(part):
+        if self._options.cores < 0.5 and not is_hardware(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 

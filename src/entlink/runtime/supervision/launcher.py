@@ -19,6 +19,7 @@ from entlink.runtime.supervision.fleet import STOP_GRACE_S, Fleet
 PRELOADED = (
     "entlink.runtime.parts.node_host",
     "entlink.runtime.parts.station_host",
+    "entlink.simulator.driver",
     "encodings.idna",
 )
 """With what they would load on first use."""

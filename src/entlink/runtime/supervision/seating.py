@@ -12,7 +12,7 @@ from itertools import cycle
 from statistics import fmean
 
 from entlink.model.time import MS, SECOND, US
-from entlink.runtime.config.network import is_station
+from entlink.runtime.config.network import is_hardware
 
 REVIEW_EVERY_NS = 250 * MS
 _CALM = 0.3
@@ -100,7 +100,7 @@ class Seating:
         machine, before = fmean(busy.values()), self._taken.copy()
         if not self._crowding.found:
             # The stations, which wake most often, come first.
-            parts = sorted(self._pids, key=is_station, reverse=True)[:_WATCHED]
+            parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]
             self._crowding.watch([self._pids[part] for part in parts], calm=machine < _CALM)
             return
         for cpu, share in busy.items():

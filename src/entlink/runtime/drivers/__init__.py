@@ -1,0 +1,1 @@
+"""Finds hardware drivers, and joins them to the protocol."""

@@ -1,0 +1,141 @@
+"""A driver with the protocol around it: all that one process runs of one link."""
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import Any, Protocol
+
+from msgspec import msgpack
+
+from entlink.hardware.device import ToDevice
+from entlink.hardware.driver import DeviceDriver, Instrument, StationDriver
+from entlink.model.config import Address, DeviceConfig, StationConfig
+from entlink.model.time import NEVER
+from entlink.runtime.errors import NetworkError
+from entlink.simulator.midpoint import Conditions
+from entlink.station.station import Station
+from entlink.wire.channel import CHANNEL_ID, Channel, device_channel_name
+from entlink.wire.datagram import Datagram, Route
+
+_COMMANDS = msgpack.Decoder(ToDevice)
+
+
+class Rig(Protocol):
+    """The simulator's `Midpoint` is one, and describes each member. Times are the host's."""
+
+    channel_ids: tuple[bytes, ...]
+    ahead_from: int
+
+    def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool: ...
+
+    def set_conditions(self, conditions: Conditions, now: int) -> bool: ...
+
+    def advance(self, now: int) -> list[Datagram]: ...
+
+    def wake_at(self) -> int: ...
+
+    def reconfigure(self, config: Any) -> None: ...
+
+    def close(self, now: int) -> None: ...
+
+
+class _Driven(ABC):
+    """Real hardware has its own clock, and can neither run ahead of it nor be dimmed."""
+
+    ahead_from = NEVER
+
+    def __init__(self, link: str, instrument: Instrument, channels: Sequence[Channel]) -> None:
+        name = instrument.clock_name
+        if not isinstance(name, int) or not 0 < name < 1 << 63:
+            raise NetworkError(f"the driver of {link} has the clock_name {name!r}, not 1 to 2⁶³ − 1")
+        for channel in channels:
+            channel.name_own_clock(name)
+        self.channel_ids = tuple(channel.id for channel in channels)
+        self._link = link
+        self._instrument = instrument
+        self._now = self._wake_at = 0
+
+    def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
+        self._receive(data, self._read_clock())
+        return True
+
+    def set_conditions(self, conditions: Conditions, now: int) -> bool:
+        return False
+
+    def advance(self, now: int) -> list[Datagram]:
+        out: list[Datagram] = []
+        reading = self._read_clock()
+        at = min(self._instrument.poll(reading), self._serve(reading, out))
+        self._wake_at = now + at - reading if at < NEVER else NEVER
+        return out
+
+    def wake_at(self) -> int:
+        return self._wake_at
+
+    def close(self, now: int) -> None:
+        self._instrument.close()
+
+    @abstractmethod
+    def _receive(self, data: bytes, now: int) -> None: ...
+
+    @abstractmethod
+    def _serve(self, now: int, out: list[Datagram]) -> int:
+        """Returns when to call again."""
+
+    def _read_clock(self) -> int:
+        now = self._instrument.now()
+        if not isinstance(now, int) or now < self._now:
+            raise NetworkError(
+                f"the driver of {self._link} read its clock as {now!r} after {self._now}: "
+                "it must count whole nanoseconds, and never go back"
+            )
+        self._now = now
+        return now
+
+
+class DrivenStation(_Driven):
+    def __init__(self, config: StationConfig, driver: StationDriver) -> None:
+        self._station = Station(config, driver, os.urandom)
+        super().__init__(config.link, driver, self._station.channels)
+
+    def reconfigure(self, config: StationConfig) -> None:
+        for each in zip(self._station.channels, config.addresses, config.secrets, strict=True):
+            _readdress(*each)
+
+    def _receive(self, data: bytes, now: int) -> None:
+        self._station.receive(self.channel_ids.index(data[CHANNEL_ID]), data, now)
+
+    def _serve(self, now: int, out: list[Datagram]) -> int:
+        self._station.serve(now)
+        return min(self._station.transmit(now, out), self._station.serve_at)
+
+
+class DrivenDevice(_Driven):
+    def __init__(self, config: DeviceConfig, driver: DeviceDriver) -> None:
+        self._driver = driver
+        self._channel = Channel(
+            device_channel_name(config.link, config.node),
+            Route(config.address, config.link, (config.node,), classical=False),
+            config.secrets,
+            dials=False,
+            decoder=_COMMANDS,
+            random_bytes=os.urandom,
+        )
+        super().__init__(config.link, driver, [self._channel])
+
+    def reconfigure(self, config: DeviceConfig) -> None:
+        _readdress(self._channel, config.address, config.secrets)
+
+    def _receive(self, data: bytes, now: int) -> None:
+        for command in self._channel.receive(data, now):
+            self._driver.obey(command, now)
+
+    def _serve(self, now: int, out: list[Datagram]) -> int:
+        for reply in self._driver.replies():
+            self._channel.send(reply)
+        self._channel.transmit(now, out)
+        return self._channel.wake_at
+
+
+def _readdress(channel: Channel, address: Address, secrets: tuple[bytes, ...]) -> None:
+    channel.route, channel.secrets = channel.route._replace(address=address), secrets
