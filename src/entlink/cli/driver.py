@@ -42,11 +42,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory(use)
     check.add_argument("links", type=Path, metavar="LINKS_CSV", help="the hardware's calibration")
     check.add_argument("--link", metavar="A:B", help="which of its rows (default: the first)")
+    check.add_argument("--only", default="", metavar="WORDS", help="the checks with these words")
 
 
 def run(args: argparse.Namespace) -> int:
     if args.action == "list":
-        print(*columns(["DRIVER", "OPENS"], [[n, _opens(n)] for n in sorted(installed())]), sep="\n")
+        print(
+            *columns(["DRIVER", "OPENS"], [[n, _opens(n)] for n in sorted(installed())]), sep="\n"
+        )
         return 0
     choice = _choice(args)
     if args.action == "check":
@@ -87,7 +90,7 @@ def _check(args: argparse.Namespace, choice: changes.Drivers) -> int:
     if link not in links:
         raise CommandError(f"{args.links} has no link {args.link!r}")
     failures = 0
-    for claim, problem in conform(link, links[link], choice):
+    for claim, problem in conform(link, links[link], choice, args.only):
         print(f"FAILED  {claim}\n        {problem}" if problem else f"ok      {claim}", flush=True)
         failures += bool(problem)
     print(f"{failures} failed." if failures else "All passed.")

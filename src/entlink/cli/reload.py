@@ -10,7 +10,12 @@ import signal
 
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.config.keyring import device_configs, load_keyring, node_config, station_configs
+from entlink.runtime.config.keyring import (
+    device_configs,
+    load_keyring,
+    node_config,
+    station_configs,
+)
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import control, locks

@@ -41,6 +41,24 @@ def replay(
 
     With `only`, the other links are left out, and the whole drain time is used.
     """
+    cluster = play(scenario, seed, drain_s, policy, progress, only, timing)
+    reports = list(_last_reports(cluster))
+    cluster.close()
+    _write(out / HISTORY, cluster.history)
+    _write(out / TRUTH, cluster.truth)
+    return reports
+
+
+def play(
+    scenario: Scenario,
+    seed: int,
+    drain_s: float,
+    policy: str,
+    progress: Progress | None,
+    only: Sequence[Link] | None,
+    timing: Timing,
+) -> Cluster:
+    """Returns the cluster, which has finished."""
     links = only or scenario.links
     names = {link.name for link in links}
     rows = [(row, order) for row, order in enumerate(scenario.orders) if order.link in names]
@@ -57,11 +75,7 @@ def replay(
         if only:
             cluster.loop.run_until(cluster.start_ns + round(end_s * SECOND))
         cluster.finish()
-    reports = list(_last_reports(cluster))
-    cluster.close()
-    _write(out / HISTORY, cluster.history)
-    _write(out / TRUTH, cluster.truth)
-    return reports
+    return cluster
 
 
 @contextmanager

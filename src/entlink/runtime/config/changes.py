@@ -225,7 +225,11 @@ def _own_files(layout: Layout, network: Network) -> set[Path]:
 
 def _station_with_room(network: Network, host: str) -> str:
     load = Counter(link.station for link in network.links.values())
-    here = [name for name, station in network.stations.items() if (station.host, station.driver) == (host, DEFAULT_DRIVER)]
+    here = [
+        name
+        for name, station in network.stations.items()
+        if (station.host, station.driver) == (host, DEFAULT_DRIVER)
+    ]
     emptiest = min(here, key=load.__getitem__, default=None)
     if emptiest and load[emptiest] < setup.default_links_per_station(len(network.links) + 1):
         return emptiest

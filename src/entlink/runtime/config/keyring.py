@@ -4,7 +4,14 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-from entlink.model.config import Address, Application, DeviceConfig, LinkEnd, NodeConfig, StationConfig
+from entlink.model.config import (
+    Address,
+    Application,
+    DeviceConfig,
+    LinkEnd,
+    NodeConfig,
+    StationConfig,
+)
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint

@@ -167,7 +167,9 @@ def _check_link(network: Network, name: str) -> None:
     _check_calibration(name, link.calibration)
     if link.station not in network.stations:
         raise NetworkError(f"link {name!r} is placed on the unknown station {link.station!r}")
-    if link.devices and (link.devices.keys() != {lead, follower} or len({*link.devices.values()}) < 2):
+    if link.devices and (
+        link.devices.keys() != {lead, follower} or len({*link.devices.values()}) < 2
+    ):
         raise NetworkError(f"link {name!r} needs a device at {lead} and another at {follower}")
     for device in link.devices.values():
         if device not in network.devices:

@@ -38,7 +38,9 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         raise NetworkError(f"{layout.network_file} has no node, station or device {part!r}")
     if is_hardware(part):
         links = _parse(layout, whole.links, whole.links, LinkEntry)
-        links = {n: link for n, link in links.items() if part in (link.station, *link.devices.values())}
+        links = {
+            n: link for n, link in links.items() if part in (link.station, *link.devices.values())
+        }
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]

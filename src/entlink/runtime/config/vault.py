@@ -11,7 +11,14 @@ from entlink.client.credential import Credential
 from entlink.model.names import ends_of
 from entlink.runtime.config import files
 from entlink.runtime.config.certificates import self_signed
-from entlink.runtime.config.keyring import Identity, Keyring, device_key, load_keyring, peer_key, station_key
+from entlink.runtime.config.keyring import (
+    Identity,
+    Keyring,
+    device_key,
+    load_keyring,
+    peer_key,
+    station_key,
+)
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 

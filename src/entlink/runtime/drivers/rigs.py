@@ -47,7 +47,9 @@ class _Driven(ABC):
     def __init__(self, link: str, instrument: Instrument, channels: Sequence[Channel]) -> None:
         name = instrument.clock_name
         if not isinstance(name, int) or not 0 < name < 1 << 63:
-            raise NetworkError(f"the driver of {link} has the clock_name {name!r}, not 1 to 2⁶³ − 1")
+            raise NetworkError(
+                f"the driver of {link} has the clock_name {name!r}, not 1 to 2⁶³ − 1"
+            )
         for channel in channels:
             channel.name_own_clock(name)
         self.channel_ids = tuple(channel.id for channel in channels)
@@ -103,6 +105,9 @@ class DrivenStation(_Driven):
             _readdress(*each)
 
     def _receive(self, data: bytes, now: int) -> None:
+        if now >= self._station.serve_at:  # A sample must have ended here before its results come.
+            self._instrument.poll(now)
+            self._station.serve(now)
         self._station.receive(self.channel_ids.index(data[CHANNEL_ID]), data, now)
 
     def _serve(self, now: int, out: list[Datagram]) -> int:

@@ -47,7 +47,9 @@ def setups_of(layout: Layout, network: Network, part: str) -> dict[str, Setup]:
         site = Site(config.link, config.calibration, end, entry.options, folder)
         return Setup(Mount(entry.driver, kind, site), config)
 
-    setups = [setup(each, "device", each.ends.index(each.node)) for each in device_configs(*sources)]
+    setups = [
+        setup(each, "device", each.ends.index(each.node)) for each in device_configs(*sources)
+    ]
     for config in station_configs(*sources):
         setups.append(setup(config, "station" if network.links[config.link].devices else "link"))
     return {each.config.link: each for each in setups}

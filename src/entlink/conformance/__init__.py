@@ -1,0 +1,1 @@
+"""The test that a lab runs on its hardware driver."""

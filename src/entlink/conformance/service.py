@@ -1,0 +1,49 @@
+"""The last check: real nodes and clients get a stored order and a measured one from the link."""
+
+import asyncio
+from typing import Any
+
+from entlink.client.aio import AsyncClient, AsyncOrder
+from entlink.client.blocks import StoredBlock
+from entlink.client.errors import EntlinkError
+from entlink.client.events import Outcome
+from entlink.conformance.probe import Nonconforming
+from entlink.model.names import ends_of
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
+from entlink.runtime.config.layout import Layout
+
+APP = "app"
+
+
+def serve_orders(layout: Layout, link: str, calibration: Calibration) -> None:
+    fidelity = 0.25 + 0.7 * (calibration.fidelity - 0.25)
+    deadline_ms = 10_000 + 200_000 / calibration.emitters / calibration.emitter_rate
+    for terms in (
+        Terms("keep", 8, fidelity, deadline_ms),
+        Terms("measure", 50, fidelity, deadline_ms),
+    ):
+        try:
+            asyncio.run(_order(layout, link, terms))
+        except EntlinkError as error:
+            raise Nonconforming(f"a {terms.mode} order: {error}") from error
+
+
+async def _order(layout: Layout, link: str, terms: Terms) -> None:
+    lead, follower = ends_of(link)
+    async with (
+        AsyncClient(layout.credential(lead, APP)) as near,
+        AsyncClient(layout.credential(follower, APP)) as far,
+    ):
+        await far.accept(f"{lead}/{APP}")
+        placed = await near.create(follower, APP, terms)
+        outcome, _ = await asyncio.gather(_read(near, placed), _read(far, await far.receive()))
+    if not outcome.fulfilled:
+        raise Nonconforming(f"a {terms.mode} order failed: {outcome.reason}")
+
+
+async def _read(client: AsyncClient, order: AsyncOrder[Any]) -> Outcome:
+    async for block in order:
+        if isinstance(block, StoredBlock):
+            client.release(block)
+    return await order.outcome()

@@ -1,0 +1,46 @@
+"""The conformance test passes sound drivers, and names each mistake of a faulty one."""
+
+import pytest
+
+from entlink.cli import main
+from entlink.conformance.checks import CHECKS
+
+MISTAKES = {
+    "clock_ahead": ("steady clock", "ms apart"),
+    "clock_going_back": ("start", "never go back"),
+    "wrong_phase": ("heralded Bell state", "measured in X had the wrong parity"),
+    "left_handed": ("rotations", "turned about x at a had the wrong parity"),
+    "forgetful": ("repeated", "repeated flip at a had the wrong parity"),
+    "uncorrected": ("correction", "corrected pairs had the wrong parity"),
+    "unkept": ("cut-off", "with a Keep at a, the half at a is gone"),
+    "unreleased": ("Release", "Release, the half at a is still there"),
+    "no_occupied": ("Begin", "Occupied does not give"),
+    "one_rule": ("different rules", "heralded under different rules"),
+    "roomy": ("qubits", "heralded into a full memory"),
+    "dim": ("rate", "pairs came a second, and not 2e+03"),
+    "mislabelled_batches": ("streams", "measured pairs had the wrong parity"),
+    "flipped_tests": ("test pairs", "test pairs show a fidelity of 0.25"),
+    "crashing": ("heralded Bell state", "station.1 failed: ZeroDivisionError"),
+    "incomplete": ("start", "its Instrument lacks abandoned, attempts, claim"),
+    "unplugged": ("start", "cannot open the device of a:b: KeyError: 'port' ("),
+}
+
+
+@pytest.mark.parametrize("driver", ["simulator", "tabletop"])
+def test_a_sound_driver_passes(driver, links_csv, capsys):
+    status, output = main(["driver", "check", driver, links_csv]), capsys.readouterr().out
+    assert status == 0, output
+    assert output.count("ok    ") == len(CHECKS) + 2
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_mistake_is_named(mistake, install, links_csv, capsys):
+    only, complaint = MISTAKES[mistake]
+    install("faulty", faulty=f"tests.support.faulty_drivers:{mistake}")
+    assert main(["driver", "check", "faulty", links_csv, "--only", only]) == 1
+    assert complaint in capsys.readouterr().out
+
+
+def test_a_driver_says_what_is_wrong_with_its_options(links_csv, capsys):
+    assert main(["driver", "check", "tabletop", links_csv, "--option", "poll_ms=soon"]) == 1
+    assert "poll_ms is above 0 and at most 10, not 'soon'" in capsys.readouterr().out

@@ -1,0 +1,146 @@
+"""A driver from outside the package is chosen in the network file, and serves real clients."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from entlink.cli import main
+from entlink.runtime.config import changes
+from entlink.runtime.config.keyring import load_keyring
+from entlink.runtime.config.network_file import load_network, save_network
+from entlink.runtime.errors import NetworkError, PartFailed
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.support.cluster import CHAIN, FAST
+
+SENSING = Path(__file__).parents[2] / "examples" / "sensing.py"
+
+
+@pytest.fixture
+def layout(tmp_path):
+    return create_network(tmp_path / "network", CHAIN)
+
+
+def use(layout, driver, *options):
+    return main(["driver", "use", driver, "b:a", "-d", str(layout.directory), *options])
+
+
+def sense(cluster, rounds):
+    """Orders of 8 pairs together, above 0.9 and within 200 ms. Returns the estimate's error."""
+    credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
+    command = [sys.executable, SENSING, *credentials, "--rounds", str(rounds)]
+    output = subprocess.check_output(command, text=True)
+    assert f"{rounds} rounds" in output
+    estimate, true = map(float, re.search(r"= (\S+) rad \(true: (\S+)\)", output).groups())
+    return abs(estimate - true)
+
+
+def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_order(cluster):
+    supervisor = cluster.supervisor
+    assert use(cluster.layout, "tabletop") == 0
+    supervisor.reload()
+    supervisor.wait_ready()
+    assert supervisor.pids().keys() >= {"station.0", "station.1", "device.0", "device.1"}
+    assert sense(cluster, 50) < 0.3  # five standard deviations
+    assert (cluster.layout.driver_files("tabletop") / "a:b.table").exists()
+    for part in ("device.1", "a:b", "a"):
+        cluster.kill_and_restart(part)
+        sense(cluster, 3)
+    assert use(cluster.layout, "simulator") == 0
+    supervisor.reload()
+    supervisor.wait_ready()
+    assert supervisor.pids().keys() == {"station.0", "station.2", "a", "b", "c"}
+    sense(cluster, 3)
+
+
+def test_each_part_has_its_own_address_and_the_station_has_no_secret_of_a_device(layout):
+    use(layout, "tabletop", "--option", "poll_ms=2")
+    network = load_network(layout)
+    link = network.links["a:b"]
+    parts = [link.station, *link.devices.values()]
+    assert len({network.hardware[part].port for part in parts}) == 3
+    assert [network.hardware[part].options for part in parts] == [{"poll_ms": 2}] * 3
+    secrets = [secret for part in parts for secret in load_keyring(layout, part).shared.values()]
+    assert len(set(secrets)) == len(secrets) == 4
+
+
+def test_a_removed_link_takes_its_devices_and_a_new_one_is_simulated(layout):
+    use(layout, "tabletop")
+    changes.add_links(layout, {("a", "c"): FAST, ("a", "d"): FAST})
+    assert load_network(layout).links["a:d"].station == "station.0"
+    changes.remove_link(layout, "a:b")
+    assert [*load_network(layout).hardware] == ["station.0"]
+    assert not layout.secrets("device.0").exists()
+    assert "device" not in layout.network_file.read_text()
+
+
+@pytest.mark.parametrize(
+    ("target", "options", "message"),
+    [
+        (None, [], "no driver 'lab' is installed; there are simulator, tabletop"),
+        ("no_such_module", [], "from no_such_module: ModuleNotFoundError: No module named"),
+        ("json", [], "'lab' has neither open_station nor open_device in json"),
+        ("tabletop", ["--devices", "simulator"], "plays a whole link, not a device alone"),
+    ],
+)
+def test_a_missing_or_broken_driver_changes_nothing(
+    layout, install, capsys, target, options, message
+):
+    before = layout.network_file.read_text()
+    if target:
+        install("lab", lab=target)
+    assert use(layout, "lab", *options) == 2
+    assert message in capsys.readouterr().err
+    assert layout.network_file.read_text() == before
+
+
+def test_the_list_shows_a_clash_of_names(install, capsys):
+    install("other", tabletop="json")
+    assert main(["driver", "list"]) == 0
+    _, simulator, tabletop = capsys.readouterr().out.splitlines()
+    assert simulator.split() == ["simulator", "link"]
+    assert "json and tabletop are both installed" in tabletop
+
+
+@pytest.mark.parametrize(
+    ("driver", "message"),
+    [("gone", "no driver 'gone' is installed"), ("tabletop", "a device alone, not a whole link")],
+)
+def test_a_part_that_cannot_run_its_driver_says_why(layout, driver, message):
+    network = load_network(layout)
+    network.stations["station.0"].driver = driver
+    save_network(layout, network)
+    with Supervisor(layout) as supervisor, pytest.raises(PartFailed, match=message):
+        supervisor.wait_ready()
+
+
+@pytest.mark.parametrize(
+    ("devices", "message"),
+    [
+        ({"a": "device.0"}, "needs a device at a and another at b"),
+        ({"a": "device.0", "b": "device.0"}, "needs a device at a and another at b"),
+        ({"a": "device.0", "b": "device.7"}, "has the unknown device 'device.7'"),
+    ],
+)
+def test_a_links_devices_are_checked(layout, devices, message):
+    use(layout, "tabletop")
+    network = load_network(layout)
+    network.links["a:b"].devices = devices
+    save_network(layout, network)
+    with pytest.raises(NetworkError, match=message):
+        load_network(layout)
+
+
+def test_the_default_driver_needs_no_search_and_a_node_loads_no_driver():
+    def loads(code, module):
+        probe = f"import sys; {code}; sys.exit({module!r} in sys.modules)"
+        return subprocess.run([sys.executable, "-c", probe]).returncode
+
+    open_default = "from entlink.runtime.drivers.loading import Driver; Driver('simulator')"
+    assert not loads(open_default, "importlib.metadata")
+    assert not loads(
+        "import entlink.cli.node, entlink.runtime.parts.node_host", "entlink.runtime.drivers"
+    )

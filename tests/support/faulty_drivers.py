@@ -1,0 +1,80 @@
+"""The example driver, with one mistake each."""
+
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+from tabletop.device import Device
+from tabletop.station import Station
+
+from entlink.hardware.device import Begin, Keep, Operate, Release, Rotate, Rule, Sampled
+from entlink.model.time import MS, SECOND
+
+
+def station(**members):
+    return SimpleNamespace(open_station=type("Faulty", (Station,), members), open_device=Device)
+
+
+def device(**members):
+    return SimpleNamespace(open_station=Station, open_device=type("Faulty", (Device,), members))
+
+
+def misreading(kind, misread):
+    def obey(self, command, now):
+        Device.obey(self, misread(command) if isinstance(command, kind) else command, now)
+
+    return device(obey=obey)
+
+
+def _turned_back(command):
+    turn = [replace(a, angle=-a.angle) if isinstance(a, Rotate) else a for a in command.actions]
+    return replace(command, actions=turn)
+
+
+def _forgetful_obey(self, command, now):
+    self._done.clear()
+    Device.obey(self, command, now)
+
+
+def _flipped_tests(self):
+    return [
+        replace(reply, bits=bytes(bit ^ self._end for bit in reply.bits))
+        if isinstance(reply, Sampled)
+        else reply
+        for reply in Device.replies(self)
+    ]
+
+
+def _with_link(**changes):
+    def init(base):
+        return lambda self, site: base.__init__(
+            self, site._replace(calibration=replace(site.calibration, **changes))
+        )
+
+    return SimpleNamespace(
+        open_station=station(__init__=init(Station)).open_station,
+        open_device=device(__init__=init(Device)).open_device,
+    )
+
+
+def _mislabelled_batch(self, number, now):
+    batch = Station.next_batch(self, number, now)
+    return batch and batch._replace(bells=bytes(len(batch.bells)))
+
+
+clock_ahead = device(now=lambda self: Device.now(self) + SECOND * self._end)
+clock_going_back = station(now=lambda self: 10**18 - Station.now(self))
+wrong_phase = station(claim=lambda *a: bytes(bell ^ 1 for bell in Station.claim(*a)))
+left_handed = misreading(Operate, _turned_back)
+forgetful = device(obey=_forgetful_obey)
+uncorrected = misreading(Operate, lambda command: replace(command, corrections={}))
+unkept = misreading(Keep, lambda command: replace(command, halves=[]))
+unreleased = misreading(Release, lambda command: replace(command, halves=[]))
+one_rule = misreading(Rule, lambda command: replace(command, cutoff_ns=1000 * MS))
+no_occupied = misreading(Begin, lambda command: replace(command, within_ns=command.within_ns * 999))
+roomy = _with_link(qubits=21)
+dim = _with_link(success_prob=4e-4)
+mislabelled_batches = station(next_batch=_mislabelled_batch)
+flipped_tests = device(replies=_flipped_tests)
+crashing = station(claim=lambda *_: 1 / 0)
+incomplete = SimpleNamespace(open_station=Device.__base__, open_device=Device)
+unplugged = device(__init__=lambda *_: {}["port"])
