@@ -52,6 +52,7 @@ COMMANDS = {
     },
     "Measure and check": {
         "scenario": "write a built-in scenario",
+        "plan": "say what a link would fulfil of some traffic, and how many qubits it needs",
         "bench": "replay a scenario, and audit the run",
         "multihost": "replay a scenario across several machines",
         "audit": "check a run's records against the five promises",

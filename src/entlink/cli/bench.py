@@ -10,9 +10,6 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Annotated
-
-import msgspec
 
 from entlink.bench.ending import DEFAULT_DRAIN_S
 from entlink.bench.errors import BenchError
@@ -25,11 +22,12 @@ from entlink.bench.settings import Settings
 from entlink.bench.stage import PROGRESS_EVERY_S
 from entlink.bench.usage import Usage
 from entlink.cli import numbers
+from entlink.cli.delays import add_delays, timing_of
 from entlink.cli.errors import CommandError
 from entlink.policy.policies import NAMES as POLICIES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
 from entlink.scenario import Scenario, ScenarioError, read_scenario
-from entlink.virtual.timing import Timing, as_measured
+from entlink.virtual.timing import Timing
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -43,25 +41,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="with --virtual: replay the links in N separate parts (default: by their number)",
     )
-    parser.add_argument(
-        "--delays",
-        type=Path,
-        metavar="DIR",
-        help="with --virtual: take the software's delays from the results of this real run",
-    )
+    add_delays(parser)
 
 
 def run(args: argparse.Namespace) -> int:
     settings, outputs = settings_of(args), Outputs(args.out)
     if args.parts not in (None, 1) and not args.virtual:
         raise CommandError("--parts needs --virtual")
-    if args.delays and not args.virtual:
-        raise CommandError("--delays needs --virtual")
+    if (args.delays or args.ideal) and not args.virtual:
+        raise CommandError(f"--{'ideal' if args.ideal else 'delays'} needs --virtual")
     if args.virtual and settings.retention_s != DEFAULT_RETENTION_S:
         raise CommandError("--retention applies only to real processes")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
-        timing = timing_of(Outputs(args.delays)) if args.delays else Timing(local_devices=True)
+        timing = timing_of(args)
         outputs.begin(scenario, args.folder)
         if args.virtual:
             usage = _replay_virtually(scenario, outputs, settings, args.parts, timing)
@@ -101,20 +94,6 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
 
 def settings_of(args: argparse.Namespace) -> Settings:
     return Settings(args.seed, args.drain, args.policy, args.generators, args.retention)
-
-
-class _Delays(msgspec.Struct):
-    handover_p50_ms: Annotated[float, msgspec.Meta(gt=0)]
-    handover_p99_ms: float
-    answer_p50_ms: float
-
-
-def timing_of(run: Outputs) -> Timing:
-    try:
-        delays = msgspec.json.decode(run.figures.read_bytes(), type=_Delays)
-    except (OSError, msgspec.DecodeError) as error:
-        raise CommandError(f"no delays of stored orders in {run.figures}: {error}") from error
-    return as_measured(*msgspec.structs.astuple(delays))
 
 
 @contextmanager

@@ -43,14 +43,23 @@ class Timing(Struct, frozen=True):
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
 
 
-def as_measured(handover_p50_ms: float, handover_p99_ms: float, answer_p50_ms: float) -> Timing:
+def as_measured(
+    handover_p50_ms: float, handover_p90_ms: float, acknowledged_p25_ms: float
+) -> Timing:
     """The timing with which a virtual run shows about these figures of a real one.
 
-    A hand-over is a datagram and a stream's hop, at the slower of two ends. An answer is four
-    datagrams and streams' hops, and a sync.
+    A hand-over is a late timer, a datagram and a stream's hop, at the slower of two ends. An
+    acknowledgement is 4.5 hops and a sync. journal/planning.md has the fit.
     """
-    tail = math.log(max(handover_p99_ms / handover_p50_ms, 1)) / 1.5
-    hop_ns = handover_p50_ms * MS / 2 / math.exp(tail**2 / 4 + 0.4 * tail)
-    sync_ns = max(answer_p50_ms * MS - 4.5 * hop_ns * math.exp(tail**2 / 2), 200 * US)
+    tail = math.log(max(handover_p90_ms / handover_p50_ms, 1)) / 0.77
+    hops_ns = max(handover_p50_ms * MS - sum(Timing().timer_lateness) / 2, 20 * US)
+    hop_ns = hops_ns / 2 / math.exp(tail**2 / 4 + 0.4 * tail)
+    sync_ns = max(acknowledged_p25_ms * MS - 4.5 * hop_ns * math.exp(tail**2 / 2), 300 * US)
     hop, sync = (Span(int(ns), int(ns), tail) for ns in (hop_ns, sync_ns))
     return Timing(datagram=hop, stream=hop, sync=sync, local_devices=True)
+
+
+USUAL = as_measured(1.2, 1.6, 3.3)
+"""Of real processes on a server that has other work."""
+IDEAL = Timing(local_devices=True)
+"""About three times as quick, which no real run has been."""

@@ -1,0 +1,46 @@
+"""The options that say how slow the software is on a virtual clock."""
+
+import argparse
+import csv
+import statistics
+from pathlib import Path
+
+from entlink.bench.outputs import Outputs
+from entlink.cli.errors import CommandError
+from entlink.virtual.timing import IDEAL, USUAL, Timing, as_measured
+
+FEWEST_ORDERS = 30
+
+
+def add_delays(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_mutually_exclusive_group()
+    group.add_argument(
+        "--delays",
+        type=Path,
+        metavar="DIR",
+        help="take the software's delays from the results of this real `entlink bench`",
+    )
+    group.add_argument(
+        "--ideal",
+        action="store_true",
+        help="take a third of the usual delays, to show what the photons allow",
+    )
+
+
+def timing_of(args: argparse.Namespace) -> Timing:
+    if args.delays is None:
+        return IDEAL if args.ideal else USUAL
+    path = Outputs(args.delays).results
+    try:
+        with path.open(newline="", encoding="utf-8") as file:
+            rows = [row for row in csv.DictReader(file) if row["handover_ms"]]
+        handovers = [max(float(row["handover_ms"]), 1e-3) for row in rows]
+        answers = [float(row["answer_ms"]) - float(row["submit_ms"] or 0) for row in rows]
+    except (KeyError, TypeError, ValueError, csv.Error) as error:
+        raise CommandError(f"{path} is not as `entlink bench` writes it: {error!r}") from error
+    if len(rows) < FEWEST_ORDERS:
+        raise CommandError(
+            f"{path} has {len(rows)} fulfilled stored orders, and delays need {FEWEST_ORDERS}"
+        )
+    deciles = statistics.quantiles(handovers, n=10)
+    return as_measured(deciles[4], deciles[8], statistics.quantiles(answers, n=4)[0])
