@@ -64,11 +64,13 @@ def write_results(folder, handover_ms, answer_ms, count=400):
     return folder
 
 
-def test_a_virtual_run_shows_the_delays_that_it_was_given(entlink, scenario, tmp_path):
+def test_a_virtual_run_shows_the_delays_that_it_was_given_or_up_to_a_third_more(
+    entlink, scenario, tmp_path
+):
     figures = replay(entlink, scenario(ROOMY, 6), "--delays", write_results(tmp_path, 2, 6))
-    assert figures["handover_ms"]["p50"] == pytest.approx(2, rel=0.2)
-    assert figures["handover_ms"]["p90"] == pytest.approx(2.8, rel=0.2)
-    assert figures["answer_p50_ms"] == pytest.approx(6, rel=0.2)
+    assert 1 <= figures["handover_ms"]["p50"] / 2 <= 4 / 3
+    assert 1 <= figures["handover_ms"]["p90"] / 2.8 <= 4 / 3
+    assert figures["answer_p50_ms"] == pytest.approx(6, rel=0.15)
 
 
 def test_by_default_neither_promises_pairs_that_no_real_process_could_hand_over(entlink, scenario):

@@ -3,6 +3,7 @@
 import re
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from entlink.runtime.errors import NetworkError, PartFailed
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import CHAIN, FAST
+from tests.test_docs import blocks, shell
 
 SENSING = Path(__file__).parents[2] / "examples" / "sensing.py"
 
@@ -144,3 +146,15 @@ def test_the_default_driver_needs_no_search_and_a_node_loads_no_driver():
     assert not loads(
         "import entlink.cli.node, entlink.runtime.parts.node_host", "entlink.runtime.drivers"
     )
+
+
+def test_the_guide_works(tmp_path):
+    (tmp_path / "examples").symlink_to(SENSING.parent)
+    (script,) = [text for language, text in blocks("docs/hardware.md") if language == "sh"]
+    installs, checks, *lines = script.splitlines()
+    assert installs == "pip install ./examples/driver"
+    with ExitStack() as jobs:
+        output = "".join(shell(line, tmp_path, jobs) for line in [f"{checks} --only clock", *lines])
+    assert "All passed." in output
+    assert "device.1 runs tabletop" in output
+    assert "50 rounds" in output

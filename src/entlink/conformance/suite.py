@@ -67,7 +67,7 @@ def conform(
                 continue
             problem = _problem_with(check)
             death = _problem_with(watch)
-            yield claim, death or problem
+            yield claim, problem or death
             if death or (problem and claim == STARTS):
                 return
 
