@@ -119,6 +119,15 @@ def test_it_warns_of_a_queue_that_hides_an_overload(entlink, scenario):
     assert "The queue may be growing" in output
 
 
+def test_it_warns_of_delays_from_a_run_that_refused_in_its_slow_moments(
+    entlink, scenario, tmp_path
+):
+    rows = ["handover_ms,answer_ms,submit_ms,cause", *["1,3,0,"] * 40, *[",2,0,delay"] * 60]
+    (tmp_path / "results.csv").write_text("\n".join(rows))
+    _, output = entlink("plan", scenario(ROOMY, 0.1), "--orders", 4, "--delays", tmp_path)
+    assert "refused 60% of its orders for being slow" in output
+
+
 def test_the_parts_of_a_scenario_keep_their_faults():
     orders = [blocks.order(random.Random(1), at_s, "x", ROOMY, ONE_PAIR) for at_s in range(8)]
     runs = recorded_traffic(Scenario([ROOMY], orders, [Fault(1, "dark", "*", 2, 0)]), ROOMY, 8)

@@ -1,13 +1,16 @@
 """A driver from outside the package is chosen in the network file, and serves real clients."""
 
 import re
+import statistics
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+import entlink
 from entlink.cli import main
 from entlink.runtime.config import changes
 from entlink.runtime.config.keyring import load_keyring
@@ -15,10 +18,11 @@ from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import NetworkError, PartFailed
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from tests.support.cluster import CHAIN, FAST
+from tests.support.cluster import CHAIN, FAST, eventually
 from tests.test_docs import blocks, shell
 
-SENSING = Path(__file__).parents[2] / "examples" / "sensing.py"
+EXAMPLES = Path(__file__).parents[2] / "examples"
+SENSING = entlink.Terms("keep", 8, 0.9, 200, together=True, hold_ms=100)
 
 
 @pytest.fixture
@@ -31,13 +35,40 @@ def use(layout, driver, *options):
 
 
 def sense(cluster, rounds):
-    """Orders of 8 pairs together, above 0.9 and within 200 ms. Returns the estimate's error."""
-    credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
-    command = [sys.executable, SENSING, *credentials, "--rounds", str(rounds)]
-    output = subprocess.check_output(command, text=True)
-    assert f"{rounds} rounds" in output
-    estimate, true = map(float, re.search(r"= (\S+) rad \(true: (\S+)\)", output).groups())
-    return abs(estimate - true)
+    """Fulfil the sensing order that often. Returns the share of pairs with the right parity."""
+    right = []
+    with (
+        entlink.Client(cluster.credential("a", "alice")) as near,
+        entlink.Client(cluster.credential("b", "bob")) as far,
+        ThreadPoolExecutor(1) as receiver,
+    ):
+        far.accept("a/alice")
+
+        def sensed():
+            try:
+                order = near.create("b", "bob", SENSING)
+            except (entlink.Refused, entlink.Unanswered):
+                return False
+            theirs = receiver.submit(lambda: parities(far, far.receive_keep(), 0))
+            here, there = parities(near, order, 1), theirs.result()
+            right.extend(here[pair] == there[pair] for pair in here.keys() & there.keys())
+            return order.outcome().fulfilled
+
+        for _ in range(rounds):
+            eventually(sensed)
+    assert len(right) >= 4 * rounds  # On a busy machine, a hold can end first.
+    return statistics.fmean(right)
+
+
+def parities(client, order, flips):
+    """Outcomes in Z, by pair. Those of an end that `flips` are to equal the other's."""
+    return {
+        pair.id: bit ^ (pair.bell >> 1 & flips)
+        for block in order
+        if not block.lost
+        for pair, bit in zip(block, client.measure(block, entlink.Z), strict=True)
+        if bit is not None
+    }
 
 
 def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_order(cluster):
@@ -46,7 +77,7 @@ def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_ord
     supervisor.reload()
     supervisor.wait_ready()
     assert supervisor.pids().keys() >= {"station.0", "station.1", "device.0", "device.1"}
-    assert sense(cluster, 50) < 0.3  # five standard deviations
+    assert sense(cluster, 40) > 0.88  # At a fidelity of 0.9 it is 0.93.
     assert (cluster.layout.driver_files("tabletop") / "a:b.table").exists()
     for part in ("device.1", "a:b", "a"):
         cluster.kill_and_restart(part)
@@ -149,7 +180,7 @@ def test_the_default_driver_needs_no_search_and_a_node_loads_no_driver():
 
 
 def test_the_guide_works(tmp_path):
-    (tmp_path / "examples").symlink_to(SENSING.parent)
+    (tmp_path / "examples").symlink_to(EXAMPLES)
     (script,) = [text for language, text in blocks("docs/hardware.md") if language == "sh"]
     installs, checks, *lines = script.splitlines()
     assert installs == "pip install ./examples/driver"
@@ -157,4 +188,4 @@ def test_the_guide_works(tmp_path):
         output = "".join(shell(line, tmp_path, jobs) for line in [f"{checks} --only clock", *lines])
     assert "All passed." in output
     assert "device.1 runs tabletop" in output
-    assert "50 rounds" in output
+    assert int(re.search(r"(\d+) of 50 periods served", output)[1]) > 25

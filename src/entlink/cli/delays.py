@@ -3,13 +3,17 @@
 import argparse
 import csv
 import statistics
+import sys
 from pathlib import Path
 
 from entlink.bench.outputs import Outputs
 from entlink.cli.errors import CommandError
+from entlink.model.orders import Cause
 from entlink.virtual.timing import IDEAL, USUAL, Timing, as_measured
 
 FEWEST_ORDERS = 30
+_SLOW = Cause.DELAY, Cause.DISK, Cause.CPU
+_RARELY = 0.2
 
 
 def add_delays(parser: argparse.ArgumentParser) -> None:
@@ -33,7 +37,8 @@ def timing_of(args: argparse.Namespace) -> Timing:
     path = Outputs(args.delays).results
     try:
         with path.open(newline="", encoding="utf-8") as file:
-            rows = [row for row in csv.DictReader(file) if row["handover_ms"]]
+            everything = list(csv.DictReader(file))
+        rows = [row for row in everything if row["handover_ms"]]
         handovers = [max(float(row["handover_ms"]), 1e-3) for row in rows]
         answers = [float(row["answer_ms"]) - float(row["submit_ms"] or 0) for row in rows]
     except (KeyError, TypeError, ValueError, csv.Error) as error:
@@ -41,6 +46,12 @@ def timing_of(args: argparse.Namespace) -> Timing:
     if len(rows) < FEWEST_ORDERS:
         raise CommandError(
             f"{path} has {len(rows)} fulfilled stored orders, and delays need {FEWEST_ORDERS}"
+        )
+    if (slow := sum(row.get("cause") in _SLOW for row in everything) / len(everything)) > _RARELY:
+        print(
+            f"{args.delays} refused {slow:.0%} of its orders for being slow, so its delays are "
+            "those of its best moments. Measure them on a link with time to spare.",
+            file=sys.stderr,
         )
     deciles = statistics.quantiles(handovers, n=10)
     return as_measured(deciles[4], deciles[8], statistics.quantiles(answers, n=4)[0])

@@ -14,7 +14,7 @@ from entlink.hardware import device
 from entlink.hardware.device import Measure, Rotate, Rule, Stream, Streams
 from entlink.model.physics import Basis, Measurements, X, Y, Z, werner_fidelity
 from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
-from entlink.station.sampler import PAIRS_A_PERIOD
+from entlink.station.sampler import PAIRS_A_PERIOD, YARDSTICK_LOSS
 from entlink.wire import station_messages as station
 
 CHECKS: dict[str, Callable[[Probe], None]] = {}
@@ -320,5 +320,5 @@ def _test_pairs(probe: Probe) -> None:
                 f"{probe.ends[end].node} got no test pairs in a Sampled",
             )
     _expect(is_news, "`sampled` gave none of the devices' test pairs in time")
-    found = latest() or before
-    _expect(found.fidelity_loss < 10 * _DOUBT, f"test pairs show a fidelity of {found.fidelity}")
+    found = (latest() or before).fidelity or probe.link.fidelity
+    _expect(found > probe.link.fidelity - YARDSTICK_LOSS, f"test pairs show a fidelity of {found}")

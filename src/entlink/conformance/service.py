@@ -5,7 +5,7 @@ from typing import Any
 
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import StoredBlock
-from entlink.client.errors import EntlinkError
+from entlink.client.errors import EntlinkError, Refused
 from entlink.client.events import Outcome
 from entlink.conformance.probe import Nonconforming
 from entlink.model.names import ends_of
@@ -14,6 +14,7 @@ from entlink.model.physics import Calibration
 from entlink.runtime.config.layout import Layout
 
 APP = "app"
+_RETRIES, _PAUSE_S = 60, 0.5
 
 
 def serve_orders(layout: Layout, link: str, calibration: Calibration) -> None:
@@ -36,10 +37,22 @@ async def _order(layout: Layout, link: str, terms: Terms) -> None:
         AsyncClient(layout.credential(follower, APP)) as far,
     ):
         await far.accept(f"{lead}/{APP}")
-        placed = await near.create(follower, APP, terms)
+        placed = await _admitted(near, follower, terms)
         outcome, _ = await asyncio.gather(_read(near, placed), _read(far, await far.receive()))
     if not outcome.fulfilled:
         raise Nonconforming(f"a {terms.mode} order failed: {outcome.reason}")
+
+
+async def _admitted(client: AsyncClient, peer: str, terms: Terms) -> AsyncOrder[Any]:
+    """A busy machine refuses for a while, which is no fault of the driver."""
+    for _ in range(_RETRIES):
+        try:
+            return await client.create(peer, APP, terms)
+        except Refused as refusal:
+            if refusal.quote.retry_after_ms is None:
+                raise
+        await asyncio.sleep(_PAUSE_S)
+    return await client.create(peer, APP, terms)
 
 
 async def _read(client: AsyncClient, order: AsyncOrder[Any]) -> Outcome:

@@ -51,6 +51,7 @@ def conform(
 
         def serve() -> None:
             ports.close()
+            supervisor.restart(link)  # The checks have made it doubt the link's fidelity.
             for hold, node in zip(holds, nodes, strict=True):
                 hold.unlink()
                 supervisor.start(node)
