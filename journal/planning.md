@@ -15,7 +15,7 @@ The percentage fulfilled, with the delays of the same real run:
 | Fit | 4 pairs in 20 ms, twice | 1 pair in 10 ms, twice | Sensing |
 |---|---|---|---|
 | Real | 68, 63 | 18, 2 | 85 |
-| The hand-over's p50 and p99, and the p50 of all answers | 8 | 52 | 84 |
+| The hand-over's p50 and p99, and the p50 of all answers (first runs only) | 8 | 52 | 84 |
 | The hand-over's p50 and p90, and the p25 of acknowledgements (kept) | 62, 60 | 6, 0 | 84 |
 | The same, with half the spread in syncs | 73, 74 | 45, 13 | 85 |
 | The same again, with shorter syncs | 78, 77 | 52, 43 | 84 |
