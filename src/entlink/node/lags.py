@@ -91,16 +91,23 @@ class Lags:
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
             return
-        round_trip_ns, pinging.sent_at = now - pinging.sent_at, None
+        round_trip_ns = now - pinging.sent_at
         if round_trip_ns <= _UNREAD_NS:
-            self._believe(connection.app, min(round_trip_ns, pinging.last_ns), now)
+            self._believe(connection.app, pinging, now)
             pinging.last_ns = round_trip_ns
+        pinging.sent_at = None
         if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
             del self._pinging[connection]
         else:
             pinging.next_at = now + pinging.pause_ns
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
             self.wake_at = min(self.wake_at, pinging.next_at)
+
+    def ordered(self, connection: Connection, now: int) -> None:
+        """An order that answers the welcome can overtake the first pong, and says as much."""
+        pinging = self._pinging.get(connection)
+        if pinging and not pinging.pause_ns and 0 < now - (pinging.sent_at or now) <= _UNREAD_NS:
+            self._believe(connection.app, pinging, now)
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
@@ -110,13 +117,16 @@ class Lags:
                 connection.ping(now)
         self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
 
-    def _believe(self, app: str, round_trip_ns: int, now: int) -> None:
+    def _believe(self, app: str, pinging: _Pinging, now: int) -> None:
+        round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
             taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
             if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
+            elif not pinging.pause_ns and taking_ns > 3 * state.taking.delay.slow_ns:
+                state.taking = Samples(taking_ns)  # Its earlier clients were nearer.
             # No ping shows how long it keeps qubits. The next release will, or it wears off.
             if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
                 state.overstay = Samples(overstay.usual_ns, overstay.slow_ns, overstay.slow_ns)

@@ -48,11 +48,13 @@ class Links:
         """The link whose lead has yet to answer for an order of this name."""
         return self._by_name.get(self._host.link_of_request.get(name, ""))
 
-    def tell_lags(self, apps: list[str], now: int) -> None:
-        for link in self:
+    def tell_lags(self, now: int) -> None:
+        apps = self._clients.lags.news
+        for link in self if apps else ():
             link.end.role.new_lags(apps, now)
             if link.end.peer.wake_at <= now:
                 self.stirred[link] = None
+        apps.clear()
 
     def tell_condition(self, now: int) -> None:
         """Something that all links share has changed."""

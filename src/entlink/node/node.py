@@ -116,8 +116,7 @@ class Node:
         if now >= self._timers_at:
             self._run_timers(now)
         if clients.lags.news:
-            links.tell_lags(clients.lags.news, now)
-            clients.lags.news.clear()
+            links.tell_lags(now)
         turns = self._host.turns
         if turns.unarmed or turns.new:
             links.use(turns.step(len(links.stirred), now))

@@ -269,9 +269,7 @@ class Admission(Schedule):
         toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
         later = round(toll_rate * (mean_ns - first_ns))
-        entry = queue.forecast(
-            job, plan, rank, toll + later, now, is_warm=False, toll_setting=bookings.setting
-        )
+        entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False, bookings=bookings)
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
         if toll and not plan.recipe:
             entry.risk = 1.0

@@ -7,7 +7,10 @@ import math
 from dataclasses import dataclass
 
 from entlink.model.time import NEVER, SECOND
+from entlink.policy.duration import Cumulants
 from entlink.policy.interface import Job
+from entlink.policy.plans import Plan
+from entlink.policy.service import Holds, measured_work
 
 LEAD_NS = SECOND
 """Gaps put the bookings at most this far ahead of their pace."""
@@ -48,6 +51,7 @@ class Bookings:
         self.jobs: dict[Job, _Booking] = {}
         self.pace = 0.0
         """Of all together."""
+        self._uneven = 1.0  # the mean square of their pairs' times, over the mean's square
         self._paid_until = 0.0
         self._soonest = NEVER
 
@@ -92,6 +96,12 @@ class Bookings:
             behind_ns -= min(TOLERANCE * (self._soonest - now), MOST_BEHIND_NS)
         return max(math.ceil(behind_ns * self.pace), 0)
 
+    def time_for(self, toll: int, plan: Plan, holds: Holds) -> Cumulants:
+        """Where their settings differ, it depends on whose pairs these turn out to be."""
+        source = plan.source.faster(self.setting / plan.setting)
+        (mean, variance, third), uneven = measured_work(source, toll, holds).time, self._uneven
+        return mean, variance * (2 * uneven - 1), third * (3 * uneven**2 - 2)
+
     def soonest_end_ns(self, full_rate: float) -> float:
         """When the first of them ends, if they have the link to themselves."""
         paces = [
@@ -109,5 +119,7 @@ class Bookings:
         allowed = min(max(most, 1.3 * sum([b.booked for b in bookings])), 1.0)
         pace = sum([b.pace for b in bookings])
         self.setting = pace / sum([b.pace / j.setting for j, b in self.jobs.items()]) if pace else 1
+        squares = sum([b.pace / j.setting**2 for j, b in self.jobs.items()])
+        self._uneven = squares / pace * self.setting**2 if pace else 1.0
         self.pace = min(pace, allowed * self.unit_rate * self.setting)
         self._soonest = min([job.deadline for job in self.jobs], default=NEVER)

@@ -9,11 +9,12 @@ from operator import attrgetter
 
 from entlink.model.slot import Warmth
 from entlink.model.time import NEVER
+from entlink.policy.bookings import Bookings
 from entlink.policy.duration import Cumulants, risk
 from entlink.policy.interface import Job
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.plans import Plan
-from entlink.policy.service import Holds, Work, measured_work
+from entlink.policy.service import Holds, Work
 from entlink.policy.standing import Booking, Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
@@ -131,18 +132,17 @@ class Queue:
         now: int,
         *,
         is_warm: bool,
-        toll_setting: float = 1.0,
+        bookings: Bookings | None = None,
     ) -> Entry:
         """The job as it would be in the queue, with its risk of not ending in time."""
         position, expires = self.position_of(rank), job.deadline - plan.closing_ns
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
-        holds, toll_ns = self.holds(now + waits, position), 0.0
-        if toll:
-            source = plan.source.faster(toll_setting / plan.setting)
-            toll_ns, toll_variance, _ = measured_work(source, toll, holds).time
+        holds, toll_ns, toll_variance = self.holds(now + waits, position), 0.0, 0.0
+        if toll and bookings:
+            toll_ns, toll_variance, toll_third = bookings.time_for(toll, plan, holds)
             holds = [(at - toll_ns, count) for at, count in holds if at > toll_ns]
-            variance += toll_variance
+            variance, third = variance + toll_variance, third + toll_third
         work = plan.work(job.remaining, holds)
         own, limit = work.time, expires - now - waits - toll_ns
         is_first = not (self.entries or toll)
@@ -155,7 +155,7 @@ class Queue:
             late = work.gathering.risk((limit - work.shift) / work.stretch, 0, warm_ns)
         else:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
-        time = own[0] + toll_ns, own[1], own[2]
+        time = own[0] + toll_ns, own[1] + toll_variance, own[2]
         return Entry(
             job,
             plan,

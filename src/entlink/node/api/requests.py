@@ -91,6 +91,9 @@ class Requests:
         if not _is_valid(connection, objection, None):
             return
         name = order_name(self._node, connection.app, request.id)
+        if connection.owes_pong:
+            self._clients.lags.ordered(connection, now)
+            self._links.tell_lags(now)
         link = self._links.use(link_name(self._node, request.peer))
         is_retry = request.submitted < connection.greeted_at
         if link and (
