@@ -81,6 +81,24 @@ def test_explain_tells_of_refusals(alice, run):
     assert (story["outcome"], story["reason"]) == ("refused", "not_accepting")
 
 
+def test_every_command_names_a_refusals_cause(alice, run):
+    """The order would take nine tenths of the link for two hours."""
+    terms = "--measure", "-n", "13000000", "--deadline-ms", "7200000"
+    status, said = run("order", "b/bob", "--as", "a/alice", *terms)
+    why = "it would have taken the part of the link that is kept for newcomers"
+    assert status == 1 and said.startswith("refused: over_share/reserve,") and why in said
+    assert "fidelity 0.8 within 2 h" in said and "e+0" not in said
+
+    name = said.removesuffix("`").split()[-1]
+    story = run("explain", name)[1]
+    assert "refused (over_share/reserve)" in story and f"refused because {why}." in story
+    assert run("explain", name, "--json")[1]["cause"] == "reserve"
+    for word in "reserve", "over_share", "over_share/reserve":
+        assert run("refusals", word)[1].endswith(f"over_share/reserve: {why}.")
+    assert "No node has refused" in run("refusals", "cpu")[1]
+    assert "a/alice a:b refused: over_share/reserve 1" in run("status")[1]
+
+
 def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
     def groups(*words):
         listed = run("refusals", *words, "--json")[1]["groups"]

@@ -39,7 +39,7 @@ def test_metrics_count_what_the_application_saw(alice, dashboard):
     eventually(lambda: refusals in scrape(dashboard))
     values = scrape(dashboard)
     assert values[refusals] == 1
-    assert values["entlink_application_orders_refused_total", "alice", *refusals[1:]] == 1
+    assert values["entlink_application_orders_refused_total", "alice", "", *refusals[1:]] == 1
     assert values["entlink_orders_fulfilled_total", "a:b", "a"] == 3
     assert values["entlink_orders_fulfilled_total", "a:b", "b"] == 0
     buckets = [

@@ -77,6 +77,17 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     expect(page.locator("#events .pill.restarted")).to_have_count(1)
 
 
+def test_a_refusal_is_shown_with_its_cause(alice, dashboard, page):
+    with pytest.raises(Refused):
+        alice.create_measure("b", "bob", pairs=13_000_000, min_fidelity=0.5, deadline_ms=7_200_000)
+    page.goto(dashboard.url)
+    page.get_by_label("Paste the token").fill(dashboard.token)
+    page.keyboard.press("Enter")
+    why = page.locator("#setbacks .why")
+    expect(why).to_have_text("refused: over_share/reserve")
+    assert why.get_attribute("title").endswith("kept for newcomers")
+
+
 def test_an_operator_signs_in_and_finds_out_who_was_refused(alice, dashboard, page):
     with pytest.raises(Refused) as refused:
         alice.create_keep("b", "bob", pairs=21, together=True, min_fidelity=0.5, deadline_ms=9000)

@@ -1,7 +1,9 @@
 """Stories whose two ends disagree, or are missing, which a live network seldom shows."""
 
-from entlink.model.orders import CounterOffer, Lost, Quote, Reason, Terms
-from entlink.monitor.meanings import MEANINGS
+import pytest
+
+from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
+from entlink.monitor.meanings import meaning
 from entlink.monitor.probe import NoAnswer
 from entlink.monitor.story import piece_together
 from entlink.monitor.wording import tell
@@ -20,8 +22,25 @@ def told(answers):
     return " ".join(tell(piece_together(ORDER, answers)).split())
 
 
-def test_every_reason_has_a_meaning():
-    assert MEANINGS.keys() == set(Reason)
+def test_every_reason_and_cause_has_a_meaning_of_its_own():
+    meanings = [meaning(reason, None) for reason in Reason]
+    meanings += [meaning(Reason.OVERLOADED, cause) for cause in Cause]
+    assert len(set(meanings)) == len(meanings)
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "words"),
+    [
+        (6.5, "6.5 ms"),
+        (1000, "1 s"),
+        (20_250, "20.25 s"),
+        (7e6, "1 h 56 min 40 s"),
+        (604_800_000, "7 d"),
+        (86_400_000.5, "1 d 0.0005 s"),
+    ],
+)
+def test_a_deadline_is_told_exactly_in_units_that_people_use(deadline_ms, words):
+    assert str(Terms("measure", 9, 0.9, deadline_ms)).endswith(f" within {words}")
 
 
 def test_a_refusal_gives_the_chance_and_the_counter_offers():

@@ -14,7 +14,8 @@ from entlink.client.events import Outcome
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Basis, X, Y, Z
 from entlink.model.runs import Runs, reaching, union
-from entlink.monitor.meanings import MEANINGS
+from entlink.model.time import in_words
+from entlink.monitor.meanings import label, meaning
 
 NAMED_BASES = {"X": X, "Y": Y, "Z": Z}
 _BELL_SYMBOLS = ("Φ+", "Φ−", "Ψ+", "Ψ−")
@@ -33,21 +34,20 @@ class Printer:
         self._write([_json(kind, fields) if self._as_json else text])
 
     def quote(self, quote: Quote, asked: Terms, order: str | None = None) -> None:
-        verdict = f"refused: {quote.reason}" if quote.reason else "would be admitted"
+        reason, cause = quote.reason, quote.cause
+        verdict = f"refused: {label(reason, cause)}" if reason else "would be admitted"
         lines = [f"{verdict}, with a chance of {quote.chance:.4g}"]
-        if quote.reason:
-            lines[0] += f": {MEANINGS[quote.reason]}"
-        if quote.cause:
-            lines[0] += f" (cause: {quote.cause})"
+        if reason:
+            lines[0] += f": {meaning(reason, cause)}"
         if quote.retry_after_ms is not None:
-            lines.append(f"  try again in {quote.retry_after_ms:.0f} ms")
+            lines.append(f"  try again in {in_words(round(quote.retry_after_ms))}")
         for offer in quote.counter_offers:
             confidence = offer.terms.confidence
             change = "" if confidence == asked.confidence else f", at confidence {confidence:g}"
             lines.append(f"  or ask for {offer.terms}{change} (chance {offer.chance:.4g})")
         if order:
             lines.append(f"  an operator can run `entlink explain {order}`")
-        kind = "refused" if quote.reason else "quote"
+        kind = "refused" if reason else "quote"
         self.say(kind, "\n".join(lines), order=order, **msgspec.structs.asdict(quote))
 
     def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:

@@ -1,6 +1,6 @@
-"""List recent refusals and failures, by application, link and reason.
+"""List recent refusals and failures, by application, link, reason and cause.
 
-entlink refusals                     one line for each application, link and reason
+entlink refusals                     one line for each application, link, reason and cause
 entlink refusals sensor n0001:n0002  the latest orders that match all of these words
 
 Exit status: 0, or 1 if some node did not answer, so that the list may lack its orders.
@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "words",
         nargs="*",
         metavar="WORD",
-        help="an application, a node, NODE/APP, a link, a reason, `refused` or `failed`",
+        help="an application, a node, NODE/APP, a link, a reason, a cause, `refused` or `failed`",
     )
     add_network_options(parser)
     parser.add_argument(

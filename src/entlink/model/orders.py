@@ -7,7 +7,7 @@ from typing import Annotated, Literal, Self
 from msgspec import Meta, Struct, field
 
 from entlink.model.physics import Basis
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.time import MAX_DRIFT, MS, in_words
 
 MAX_PAIRS = 1_000_000_000
 MIN_DEADLINE_MS = 6
@@ -66,11 +66,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
             pairs += " together"
         pairs += f" of fidelity {self.min_fidelity:g}"
         if self.use_within_ms:
-            pairs += f" for {self.use_within_ms:g} ms,"
+            pairs += f" for {in_words(self.use_within_ms)},"
         if self.periods and self.period_ms:
-            seconds = self.periods * self.period_ms / 1000
-            return f"{pairs} every {self.period_ms:g} ms for {seconds:g} s"
-        return f"{pairs} within {self.deadline_ms:g} ms"
+            length = in_words(self.periods * self.period_ms)
+            return f"{pairs} every {in_words(self.period_ms)} for {length}"
+        return f"{pairs} within {in_words(self.deadline_ms)}"
 
     @property
     def objection(self) -> str | None:

@@ -1,13 +1,13 @@
-"""Each reason for a refusal or a failure, in words that can follow "because"."""
+"""Why an order was refused or failed, as a short label and as words that can follow "because"."""
 
-from entlink.model.orders import Reason
+from entlink.model.orders import Cause, Reason
 
-MEANINGS = {
+_REASONS = {
     Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
     Reason.TOO_FEW_QUBITS: "the link has too few qubits to hold that many pairs at once",
     Reason.HOPELESS: "the link would too seldom finish it in time, even when idle",
-    Reason.OVERLOADED: "the link had already promised too much to other orders",
-    Reason.OVER_SHARE: "the link was contended, and this application had used up its share",
+    Reason.OVERLOADED: "the link could not serve it in time just then",
+    Reason.OVER_SHARE: "it would have taken more than this application's share of the link",
     Reason.LINK_DARK: "the station was heralding no photons",
     Reason.LINK_NOISY: "test pairs had shown the link's fidelity to be too far below calibration",
     Reason.LINK_DOWN: "the other end or the station could not be reached",
@@ -25,3 +25,24 @@ MEANINGS = {
     Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
     Reason.HISTORY_LOST: "both ends lost their record of its pairs",
 }
+_CAUSES = {
+    Cause.QUEUE: "the link had already promised too much of its time to other orders",
+    Cause.QUBITS: "the link had too few qubits to spare beside those that applications hold",
+    Cause.PLACES: "the link's queue had no place left for this application",
+    Cause.COLD: "it needed pairs made in advance, and the link's memory had yet to fill",
+    Cause.DIM: "the link was making fewer pairs than its calibration says",
+    Cause.NOISY: "the link's pairs were worse than its calibration says, and did not last as long",
+    Cause.DELAY: "messages were slow, or one of its applications was taking its pairs late",
+    Cause.DISK: "a node's disk was too slow",
+    Cause.CPU: "a node's machine was short of CPU",
+    Cause.SHARE: "the link was contended, and other applications had had less of it",
+    Cause.RESERVE: "it would have taken the part of the link that is kept for newcomers",
+}
+
+
+def label(reason: Reason | None, cause: Cause | None) -> str:
+    return f"{reason}/{cause}" if cause else str(reason)
+
+
+def meaning(reason: Reason, cause: Cause | None) -> str:
+    return _CAUSES[cause] if cause else _REASONS[reason]

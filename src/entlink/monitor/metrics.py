@@ -87,10 +87,10 @@ def _load(snapshot: Snapshot) -> Iterator[Metric]:
     for outcome in ("refused", "failed"):
         yield _family(
             f"application_orders_{outcome}_total",
-            f"Orders {outcome}, by application and reason.",
-            "application link node reason",
+            f"Orders {outcome}, by application, reason and cause.",
+            "application link node reason cause",
             (
-                ([g.app, g.link, g.node, str(g.reason)], g.count)
+                ([g.app, g.link, g.node, str(g.reason), g.cause or ""], g.count)
                 for g in groups
                 if g.outcome == outcome
             ),

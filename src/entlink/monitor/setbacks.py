@@ -1,4 +1,4 @@
-"""Recent refusals and failures, by application, link and reason."""
+"""Recent refusals and failures, by application, link, reason and cause."""
 
 import math
 from collections.abc import Collection, Iterable, Mapping
@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterable, Mapping
 from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
-from entlink.model.orders import Reason
-from entlink.monitor.meanings import MEANINGS
+from entlink.model.orders import Cause, Reason
+from entlink.monitor.meanings import label, meaning
 from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -22,13 +22,15 @@ class Group(Struct, frozen=True):
     link: str
     outcome: str
     reason: Reason | None
+    cause: Cause | None
     meaning: str | None
     count: int
     recent: list[Setback]
     """Newest first."""
 
     def matches(self, words: Iterable[str]) -> bool:
-        own = self.app, f"{self.node}/{self.app}", self.outcome, self.reason, *ends_of(self.link)
+        fate = self.outcome, self.reason, self.cause, label(self.reason, self.cause)
+        own = self.app, f"{self.node}/{self.app}", *fate, *ends_of(self.link)
         return all(word in own or link_name(*ends_of(word)) == self.link for word in words)
 
 
@@ -69,8 +71,6 @@ async def gather(
 
 def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:
     for each in link.setbacks:
-        meaning = MEANINGS.get(each.reason) if each.reason else None
-        name = link_name(node, link.peer)
-        yield Group(
-            node, each.app, name, each.outcome, each.reason, meaning, each.count, each.recent
-        )
+        words = meaning(each.reason, each.cause) if each.reason else None
+        fate = each.outcome, each.reason, each.cause, words
+        yield Group(node, each.app, link_name(node, link.peer), *fate, each.count, each.recent)

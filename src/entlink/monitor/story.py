@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_at
-from entlink.model.orders import Reason
+from entlink.model.orders import Cause, Reason
 from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask_each
 from entlink.runtime.config.layout import Layout
@@ -39,6 +39,7 @@ class Story(Struct, frozen=True):
     status: Status | None
     """From the end that knows most."""
     ends: list[Testimony]
+    cause: Cause | None = None
     version: int = VERSION
 
 
@@ -71,8 +72,9 @@ def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Stor
     if not known:
         return Story(order, "unknown", None, None, ends)
     best = min(known.values(), key=lambda status: _BY_FINALITY.index(outcome_of(status)))
-    reason = best.refusal.reason if best.refusal else best.reason
-    return Story(order, outcome_of(best), reason, best, ends)
+    if refusal := best.refusal:
+        return Story(order, "refused", refusal.reason, best, ends, refusal.cause)
+    return Story(order, outcome_of(best), best.reason, best, ends)
 
 
 def outcome_of(status: Status) -> Outcome:

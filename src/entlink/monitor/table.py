@@ -6,6 +6,7 @@ from typing import TypeVar, get_args
 
 from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
+from entlink.monitor.meanings import label
 from entlink.monitor.overview import SERVING, LinkView, NodeState, NodeView, Overview, by_reason
 from entlink.monitor.setbacks import Group
 from entlink.monitor.wording import percent
@@ -64,12 +65,12 @@ def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -
         [_duration(o.age_s), o.order, _fate(group), percent(o.chance), str(o.terms)]
         for o, group in orders[:limit]
     ]
-    meanings = {group.reason: group.meaning for group in groups[:limit] if group.meaning}
+    meanings = {label(g.reason, g.cause): g.meaning for g in groups[:limit] if g.meaning}
     is_cut = not everything and max(len(groups), len(orders)) > MAX_ROWS
     sections = [
         _groups(groups[:limit]),
         columns(("AGO", "ORDER", "OUTCOME", "CHANCE", "TERMS"), rows),
-        [f"{reason}: {meaning}." for reason, meaning in meanings.items()],
+        [f"{why}: {meaning}." for why, meaning in meanings.items()],
         ["Only the latest are listed. For more, narrow it down or add --all."] if is_cut else [],
     ]
     return _joined(sections)
@@ -89,7 +90,7 @@ def _groups(groups: Sequence[Group]) -> list[str]:
 
 
 def _fate(group: Group) -> str:
-    return f"{group.outcome}: {group.reason}"
+    return f"{group.outcome}: {label(group.reason, group.cause)}"
 
 
 def _chosen(views: list[View], states: Sequence[str], everything: bool) -> list[View]:

@@ -5,7 +5,8 @@ from collections.abc import Iterable
 
 from entlink.model.orders import Lost, Quote, Terms
 from entlink.model.runs import count_between, union
-from entlink.monitor.meanings import MEANINGS
+from entlink.model.time import in_words
+from entlink.monitor.meanings import label, meaning
 from entlink.monitor.story import Story, Testimony, outcome_of
 from entlink.wire.client_messages import Status
 
@@ -21,7 +22,8 @@ _VERDICTS = {
 
 
 def tell(story: Story) -> str:
-    headline = f"{story.order}: {story.outcome}" + (f" ({story.reason})" if story.reason else "")
+    why = f" ({label(story.reason, story.cause)})" if story.reason else ""
+    headline = f"{story.order}: {story.outcome}{why}"
     sections = [[headline], [*_request(story), *_fate(story)], [*map(_account, story.ends)]]
     return "\n\n".join("\n".join(map(_wrap, lines)) for lines in sections)
 
@@ -39,7 +41,7 @@ def _request(story: Story) -> Iterable[str]:
 
 def _fate(story: Story) -> Iterable[str]:
     status = story.status
-    because = f" because {MEANINGS[story.reason]}" if story.reason else ""
+    because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
     if story.outcome in _VERDICTS:
         yield _VERDICTS[story.outcome]
     elif status and status.terms:
@@ -54,8 +56,8 @@ def _fate(story: Story) -> Iterable[str]:
         elif usable >= status.terms.pairs:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
-            left_s = (status.remaining_ms or 0) / 1000
-            yield f"The link has made {made}, with {left_s:,.1f} s to go."
+            left = in_words(round(status.remaining_ms or 0, -2))
+            yield f"The link has made {made}, with {left} to go."
 
 
 def _to_make_up(status: Status) -> int:
@@ -74,7 +76,8 @@ def _advice(quote: Quote, terms: Terms) -> Iterable[str]:
     if quote.retry_after_ms is None:
         yield "The same order is not worth trying again."
     else:
-        yield f"The same order was worth trying again after {quote.retry_after_ms:,.0f} ms."
+        wait = in_words(round(quote.retry_after_ms))
+        yield f"The same order was worth trying again after {wait}."
     if quote.counter_offers:
         yield "The link offered instead:"
     for offer in quote.counter_offers:

@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
-from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Quote, Reason, Terms
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Cause, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Measurements, X, Z
 
 VERSION = 1
@@ -433,6 +433,7 @@ class Setbacks(Struct):
     count: int
     recent: list[Setback]
     """Newest first, within the retention time. Only one, unless `inspect` names the link."""
+    cause: Cause | None = None
 
 
 class LinkReport(Struct):

@@ -5,8 +5,9 @@ import { clock, duration, number, percent } from "./numbers.js";
 
 const MAX_ROWS = 500;
 
+const why = ({ reason, cause }) => (cause ? `${reason}/${cause}` : (reason ?? "no reason given"));
 const scroller = (id) => byId(id).querySelector(".scroll");
-const setbacks = new SteadyList(scroller("setbacks"), (g) => [g.node, g.app, g.link, g.outcome, g.reason].join());
+const setbacks = new SteadyList(scroller("setbacks"), (g) => [g.node, g.app, g.link, g.outcome, why(g)].join());
 const events = new SteadyList(scroller("events"), (e) => [e.time_s, e.subject, e.kind].join());
 
 /** `answer` is null if there was none. */
@@ -20,7 +21,7 @@ export function showSetbacks(answer, filter) {
   byId("setbacks").querySelector("small").textContent = notes.filter(Boolean).join(" · ");
   const rows = setbacks.arrange(groups, filter, MAX_ROWS).map((group) => {
     const [last] = group.recent;
-    const fate = `${group.outcome}: ${group.reason ?? "no reason given"}`;
+    const fate = `${group.outcome}: ${why(group)}`;
     const cells = [
       html("code", {}, `${group.node}/${group.app}`),
       anchor(group.link),
@@ -48,7 +49,8 @@ export function showEvents(all, selected) {
   patch(events.element, rows.length ? table(["Time", "Where", "What"], rows) : quiet("None"));
 }
 
-function asked({ mode, pairs, together, min_fidelity, deadline_ms }) {
+function asked({ mode, pairs, together, min_fidelity, deadline_ms, period_ms }) {
   const kind = mode === "measure" ? "measured" : together ? "together" : "stored";
-  return `${number(pairs)} ${kind}, fidelity ${min_fidelity}, in ${duration(deadline_ms)}`;
+  const when = period_ms ? `every ${duration(period_ms)}` : `in ${duration(deadline_ms)}`;
+  return `${number(pairs)} ${kind}, fidelity ${min_fidelity}, ${when}`;
 }

@@ -47,12 +47,12 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         held_qubits=len(end.qubits.by_pair),
         measured=link.lead.measurements if link.lead else None,
     )
-    for (app, outcome, reason), series in link.tally.setbacks.items():
+    for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [
             Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)
             for ticket, chance, at in islice(reversed(series.recent), None if detailed else 1)
         ]
-        report.setbacks.append(Setbacks(app, outcome, reason, series.count, recent))
+        report.setbacks.append(Setbacks(app, outcome, reason, series.count, recent, cause))
         counter = f"{outcome}:{reason}"
         report.counters[counter] = report.counters.get(counter, 0) + series.count
     if detailed:

@@ -5,7 +5,7 @@ from collections import Counter, deque
 from typing import Literal, NamedTuple
 
 from entlink.model.names import app_of, flow_of
-from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import Connection
@@ -16,8 +16,8 @@ _REMEMBERED_REFUSALS = 256
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 
-Kind = tuple[str, Literal["refused", "failed"], Reason | None]
-"""An application, an outcome and its reason."""
+Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None]
+"""An application, an outcome, its reason, and the cause behind that."""
 
 
 class Refusal(NamedTuple):
@@ -56,7 +56,8 @@ class Tally:
     def refuse(self, connection: Connection, ticket: Ticket, quote: Quote, now: int) -> None:
         connection.send(Refused(ticket.name, quote))
         self.answered(quote, now)
-        self._note((connection.app, "refused", quote.reason), ticket, quote.chance, now)
+        kind: Kind = connection.app, "refused", quote.reason, quote.cause
+        self._note(kind, ticket, quote.chance, now)
         refused_at = connection.clock.at_least(now + US)
         refusal = Refusal(ticket.terms, quote, connection.client, refused_at)
         self.refusals.put(ticket.name, refusal, now)
@@ -71,7 +72,7 @@ class Tally:
     def decided(self, record: Record, verdict: Verdict, wait_ns: int | None, now: int) -> None:
         if verdict.state != "fulfilled":
             app = app_of(flow_of(record.ticket.name))
-            self._note((app, "failed", verdict.reason), record.ticket, record.chance, now)
+            self._note((app, "failed", verdict.reason, None), record.ticket, record.chance, now)
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:
