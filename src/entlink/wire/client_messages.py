@@ -122,7 +122,7 @@ class Resume(_Request, omit_defaults=True):
     deadline: Count | None = None
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
     last_seen: Landmark | None = None
-    """Once the order is `doubted`. Two old disks may have given that position another pair."""
+    """Of stored pairs, or once the order is `doubted`. That position may have another pair now."""
     settled: Count = 0
     period: Count = 0
     """Both as in `ack`."""
