@@ -33,7 +33,7 @@ worse. Answers take 0.5 ms longer, as an admission is now synced before it is se
 ## The second round
 
 Three alternating runs each, on a 32-core virtual machine whose kernel crowds light processes
-([seating.md](seating.md)), and whose host at times withheld CPU. Runs are in order, worse ones included.
+([cpu-affinity.md](cpu-affinity.md)), and whose host at times withheld CPU. Runs are in order, worse ones included.
 
 | 15 s, seeds 1121 and 1122 | 522fb56 | 722c96e |
 |---|---|---|

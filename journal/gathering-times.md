@@ -40,7 +40,7 @@ Within the first life a head start is exact. Later it is not: it would promise a
 expiries. So a memory that has idled longer is taken as stationary. Engset's distribution gives the
 chance that the set is ready, and otherwise the steady hazard applies at once.
 
-A known count of fresh halves is taken as a head start (`time_to_make`). That forgets that the count
+A known count of fresh halves can be taken as a head start (the benchmark's `time_to_make`). That forgets that the count
 is known and shortens their lives, so it is cautious: 0.6 to 0.7 at the median, and 1.04 at most.
 
 ## Results

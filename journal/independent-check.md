@@ -259,7 +259,7 @@ cores of its own. The drills broke nothing.
 | 5.2 on d:e, calm failures against those allowed for | 14 of 297, 10.2 | 16 of 537, 22.1 | 18 of 631, 21.8 | 11 of 304, 9.5 |
 | 5.5, calm modest orders fulfilled | 65 of 90 | 163 of 187 | 46 of 53 | **49 of 171** |
 
-`run` starts each part itself, so none of these had the supervisor's seating of processes. A calm 40 s of
+`run` starts each part itself, so none of these had the supervisor's pinning of processes. A calm 40 s of
 `apps` under `entlink up`, on 7 cores, broke nothing (1,307 orders fulfilled; 72 of 87 modest ones).
 
 Two findings are open.

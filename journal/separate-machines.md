@@ -134,7 +134,7 @@ The page had not put `entlink` on the path, named its prerequisites, or said tha
 ## The second release check
 
 The same kind of machines and network, and single runs again. 829435b has the product of f3bffae;
-722c96e adds [pinning](seating.md) and a mended cancel. **No run had a violation, and none was left out.**
+722c96e adds [pinning](cpu-affinity.md) and a mended cancel. **No run had a violation, and none was left out.**
 These runs and the earlier ones are on different machines, whose speeds differ by up to a factor of two.
 
 ### Eight machines, no faults

@@ -44,6 +44,10 @@ class Link(NamedTuple):
         rates = self.rates()
         return Gathering(rates[: self.pairs], self.usable_ns, self.cutoff_ns, rates[self.pairs :])
 
+    def time_to_make(self, halves):
+        """The head start that this many fresh halves are worth."""
+        return min(sum(1 / rate for rate in self.rates()[:halves]), self.usable_ns)
+
 
 def simulate(link, runs, rng, idle_ns=0.0, fresh=0):
     """The waits of orders that come when the memory has been filling for `idle_ns`."""
@@ -146,7 +150,7 @@ def measure(runs, link):
     runs = int(runs / min(max(successes(link) / MAX_SUCCESSES, 1), 10))
     model, fresh = link.gathering(), link.pairs // 2
     found = compare(model, partial(simulate, link, runs, rng), link.usable_ns, rng)
-    risk = partial(model.risk, elapsed=model.time_to_make(fresh))
+    risk = partial(model.risk, elapsed=link.time_to_make(fresh))
     found["half a set is there: risk"] = ratios(simulate(link, runs, rng, fresh=fresh), risk)
     return found
 

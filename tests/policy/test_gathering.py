@@ -52,11 +52,6 @@ def test_an_order_that_has_waited_did_not_find_its_set_ready():
         assert model.risk(0, 1, idle_ns) == 1
 
 
-def test_spare_halves_are_worth_the_time_that_they_took():
-    model = Gathering([1 / 10, 1 / 20, 1 / 40], 50, 50, [])
-    assert [model.time_to_make(n) for n in range(5)] == pytest.approx([0, 10, 30, 50, 50])
-
-
 @pytest.mark.parametrize(("rates", "usable_ns"), [([1e-6], 0), ([1e-6], -5), ([1e-6, 0], MS)])
 def test_an_impossible_set_takes_forever(rates, usable_ns):
     model = Gathering(rates, usable_ns, MS, [])

@@ -93,4 +93,3 @@ def test_any_link_gets_a_safe_ramp_and_sound_times():
         assert 0 <= risks[-1] <= risks[0] <= 1
         left = model.left(elapsed, idle_ns)
         assert all(map(math.isfinite, left)) and min(left[:2]) >= 0
-        assert 0 == model.time_to_make(0) < model.time_to_make(1)

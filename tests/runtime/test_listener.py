@@ -156,21 +156,6 @@ def test_a_client_that_does_not_read_is_dropped_alone(rig):
     assert rig.retry(lambda: client.recv(100)) == b"fine"
 
 
-def test_a_client_is_not_read_while_its_input_is_unwanted():
-    with contextlib.ExitStack() as stack:
-        rig = Rig(stack)
-        (held, number), (other, other_number) = rig.connect(), rig.connect()
-        rig.listener.read(number, wanted=False)
-        held.send(b"early")
-        other.send(b"late")
-        rig.until(lambda: rig.data[other_number])
-        assert not rig.data[number]
-        rig.listener.write(number, b"heard")
-        assert rig.retry(lambda: held.recv(100)) == b"heard"
-        rig.listener.read(number, wanted=True)
-        rig.until(lambda: rig.data[number] == b"early")
-
-
 def test_connections_past_the_limit_are_refused_until_one_leaves(monkeypatch):
     monkeypatch.setattr(limits, "MAX_CONNECTIONS", 2)
     with contextlib.ExitStack() as stack:

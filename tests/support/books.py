@@ -59,7 +59,10 @@ def next_change(rng, record, stamp):
     changes = [acked] * 6 + [r.Accepted(name, (X,)), r.Decided(name, rng.choice(VERDICTS))]
     if record.ended:
         return rng.choice(changes)
-    changes += [r.Held(name, stamp, f"client{stamp}"), r.Retimed(name, stamp, rng.randrange(2000))]
+    changes += [
+        r.TakenOver(name, stamp, f"client{stamp}"),
+        r.Rebased(name, stamp, rng.randrange(2000)),
+    ]
     if record.grant:
         ceiling = rng.randint(max(position, *(c.through for c in record.cursors)), record.granted)
         return rng.choice(changes + [r.Closed(name, stamp, ceiling, rng.random() < 0.2)] * 3)

@@ -116,7 +116,7 @@ def test_only_the_dialer_sends_keepalives():
     network = Network().connect()
     network.run(100 * SECOND)
     assert 9 <= len(network.dialer.sent) == len(network.listener.sent) <= 21
-    assert all(end.channel.waiting_ns(end.now) == 0 for end in network.ends)
+    assert all(end.channel.silent_since >= end.now for end in network.ends)
 
 
 @either_end
@@ -124,14 +124,14 @@ def test_a_cut_shows_and_heals_without_a_new_session(role):
     network = Network().connect()
     getattr(network, role).cut = True
     network.run(60 * SECOND)
-    assert network.dialer.channel.waiting_ns(network.dialer.now) > 49 * SECOND
+    assert network.dialer.now - network.dialer.channel.silent_since > 49 * SECOND
     if role == "dialer":
-        assert network.listener.channel.waiting_ns(network.listener.now) > 48 * SECOND
+        assert network.listener.now - network.listener.channel.silent_since > 48 * SECOND
     assert len(network.dialer.sent) < 60 * 5
 
     getattr(network, role).cut = False
     network.run(260 * MS)
-    assert all(end.channel.waiting_ns(end.now) == 0 for end in network.ends)
+    assert all(end.channel.silent_since >= end.now for end in network.ends)
     assert all(end.channel.session == 1 for end in network.ends)
 
 

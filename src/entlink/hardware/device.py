@@ -6,8 +6,9 @@ beforehand, and an attempt yields a pair only if both ends' devices run the same
     free -> timed -> kept -> free
 
 A success starts the half's timer, and the device resets the half when that runs out. So a message
-that is late or lost can cost a pair, but never a qubit. A half is named by its attempt time, which
-never repeats, so a late command cannot hit the qubit's next occupant.
+that is late or lost can cost a pair, but never a qubit. That includes a pair that is already
+delivered: if its `Keep` comes after the cut-off, the half is reset all the same. A half is named by
+its attempt time, which never repeats, so a late command cannot hit the qubit's next occupant.
 """
 
 from typing import Literal

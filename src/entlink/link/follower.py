@@ -27,7 +27,7 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.Ended, records.Held, records.Retimed
+        decisions = records.Ended, records.TakenOver, records.Rebased
         return {
             peer.Serve: self._on_serve,
             peer.Answer: lambda answer, now: end.applications.answered(
@@ -131,7 +131,7 @@ class Follower:
 
     def _on_decision(self, fact: records.Fact, now: int) -> None:
         order = self._end.replica.receive(fact)
-        if order and type(fact) is records.Retimed:
+        if order and type(fact) is records.Rebased:
             deadlines.note(order, self._end.clock, now)
 
     def _on_epoch(self, epoch: records.Epoch, now: int) -> None:

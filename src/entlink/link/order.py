@@ -49,8 +49,6 @@ class Order(Struct, eq=False):
     # Its deadline
     expires: int | None = None
     """When the holder gives up, on this node's clock."""
-    timed_for: int = 0
-    """The record's deadline that `expires` was taken from."""
     uncertainty_ns: int = 0
     """If `expires` is only a guess, how much later the truth may be."""
 

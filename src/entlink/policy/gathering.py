@@ -70,10 +70,6 @@ class Gathering:
         wait, time, chance = self._state(elapsed, idle_ns)
         return wait.left(time, chance)
 
-    def time_to_make(self, halves: int) -> float:
-        """The `idle_ns` that this many fresh halves are worth."""
-        return min(sum(1 / max(rate, 1 / FOREVER) for rate in self._rates[:halves]), self._life)
-
     def _state(self, elapsed: float, idle_ns: float) -> tuple[Wait, float, float]:
         """Which wait this is, how far along, and the chance that it is not over."""
         if idle_ns <= self._life:  # nothing has expired, so the head start is exact

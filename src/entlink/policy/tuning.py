@@ -40,7 +40,7 @@ class Rounds:
     """
 
     def __init__(self, rates: Sequence[float], ramp: Ramp, dead_ns: float) -> None:
-        self._rates, self._ramp, self._dead = rates, ramp, dead_ns
+        self._ramp, self._dead = ramp, dead_ns
         opening, cycle = rates[0] * ramp.first, ramp.rise_ns + dead_ns
         steps = 12 + int(3 * math.sqrt(len(rates)))
         step, filling = cycle / steps, duration.stages(rates[1:])
@@ -74,12 +74,6 @@ class Rounds:
         delay, time, chance = self._state(elapsed, idle_ns)
         mean, variance, third = self._wait.left(time, chance)
         return delay + mean, variance, third
-
-    def time_to_make(self, halves: int) -> float:
-        """The `idle_ns` that this many halves of the running round are worth."""
-        ramp, work = self._ramp, sum(1 / rate for rate in self._rates[1:halves])
-        opening = min(halves, 1) / (self._rates[0] * ramp.first)
-        return min(opening + time_for(ramp, work), ramp.rise_ns)
 
     def _state(self, elapsed: float, idle_ns: float) -> tuple[float, float, float]:
         """A delay before the wait, how far along that is, and the chance that it is not over."""

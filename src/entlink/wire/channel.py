@@ -110,10 +110,6 @@ class Channel(SealedStream):
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name
 
-    def waiting_ns(self, now: int) -> int:
-        """How long an urgent message, a probe or a keep-alive has gone unanswered; 0 if none."""
-        return max(now - self.silent_since, 0)
-
     def reset(self) -> None:
         """End the session. A new one follows."""
         self._leave()

@@ -191,7 +191,7 @@ class Ended(Struct, frozen=True, array_like=True, tag=6):
     failure: Reason | None
 
 
-class Held(Struct, frozen=True, array_like=True, tag=7):
+class TakenOver(Struct, frozen=True, array_like=True, tag=7):
     """Another client has taken the order over."""
 
     name: str
@@ -220,7 +220,7 @@ class Decided(Struct, frozen=True, array_like=True, tag=10):
     hurry: bool = False
 
 
-class Retimed(Struct, frozen=True, array_like=True, tag=11):
+class Rebased(Struct, frozen=True, array_like=True, tag=11):
     """The link has a new clock, and this is the order's deadline on it."""
 
     name: str
@@ -245,7 +245,7 @@ class Closed(Struct, frozen=True, array_like=True, tag=13):
     in_doubt: bool
 
 
-Change = Granted | Closed | Committed | Ended | Held | Retimed | Accepted | Acked | Decided
+Change = Granted | Closed | Committed | Ended | TakenOver | Rebased | Accepted | Acked | Decided
 Fact = Known | Filed | Epoch | Change
 
 

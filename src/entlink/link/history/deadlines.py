@@ -21,14 +21,14 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     if not clock.known:
         return
     if record.clock in (clock.name, 0):  # An old record names none.
-        order.timed_for = order.due = record.deadline
+        order.due = record.deadline
         order.expires, order.uncertainty_ns = clock.local_before(record.deadline), 0
         return
     if order.expires is None:
         latest = _latest(record.ticket.terms, now)
         order.expires = min(clock.local_before(record.deadline), latest - 1)
         order.uncertainty_ns = latest - order.expires
-    order.timed_for, order.due = 0, clock.at_most(order.expires + order.uncertainty_ns)
+    order.due = clock.at_most(order.expires + order.uncertainty_ns)
 
 
 def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) -> bool:

@@ -146,7 +146,8 @@ class Replica:
         if own.here != own.syncing or received.here != received.syncing:
             awaited = own.awaited > own.here or received.awaited > received.here
             own.here, received.here = own.syncing, received.syncing
-            self._channel.send(Synced(own.here, received.here), Pace(awaited))
+            pace = Pace.TWICE if awaited else Pace.LATER
+            self._channel.send(Synced(own.here, received.here), pace)
         if self._syncing_merge:
             if self._syncing_merge is self.catch_up:
                 self._syncing_merge.synced()

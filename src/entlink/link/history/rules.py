@@ -20,10 +20,10 @@ from entlink.wire.records import (
     Ended,
     Grant,
     Granted,
-    Held,
+    Rebased,
     Record,
-    Retimed,
     Settled,
+    TakenOver,
     Verdict,
 )
 
@@ -61,9 +61,9 @@ def apply(record: Record, change: Change) -> None:
         case Ended(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
             _trim(record)
-        case Held(_, stamp, holder, replaced) if stamp > record.revision:
+        case TakenOver(_, stamp, holder, replaced) if stamp > record.revision:
             record.revision, record.holder, record.replaced = stamp, holder, replaced
-        case Retimed(_, stamp, deadline, clock) if stamp > record.revision:
+        case Rebased(_, stamp, deadline, clock) if stamp > record.revision:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
 
 

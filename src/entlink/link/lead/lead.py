@@ -104,13 +104,13 @@ class Lead:
         self._policy.set_link(end.calibration)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
-        self._retime(deadlines.corrections(end.book.open.values(), end.clock), now)
-        self._retime(self._epochs.follower.deadlines, now)
+        self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
+        self._rebase(self._epochs.follower.deadlines, now)
 
     def new_condition(self, now: int) -> None:
         self._epochs.open_if_due()
         if self._end.clock.known:
-            self._retime(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
+            self._rebase(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
 
     def new_lags(self, apps: Iterable[str], now: int) -> None:
         """It looks them up for each order."""
@@ -239,12 +239,12 @@ class Lead:
     def _decide(self, fact: records.Fact) -> None:
         self._end.replica.publish(fact, _LATER)
 
-    def _retime(self, corrections: dict[str, int], now: int) -> None:
+    def _rebase(self, corrections: dict[str, int], now: int) -> None:
         """Move deadlines to the link's present clock."""
         end = self._end
         for name, deadline in corrections.items() if self._epochs.is_equipped() else ():
             if (order := end.book.open.get(name)) and deadlines.is_outdated(order, end.clock):
-                self._decide(records.Retimed(name, self._epochs.stamp(), deadline, end.clock.name))
+                self._decide(records.Rebased(name, self._epochs.stamp(), deadline, end.clock.name))
                 deadlines.note(order, end.clock, now)
                 end.alarms[self._expire, order] = end.clock.local_after(order.due)
 
@@ -259,7 +259,9 @@ class Lead:
         order = self._end.book.open.get(take_over.name)
         if order and self._epochs.active and not order.record.ended and not order.record.verdict:
             replaced = (*order.record.replaced, order.record.holder)[-MAX_REPLACED_HOLDERS:]
-            self._decide(records.Held(order.name, self._epochs.stamp(), take_over.client, replaced))
+            self._decide(
+                records.TakenOver(order.name, self._epochs.stamp(), take_over.client, replaced)
+            )
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
@@ -278,7 +280,7 @@ class Lead:
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition
         self._epochs.open_if_due()
-        self._retime(condition.deadlines, now)
+        self._rebase(condition.deadlines, now)
 
     # The station
 

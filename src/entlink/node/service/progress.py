@@ -147,7 +147,7 @@ class Progress:
         pairs = terms.pairs
         if order.stored:  # It completes the order, or lets the lead grant more.
             is_awaited = order.side == RECEIVER if through >= pairs else not self._end.leads
-            return Pace(is_awaited and through >= record.granted)
+            return Pace.TWICE if is_awaited and through >= record.granted else Pace.LATER
         completes = not self._end.leads and through >= pairs
         unheard = record.committed - order.cursor.through
         return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER

@@ -76,8 +76,6 @@ class _Connection:
     tls: TlsFilter | None
     party: _Party
     unsent: bytearray = field(default_factory=bytearray)
-    wanted: bool = True
-    """The service is ready for more of its input."""
     called: bool = False
     """It has come to the head of its party's queue."""
     closing: bool = False
@@ -137,12 +135,6 @@ class Listener:
             self._move(connection, self._strangers)
             self._lingering.append((now_ns() + LINGER_NS, connection))
             self.wake_at = min(self.wake_at, self._lingering[0][0])
-
-    def read(self, number: int, wanted: bool) -> None:
-        """Leave the client's input with the kernel for now, or take it again."""
-        if connection := self._connections.get(number):
-            connection.wanted = wanted
-            self._rewatch(connection)
 
     def tidy(self, now: int) -> None:
         """Tell the service of lost connections, which it may not hear of while it writes."""
@@ -282,7 +274,7 @@ class Listener:
 
     def _rewatch(self, connection: _Connection) -> None:
         held = connection.closing or connection in connection.party.queue
-        reading = EPOLLIN if connection.wanted and not held else 0
+        reading = 0 if held else EPOLLIN
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
         if connection.closing and not writing:

@@ -27,8 +27,8 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import PartOptions, Status
 from entlink.runtime.parts.part import run_part
+from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.forking import fork
-from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
@@ -93,10 +93,10 @@ class Fleet:
         cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
         self._options = replace(options, cores=min(cores, 1.0))
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
-        self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
+        self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
         if not pin or linux.cpu_quota() < len(cpus):
-            self._seating.review_at = NEVER
+            self._affinity.review_at = NEVER
 
     def start_all(self) -> None:
         for part in self.parts:
@@ -117,7 +117,7 @@ class Fleet:
             pid = fork(part, partial(self._become, part, theirs))
         ours.setblocking(False)
         self._children[part] = _Child(pid, ours, linux.now_ns())
-        self._seating.seat(part, pid)
+        self._affinity.assign(part, pid)
         self._loop.watch(ours.fileno(), partial(self._hear, part))
 
     def kill(self, target: str) -> None:
@@ -202,13 +202,13 @@ class Fleet:
         return list(self._deaths)
 
     def tend(self) -> int:
-        """Restart the dead whose time has come, review the seats, and say when to call again."""
+        """Restart the dead that are due, review the CPU affinity, and say when to call again."""
         now = linux.now_ns()
         for part in [part for part, at in self._restart_at.items() if at <= now]:
             self.start(part)
-        if now >= self._seating.review_at:
-            self._seating.review(now)
-        return min([self._seating.review_at, *self._restart_at.values()])
+        if now >= self._affinity.review_at:
+            self._affinity.review(now)
+        return min([self._affinity.review_at, *self._restart_at.values()])
 
     def _excused(self, status: Status) -> Status:
         """Nobody waits for the links of a node that is meant to be stopped."""
@@ -265,7 +265,7 @@ class Fleet:
 
     def _reap(self, part: str) -> int:
         child = self._children.pop(part)
-        self._seating.forget(part)
+        self._affinity.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
         _, status, usage = os.wait4(child.pid, 0)

@@ -2,7 +2,7 @@
 
 Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
-do better by themselves. journal/seating.md has the measurements.
+do better by themselves. journal/cpu-affinity.md has the measurements.
 """
 
 import os
@@ -18,7 +18,7 @@ REVIEW_EVERY_NS = 250 * MS
 _CALM = 0.3
 _FULL_MACHINE = 0.4
 _FULL_CPU = 0.6
-"""Busy shares: seats are taken below the first, and given up above either of the others."""
+"""Busy shares: parts are pinned below the first, and unpinned above either of the others."""
 _RETRY_AFTER_NS = 5 * SECOND
 """A CPU that was full may be calm only because its processes have left."""
 _CROWDED_WAIT_NS = 40 * US
@@ -51,8 +51,8 @@ class Crowding:
             self._waited_ns = self._runs = 0
 
 
-class Seating:
-    """Seats are dealt out in the order of `cpus`.
+class CpuAffinity:
+    """Each part is assigned a CPU, in the order of `cpus`, and pinned to it while that helps.
 
     `idle_ns` gives each CPU's idle time so far, and `waits` a process's time spent waiting for a
     CPU and its number of runs.
@@ -63,26 +63,26 @@ class Seating:
         cpus: list[int],
         idle_ns: Callable[[], Mapping[int, int]],
         waits: Callable[[int], tuple[int, int]],
-        confine: Callable[[int, Iterable[int]], None] = os.sched_setaffinity,
+        set_affinity: Callable[[int, Iterable[int]], None] = os.sched_setaffinity,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
-        self._confine = confine
+        self._set_affinity = set_affinity
         self._next_cpu = cycle(cpus)
-        self._seats: dict[str, int] = {}
+        self._cpu_of: dict[str, int] = {}
         self._pids: dict[str, int] = {}
-        self._taken: set[int] = set()
+        self._pinned: set[int] = set()
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
 
-    def seat(self, part: str, pid: int) -> None:
-        """A part has the same seat after a restart."""
+    def assign(self, part: str, pid: int) -> None:
+        """A part has the same CPU after a restart."""
         self._pids[part] = pid
-        if part not in self._seats:
-            self._seats[part] = next(self._next_cpu)
-        self._apply([part], self._taken)
+        if part not in self._cpu_of:
+            self._cpu_of[part] = next(self._next_cpu)
+        self._apply([part], self._pinned)
 
     def forget(self, part: str) -> None:
         """Its process is gone, and its ID may pass to a stranger."""
@@ -97,7 +97,7 @@ class Seating:
         then, earlier = last
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
-        machine, before = fmean(busy.values()), self._taken.copy()
+        machine, before = fmean(busy.values()), self._pinned.copy()
         if not self._crowding.found:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]
@@ -105,17 +105,19 @@ class Seating:
             return
         for cpu, share in busy.items():
             if machine > _FULL_MACHINE:
-                self._taken.discard(cpu)
+                self._pinned.discard(cpu)
             elif cpu in before and share > _FULL_CPU:
-                self._taken.remove(cpu)
+                self._pinned.remove(cpu)
                 self._retry_at[cpu] = now + _RETRY_AFTER_NS
             elif max(machine, share) < _CALM and now >= self._retry_at[cpu]:
-                self._taken.add(cpu)
-        if changed := before ^ self._taken:
+                self._pinned.add(cpu)
+        if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
-            if (cpu := self._seats[part]) in cpus:
+            if (cpu := self._cpu_of[part]) in cpus:
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
-                    self._confine(self._pids[part], [cpu] if cpu in self._taken else self._cpus)
+                    self._set_affinity(
+                        self._pids[part], [cpu] if cpu in self._pinned else self._cpus
+                    )

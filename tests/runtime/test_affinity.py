@@ -10,8 +10,8 @@ from entlink.runtime import linux
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.setup import create_network
+from entlink.runtime.supervision.affinity import REVIEW_EVERY_NS, CpuAffinity
 from entlink.runtime.supervision.fleet import Fleet
-from entlink.runtime.supervision.seating import REVIEW_EVERY_NS, Seating
 from tests.support.cluster import CHAIN
 
 CPUS = [2, 0, 3, 1]
@@ -21,10 +21,10 @@ class Machine:
     def __init__(self, wait_ns=100_000):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.seating = Seating(CPUS, self.idle_ns.copy, self.waits, self.confined.__setitem__)
-        self.seating.seat("a", 10)
-        self.seating.seat("b", 20)
-        self.seating.seat("c", 21)
+        self.affinity = CpuAffinity(CPUS, self.idle_ns.copy, self.waits, self.confined.__setitem__)
+        self.affinity.assign("a", 10)
+        self.affinity.assign("b", 20)
+        self.affinity.assign("c", 21)
         self.run(2)
 
     def waits(self, _pid):
@@ -37,7 +37,7 @@ class Machine:
             self.waited_ns += 100 * self.wait_ns
             for cpu, share in enumerate(busy):
                 self.idle_ns[cpu] += (1 - share) * REVIEW_EVERY_NS
-            self.seating.review(self.now)
+            self.affinity.review(self.now)
 
 
 @pytest.fixture
@@ -80,12 +80,12 @@ def test_a_process_leaves_a_cpu_that_something_fills_and_is_slow_to_return(machi
     assert machine.confined[10] == [2]
 
 
-def test_a_restarted_part_gets_its_seat_back_and_its_old_id_is_left_alone(machine):
-    machine.seating.forget("a")
+def test_a_restarted_part_gets_its_cpu_back_and_its_old_id_is_left_alone(machine):
+    machine.affinity.forget("a")
     del machine.confined[10]
     machine.run(0.25, busy=[1] * 4)
     machine.run(0.25)
-    machine.seating.seat("a", 11)
+    machine.affinity.assign("a", 11)
     assert (10 in machine.confined, machine.confined[11]) == (False, [2])
 
 
@@ -111,7 +111,7 @@ def test_the_tightest_quota_above_a_process_counts(tmp_path, cgroup, settings, q
     ("pin", "quota", "reviewed"),
     [(True, math.inf, True), (False, math.inf, False), (True, 0.5, False)],
 )
-def test_seats_are_not_given_if_unwanted_or_under_a_quota(
+def test_parts_are_not_pinned_if_unwanted_or_under_a_quota(
     tmp_path, monkeypatch, pin, quota, reviewed
 ):
     monkeypatch.setattr(linux, "cpu_quota", lambda: quota)
