@@ -34,7 +34,8 @@ def _open_private(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
 
 
-def _flush_directory(path: Path) -> None:
+def flush_path(path: Path) -> None:
+    """Make a file's contents durable, or a folder's entries."""
     fd = os.open(path, os.O_RDONLY)
     try:
         os.fsync(fd)
@@ -84,7 +85,7 @@ class Directory:
         try:
             if not path.is_dir():
                 path.mkdir(0o700, parents=True, exist_ok=True)
-                _flush_directory(path.parent)
+                flush_path(path.parent)
             self._lock = _open_private(path / LOCK)
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
@@ -106,7 +107,7 @@ class Directory:
         file = None
         try:
             file = RealFile(self._path / name, self._open_files)
-            _flush_directory(self._path)
+            flush_path(self._path)
         except OSError as error:
             if file:
                 file.close()

@@ -9,6 +9,7 @@ from typing import TypeVar
 import msgspec
 
 from entlink.runtime.errors import NetworkError
+from entlink.storage.directory import flush_path
 
 VERSION = 1
 PRIVATE = 0o600
@@ -92,11 +93,7 @@ def remove(paths: Iterable[Path]) -> None:
 def flush(paths: Iterable[Path]) -> None:
     """Make these files and folders durable."""
     for path in paths:
-        fd = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(fd)
-        finally:
-            os.close(fd)
+        flush_path(path)
 
 
 def make_private_directory(path: Path) -> None:
