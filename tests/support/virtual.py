@@ -31,6 +31,14 @@ def run_to_end(cluster, *orders, within_s=60):
     return [str(order.outcome or order.declined) for order in orders]
 
 
+def flood(cluster, terms, per_s, seconds):
+    orders = []
+    for number in range(per_s * seconds):
+        orders.append(cluster.app("ab"[number % 2]).order("ba"[number % 2], terms))
+        cluster.run(1 / per_s)
+    return run_to_end(cluster, *orders)
+
+
 def audited(cluster, unverified=()):
     """End the run. Every promise must be seen to have been kept."""
     cluster.finish()

@@ -9,15 +9,16 @@ from entlink.model.orders import Reason, Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import SECOND
 from entlink.virtual.cluster import Cluster
-from tests.support.virtual import ONE_PAIR, SENSING, audited, link, recorded, run_to_end, tunable
-
-
-def flood(cluster, terms, per_s, seconds):
-    orders = []
-    for number in range(per_s * seconds):
-        orders.append(cluster.app("ab"[number % 2]).order("ba"[number % 2], terms))
-        cluster.run(1 / per_s)
-    return run_to_end(cluster, *orders)
+from tests.support.virtual import (
+    ONE_PAIR,
+    SENSING,
+    audited,
+    flood,
+    link,
+    recorded,
+    run_to_end,
+    tunable,
+)
 
 
 def truth(cluster, kind):
