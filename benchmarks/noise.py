@@ -1,6 +1,6 @@
 """How soon test pairs show that a link is noisy or has recovered, and what they take of it.
 
-python -m benchmarks.noise [--runs 300] [--years 10]
+python -m benchmarks.noise [--runs 300] [--years 12]
 
 A station and its simulator run in virtual time, on a link of 200 pairs a second whose fidelity
 falls from 0.97 to 0.80. False alarms are counted on the meter alone, with samples of like sizes.
@@ -81,7 +81,8 @@ def share_taken(load, seconds):
 
 def false_alarms(seed):
     """In a year. Half of the links have samples of fresh pairs, and half of expired ones."""
-    rng, meter = Random(seed), Sampler("a:b", link_config(**HARDWARE).calibration, None).meter
+    sampler = partial(Sampler, "a:b", link_config(**HARDWARE).calibration, None)
+    rng, meter = Random(seed), sampler().meter
     rate, usual, large = (0.02, 6, 75) if seed % 2 else (0.0667, 127, 500)
     periods = alarms = 0
     while periods < YEAR_S / (7.5 if seed % 2 else 30):
@@ -91,14 +92,15 @@ def false_alarms(seed):
             errors += 1
         periods += not meter.is_suspicious
         meter.read(Tests(count, errors, count * rate, count * 2 / 3))
-        alarms, meter.loss = alarms + bool(meter.loss), 0
+        if meter.loss:  # The same evidence must not be counted again.
+            alarms, meter = alarms + 1, sampler().meter
     return alarms
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=300)
-    parser.add_argument("--years", type=int, default=10)
+    parser.add_argument("--years", type=int, default=12)
     args = parser.parse_args()
     with ProcessPoolExecutor(WORKERS) as pool:
         shares = pool.map(partial(share_taken, seconds=3600), LOADS)
