@@ -40,6 +40,23 @@ of link (4 to 20 qubits, 30 to 90 ms). Each cell is for hand-over margins of 1 a
 - **A clock's period** is as good for 8 pairs, and 6% worse for 2 or 4.
 - Single and measured pairs need no search: the highest setting whose pairs outlast the margin.
 
+## In the whole service
+
+`python -m benchmarks.tunable_links` keeps the losing constant beside the ramp, as the best of 40
+settings for each plan. It runs in virtual time at 1% loss. A kind counts if it fulfils 90% of 100 orders.
+
+| Rule | Good: sets/s | Weak: fulfilled | Kinds, of 119 |
+|---|---|---|---|
+| Not tuned | 19.2 | none | 23 |
+| The best constant | 66.0 | none, as its chance is below 0.95 | 58 |
+| **The ramp** | 70.0 | 99.4% | 75 |
+
+The `tunable` scenario, in virtual time for 60 s on three fresh seeds, gave 70.9 sets/s a good link on
+each, 96.1 to 97.4% of the weak orders, and 99.7% kept.
+
+The first comparison showed the ramp at 0% on the weak link. Its process had cached the constant's
+"hopeless", so each rule now has its own.
+
 ## The stated times
 
 A round succeeds if k − 1 exponential stages fit into its work, the integral of m. A gamma is not

@@ -1,0 +1,69 @@
+# Test pairs
+
+With a true fidelity of 0.80 on a link calibrated at 0.97, every order was fulfilled with bounds of
+0.96. The aim was to catch that on a link of 200 pairs a second in 60 s at the median and 150 s in 99% of
+runs, with under one false alarm in a link's year, for 0.5% of a busy link and 5% of the metro's CPU.
+The results are in [physics.md](../docs/physics.md#test-pairs).
+
+## What is possible
+
+The error rate goes from 2.0% to 13.3%. A new pair then gives 0.146 of evidence on average, as the
+logarithm of a likelihood ratio. A year has a million periods of 30 s, so the alarm needs
+ln(10⁶) + 1.5 = 15.4, or 105 pairs. At 0.5% of the link that is 105 s: **an even rate cannot meet the aim**
+where nothing expires. A pair that expired at 0.9 has a base rate of 6.7%, and gives under half as much.
+
+## The design
+
+- **Two speeds.** A healthy link gathers 3.5 of evidence a period. At 2.5 against the calibration it is
+  suspect, and takes samples worth 14 each, at up to 5% of the link, from a budget that it has saved.
+- **In bulk.** A sample is one command to each device and one answer, for all its pairs. The simulator
+  draws it at its end. The metro takes about 25 samples a second.
+- **Spans, not a cumulative sum.** A sum is tuned to one size of fall, and gives no bound. The meter
+  tests up to 26 spans of the latest samples, which also date the change.
+- **The loss is an upper bound,** at an evidence of 14. The likeliest loss is too low half the time,
+  and the bounds would then be false.
+- **A new loss opens an epoch.** Both ends then agree on it, it is on both disks, and every order is planned
+  again by code that restarts already test. That costs the spare pairs, so the loss moves in steps of 0.03 or more.
+- **The lead reminds a restarted station,** which would otherwise serve the link as good for another minute.
+
+## Cost
+
+From `benchmarks/order_cost.py`, on a link of 200 pairs a second, which takes a sample every 30 s:
+
+| | Bytecodes: service | Simulator | Turns | Datagrams |
+|---|---|---|---|---|
+| A sample, cold memory | 4,600 | 12,400 | 12.9 | 17 |
+| A sample, warm memory | 5,000 | 23,600 | 13.9 | 19 |
+| For scale, one set of 8 | 29,900 | 7,300 | 20.8 | 30 |
+
+Counted with `virtual/cost.py` over whole virtual replays, 9ef2a0e against 5c2c770:
+
+| | Bytecodes | Turns | Datagrams |
+|---|---|---|---|
+| `tidewater`, 60 links, 150 s | +3.9% | +2.3% | +3.2% |
+| `tidewater-serial`, the same | +0.7% | +0.2% | +0.1% |
+| `overload`, 2 links, 60 s | +1.6% | +0.6% | +0.7% |
+
+Orders fulfilled, on one virtual seed each, changed by −0.1 to +0.2% in all ten reference scenarios. The metros
+and `storm` were at a tenth of their size.
+
+## What went wrong
+
+- **A full memory makes no test pairs.** After orders with a low minimum, a warm memory stayed full of
+  pairs too old to test, and the link stayed `noisy` long after it had recovered (2 of 1,500 seeds). Such a memory is
+  no longer kept warm. The price is that a set which needs one is refused.
+- **The simulator skipped idle time, and the share with it.** A sample of 54 pairs had 10 (1 of 1,500 seeds).
+  Idle time is now played while a share is taken.
+- **A lucky run hid a slow application.** The changed random streams failed a test of applications that
+  are late a quarter of the time. It had failed on 18 of 80 seeds before, whenever the latest 32
+  hand-overs were quick. Holding the estimate while one slow sample remained left 10 of 80. Letting it
+  fall far only if the latest 96 agree left none, and no failed order in 3,873.
+- **False alarms first counted 13 in 12 years.** The benchmark cleared the loss after an alarm but kept the
+  evidence, which raised it again. With a new meter after each, the same seeds give one.
+
+## Limits
+
+- The audit excuses a standstill on a noisy link for orders within 0.25 of its true fidelity, since the first
+  loss is stated about that much too high.
+- False alarms are counted on the meter alone. A year of the whole service would take days.
+- Noise that is not depolarising would be averaged over X, Y and Z, which still gives the fidelity.
