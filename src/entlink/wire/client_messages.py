@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
-from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Quote, Reason, Terms
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Cause, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Measurements, X, Z
 
 VERSION = 1
@@ -122,7 +122,7 @@ class Resume(_Request, omit_defaults=True):
     deadline: Count | None = None
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
     last_seen: Landmark | None = None
-    """Once the order is `doubted`. Two old disks may have given that position another pair."""
+    """Of stored pairs, or once the order is `doubted`. That position may have another pair now."""
     settled: Count = 0
     period: Count = 0
     """Both as in `ack`."""
@@ -433,6 +433,7 @@ class Setbacks(Struct):
     count: int
     recent: list[Setback]
     """Newest first, within the retention time. Only one, unless `inspect` names the link."""
+    cause: Cause | None = None
 
 
 class LinkReport(Struct):
