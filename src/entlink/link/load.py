@@ -7,9 +7,9 @@ from entlink.model.machine import Machine
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND, US
 
-LATE_NS = 250 * US
+LATE_NS = 200 * US
 """A machine whose nodes' timers run no later than this, on average, limits nobody."""
-RATE_WHEN_LATE, HALVING_NS = 500, 30 * US
+RATE_WHEN_LATE, HALVING_NS = 500, 20 * US
 """At that point a flow may place so many orders a second, and half for each step later."""
 _OWN_LEEWAY = 4
 """One node's lateness is far noisier than the machine's, and counts for so much less."""
