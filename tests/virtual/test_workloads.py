@@ -7,6 +7,7 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.policy.calibration import surprise
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND, US
 from entlink.scenario.blocks import arrivals
@@ -100,7 +101,7 @@ class Run:
         ended = [order for order in self.orders() if order.chance and order.outcome]
         stated = sum(1 - order.chance for order in ended)
         failed = sum(not order.outcome.fulfilled for order in ended)
-        return 2 * (math.sqrt(failed + 0.25) - math.sqrt(stated))
+        return surprise(failed, stated)
 
 
 RIVALS = {
