@@ -54,6 +54,8 @@ and `storm` were at a tenth of their size.
   no longer kept warm. The price is that a set which needs one is refused.
 - **The simulator skipped idle time, and the share with it.** A sample of 54 pairs had 10 (1 of 1,500 seeds).
   Idle time is now played while a share is taken.
+- **A noisy link paused between samples,** however few pairs they had brought. With only stale pairs
+  expiring, recovery came too late (1 of 3,000 later seeds). It now pauses only after a full sample.
 - **A lucky run hid a slow application.** The changed random streams failed a test of applications that
   are late a quarter of the time. It had failed on 18 of 80 seeds before, whenever the latest 32
   hand-overs were quick. Holding the estimate while one slow sample remained left 10 of 80. Letting it

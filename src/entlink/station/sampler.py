@@ -111,7 +111,7 @@ class Sampler:
         )
         if tests.pairs:
             meter.read(tests)
-        if meter.is_suspicious or _worth(tests) < USUAL_WORTH:
+        if meter.is_suspicious or _worth(tests) < (URGENT_WORTH if meter.loss else USUAL_WORTH):
             self.due_at = self._after(0, now)
         else:
             self.due_at = (
