@@ -185,6 +185,19 @@ def test_a_pair_that_follows_the_verdict_is_reported_after_a_restart():
     audited(cluster)
 
 
+@ENDS
+def test_an_order_is_not_filed_while_an_end_awaits_its_outcomes(requester, receiver):
+    cluster = Cluster([link()], retention_s=0.2)
+    order = cluster.app(requester).order(receiver, key(1, deadline_ms=300))
+    cluster.run_until(lambda: order.chance)
+    cluster.run(0.0005)
+    cluster.inject("device_loss", "b", for_s=60, value=1)
+    assert run_to_end(cluster, order) == ["failed: deadline"]
+    cluster.run(80)
+    assert len(delivered(cluster, "a")) == len(delivered(cluster, "b")) == 1
+    audited(cluster)
+
+
 def test_the_first_arm_of_an_epoch_is_repeated_though_its_streams_are_the_same():
     for seed in range(30):
         cluster = Cluster([link(success_prob=1e-5)], seed=seed)

@@ -140,6 +140,8 @@ class Lead:
                 continue
             if rules.acknowledged(record) >= record.committed:
                 lingered = now - since >= short_ns
+            elif not order.stored and self._end.trouble(now) is Reason.LINK_DOWN:
+                lingered, order.quiet_since = False, now  # An end may still await its outcomes.
             else:
                 lingered = to_peer.heard_at - since >= long_ns
                 order.quiet_since = now if is_away and record.verdict else since
