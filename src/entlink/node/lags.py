@@ -26,9 +26,12 @@ class _Application:
     taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     retime_at: int = 0
-    missing_since: int = NEVER
-    """Quick pings must not hide a slow reader, so they wait for half as long as it has been so."""
+    slow_since: int = NEVER
     last_ns: int = 0
+
+    def distrust_ns(self, now: int) -> int:
+        """Quick pings must not hide a slow reader, so they wait half as long as it has been so."""
+        return min((now - self.slow_since) // 2, _LONGEST_DISTRUST_NS)
 
 
 @dataclass(slots=True)
@@ -59,9 +62,11 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _Application())
-        state.missing_since = NEVER if in_time else min(state.missing_since, now)
-        if not in_time:
-            state.retime_at = now + min((now - state.missing_since) // 2, _LONGEST_DISTRUST_NS)
+        if in_time and after_ns < _CREDIBLE_NS:
+            state.slow_since = NEVER
+        else:
+            state.slow_since = min(state.slow_since, now)
+            state.retime_at = now + state.distrust_ns(now)
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
@@ -74,7 +79,7 @@ class Lags:
 
     def retime(self, app: str, now: int) -> None:
         if (state := self._apps.get(app)) and now >= state.retime_at:
-            state.retime_at = now + _FIRST_PAUSE_NS
+            state.retime_at = now + max(state.distrust_ns(now), _FIRST_PAUSE_NS)
             for connection in self._connections.get(app, {}).values():
                 self._pinging[connection] = _Pinging(
                     now, pause_ns=_LAST_OPENING_PAUSE_NS, last_ns=NEVER
@@ -86,16 +91,23 @@ class Lags:
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
             return
-        round_trip_ns, pinging.sent_at = now - pinging.sent_at, None
+        round_trip_ns = now - pinging.sent_at
         if round_trip_ns <= _UNREAD_NS:
-            self._believe(connection.app, min(round_trip_ns, pinging.last_ns), now)
+            self._believe(connection.app, pinging, now)
             pinging.last_ns = round_trip_ns
+        pinging.sent_at = None
         if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
             del self._pinging[connection]
         else:
             pinging.next_at = now + pinging.pause_ns
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
             self.wake_at = min(self.wake_at, pinging.next_at)
+
+    def ordered(self, connection: Connection, now: int) -> None:
+        """An order that answers the welcome can overtake the first pong, and says as much."""
+        pinging = self._pinging.get(connection)
+        if pinging and not pinging.pause_ns and 0 < now - (pinging.sent_at or now) <= _UNREAD_NS:
+            self._believe(connection.app, pinging, now)
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
@@ -105,16 +117,22 @@ class Lags:
                 connection.ping(now)
         self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
 
-    def _believe(self, app: str, round_trip_ns: int, now: int) -> None:
+    def _believe(self, app: str, pinging: _Pinging, now: int) -> None:
+        round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
-            taking_ns = int(ONE_WAY * round_trip_ns)
-            if 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
+            taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
+            if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
-            if taking_ns < state.overstay.delay.slow_ns or state.overstay.at < 0:
-                # No ping shows how long it keeps qubits, so that wears off by halves.
-                slow_ns = max(state.overstay.delay.slow_ns // 2, 3 * round_trip_ns)
+            elif not pinging.pause_ns and taking_ns > 3 * state.taking.delay.slow_ns:
+                state.taking = Samples(taking_ns)  # Its earlier clients were nearer.
+            # No ping shows how long it keeps qubits. The next release will, or it wears off.
+            if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
+                state.overstay = Samples(overstay.usual_ns, overstay.slow_ns, overstay.slow_ns)
+                state.overstay.delay = overstay
+            elif taking_ns < overstay.slow_ns or state.overstay.at < 0:
+                slow_ns = max(overstay.slow_ns // 2, 3 * round_trip_ns)
                 state.overstay = Samples(slow_ns)
                 state.overstay.delay = Delay(coarse(round_trip_ns), coarse(slow_ns))
             state.taking.add(taking_ns, now)

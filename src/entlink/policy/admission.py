@@ -125,7 +125,7 @@ class Admission(Schedule):
             return self._judge_booking(job, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
-        if judgement.cause is Cause.QUEUE:
+        if judgement.cause in (Cause.QUEUE, Cause.RESERVE):
             narrower = TIGHT if self.queue.entries else BARE
             if narrower < worth:
                 return self._judge_queued(job, self.plan(job, narrower), flow, now)
@@ -181,8 +181,8 @@ class Admission(Schedule):
         Of the flows over their share, only the two newest orders do.
         """
         shares, queued = self._shares, len(self.queue.entries)
-        job.judge_at = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
-        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < job.judge_at
+        until = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
+        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < until
         if not (worth_at(shares.load) == TIGHT and is_near):
             return False
         if not shares.is_modest(flow):
@@ -194,7 +194,7 @@ class Admission(Schedule):
                 other.judge_at = now
         elif len(self.waiting) > SHORT_QUEUE:
             return False
-        waiting = [*self.waiting.items(), (job, flow)]
+        waiting, job.judge_at = [*self.waiting.items(), (job, flow)], until
         waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), entry[0].deadline))
         self.waiting = dict(waiting)
         return True
@@ -214,7 +214,7 @@ class Admission(Schedule):
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
-        wanted += (1 - confidence) / 4 * bool(is_passed and room)
+        wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if self._takes_the_reserve(entry, keep, now):
@@ -264,14 +264,14 @@ class Admission(Schedule):
         first_ns = mean_ns * min(plan.grant / job.remaining, 1) if plan.recipe else mean_ns
         free = self.standing.free
         until = now + (queue.ahead(queue.position_of(rank), now)[0] + first_ns) / free
-        toll = bookings.toll(until, now, lenient=self._shares.is_modest(flow))
+        # A measured order cannot pay one, so it starts while they are on pace, and then has slack.
+        has_gap = not (plan.recipe or bookings.toll(now, now, lenient=False))
+        toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
         later = round(toll_rate * (mean_ns - first_ns))
-        entry = queue.forecast(
-            job, plan, rank, toll + later, now, is_warm=False, toll_setting=bookings.setting
-        )
+        entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False, bookings=bookings)
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
-        if toll and not plan.recipe:  # A measured order cannot pay one, and must wait for a gap.
+        if toll and not plan.recipe:
             entry.risk = 1.0
         return entry
 
@@ -299,14 +299,17 @@ class Admission(Schedule):
         An idle link takes a short order whatever it leaves, unless it is idle only between turns.
         """
         queue = self.queue
-        if entry.toll:  # A gap serves the bookings as well, and keeps nobody waiting.
-            return False
+        examples = [
+            f for f in room.examples if not (f.job.terms.periods or self._is_booking(f.job, now))
+        ]
+        if entry.toll and any(map(self._shares.is_modest, examples)):
+            return False  # A gap serves the bookings as well, and keeps nobody waiting.
         is_idle = not queue.entries and self.standing.part < self.reserve
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
-            return all(self._fits(flow, holds, now) for flow in room.examples)
+            return all(self._fits(flow, holds, now) for flow in examples)
 
     def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
         """Whether the flow's order would get in now, and also later, beside these `holds`.
@@ -318,11 +321,10 @@ class Admission(Schedule):
         bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
         example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
-        if last.terms.periods or self._is_booking(example, now):
-            return True
         limit = deadline - now - plan.closing_ns
         work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
-        if work and risk(*work.time, limit) > 1 - last.terms.confidence:
+        allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
+        if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
             return False
         example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
         entry = self._forecast(example, plan, flow, deadline, now)
@@ -374,5 +376,7 @@ class Admission(Schedule):
         part = job.remaining / full_rate / limit
         if own + part > allowed(1, others, self.reserve):
             return Judgement(chance, Cause.RESERVE)
+        if own + part > self._shares.share * job.weight:  # Only a link with time to spare has more.
+            return Judgement(chance, Cause.SHARE)
         needed = (job.remaining + 3 * job.remaining**0.5) / full_rate / limit
         return Judgement(chance, part=min(needed, 1 - own - others))

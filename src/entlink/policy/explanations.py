@@ -20,18 +20,19 @@ Trial = Callable[[Job], float | None]
 
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_FAR_LATER = 16
+"""A deadline that is this many times as far off is offered only as a last resort."""
 _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
 
-def alone(plan: Plan, terms: Terms, *, is_warm: bool) -> float:
+def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
-    work = plan.alone
+    work, limit = plan.alone, limit - late_ns
     late = work.risk(limit)
     if is_warm and work.gathering and plan.recipe and plan.recipe.keeps_warm:
-        idle = (plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns, math.inf)
-        late = min(late, *(work.gathering.risk(limit, 0, idle_ns) for idle_ns in idle))
+        late = min(late, work.gathering.risk(limit, 0, math.inf))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
@@ -89,7 +90,7 @@ def refusal(
         cause = _true_cause(schedule, job, held_ns > backlog_ns)
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
         cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
-    elif cause is Cause.COLD and job.judge_at and now > job.deadline - terms.deadline_ns * 0.9:
+    elif cause is Cause.COLD and job.judge_at:
         cause = Cause.QUEUE  # It has waited for the one in front.
     if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
         clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
@@ -107,6 +108,8 @@ def refusal(
         retry_ms, offers = None, _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     elif trial and cause is not Cause.PLACES:
         offers = _later(job, clear_ns, trial)
+        if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
+            offers = _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     reason = {
         Cause.PLACES: Reason.TOO_MANY_ORDERS,
         Cause.RESERVE: Reason.OVER_SHARE,
@@ -171,7 +174,7 @@ def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: D
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
     plan = plan_for(link, 1.0, terms, delays, BARE)
-    chance = alone(plan, terms, is_warm=False)
+    chance = alone(plan, terms, is_warm=False, late_ns=MS + delays.peer_ns)  # for its way here
     held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
     if is_too_long or held >= (1 - reserve) * link.qubits + 1:
@@ -193,9 +196,12 @@ def _idle_offers(
                     break
 
     nearest = possible(link, terms, delays)
-    if nearest != terms and (chance := fits_an_idle_link(link, reserve, nearest, delays)):
-        return (CounterOffer(nearest, chance),)
-    return tuple(offers(nearest)) or tuple(offers(replace(nearest, pairs=1, together=False)))[:1]
+    for near, most in ((nearest, None), (replace(nearest, pairs=1, together=False), 1)):
+        if near != terms and (chance := fits_an_idle_link(link, reserve, near, delays)):
+            return (CounterOffer(near, chance),)
+        if found := tuple(offers(near))[:most]:
+            return found
+    return ()
 
 
 def possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
@@ -216,14 +222,15 @@ def _nearby(
     link: Calibration, reserve: float, terms: Terms, delays: Delays
 ) -> Iterator[Iterator[Terms]]:
     """Families of terms, each from the nearest on."""
-    plan, allowed_risk = plan_for(link, 1.0, terms, delays, BARE), max(1 - terms.confidence, 0.001)
-    time = plan.alone.time
+    plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
+    time, allowed_risk = plan.alone.time, max(1 - terms.confidence, 0.001)
     needs_ns = max(
         quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)
     )
     needs_ms = (needs_ns + plan.opening_ns + plan.closing_ns) / MS * 1.025 + 3
-    if needs_ms > terms.deadline_ms:
-        yield (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
+    later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
+    if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:
+        yield later
 
     within_ns = terms.deadline_ns * (1 if terms.deadline_ns < SECOND else 1 - reserve) * 0.98
     made = within_ns * plan.source.rate_beside(0)
@@ -237,6 +244,8 @@ def _nearby(
         fidelity = _floor(werner_fidelity(link.fidelity, link.decay_ms, age_ns))
         if 0.5 < fidelity < terms.min_fidelity and made > terms.pairs:
             yield iter([replace(terms, min_fidelity=fidelity)])
+    if needs_ms / terms.deadline_ms > _FAR_LATER and not (terms.together and terms.pairs > 1):
+        yield later
 
 
 def counting_down(count: int) -> Iterator[int]:

@@ -1,6 +1,7 @@
 """The processes of one machine, forked from a parent that has already loaded all their code."""
 
 import logging
+import mmap
 import os
 import random
 import resource
@@ -9,13 +10,14 @@ import signal
 import socket
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, MutableSequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 
+from entlink.model.machine import Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
@@ -27,12 +29,12 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import PartOptions, Status
 from entlink.runtime.parts.part import run_part
+from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.forking import fork
-from entlink.runtime.supervision.seating import Seating
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
-NODE_NICENESS = 5
+NODE_NICENESS = 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
@@ -91,12 +93,14 @@ class Fleet:
         cpus = list(os.sched_getaffinity(0))
         nodes = sum(not is_hardware(part) for part in self.parts)
         cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
-        self._options = replace(options, cores=min(cores, 1.0))
+        late_ns = cast(MutableSequence[float], memoryview(mmap.mmap(-1, 8)).cast("d"))
+        self._machine = Machine(min(cores, 1.0), nodes, late_ns)  # shared across each fork
+        self._options = replace(options, machine=self._machine)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
-        self._seating = Seating(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
+        self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
         if not pin or linux.cpu_quota() < len(cpus):
-            self._seating.review_at = NEVER
+            self._affinity.review_at = NEVER
 
     def start_all(self) -> None:
         for part in self.parts:
@@ -117,7 +121,7 @@ class Fleet:
             pid = fork(part, partial(self._become, part, theirs))
         ours.setblocking(False)
         self._children[part] = _Child(pid, ours, linux.now_ns())
-        self._seating.seat(part, pid)
+        self._affinity.assign(part, pid)
         self._loop.watch(ours.fileno(), partial(self._hear, part))
 
     def kill(self, target: str) -> None:
@@ -202,13 +206,13 @@ class Fleet:
         return list(self._deaths)
 
     def tend(self) -> int:
-        """Restart the dead whose time has come, review the seats, and say when to call again."""
+        """Restart the dead that are due, review the CPU affinity, and say when to call again."""
         now = linux.now_ns()
         for part in [part for part, at in self._restart_at.items() if at <= now]:
             self.start(part)
-        if now >= self._seating.review_at:
-            self._seating.review(now)
-        return min([self._seating.review_at, *self._restart_at.values()])
+        if now >= self._affinity.review_at:
+            self._affinity.review(now)
+        return min([self._affinity.review_at, *self._restart_at.values()])
 
     def _excused(self, status: Status) -> Status:
         """Nobody waits for the links of a node that is meant to be stopped."""
@@ -218,7 +222,7 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-        if self._options.cores < 0.5 and not is_hardware(part):
+        if self._machine.is_crowded and not is_hardware(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 
@@ -265,7 +269,7 @@ class Fleet:
 
     def _reap(self, part: str) -> int:
         child = self._children.pop(part)
-        self._seating.forget(part)
+        self._affinity.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
         _, status, usage = os.wait4(child.pid, 0)
