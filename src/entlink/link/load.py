@@ -59,12 +59,12 @@ class Load:
         credit, at = self._credits.get(flow) or (now % 997 / 997, 0)
         # The longer that a flow has paused, the deeper it may dip into what is spared.
         spared_until = max(self._spared_until, now)
-        is_spared = spared_until - now <= min(now - at, SECOND - spared_ns)
+        is_spared = spared_until - now <= SECOND + min(now - at, SECOND - spared_ns)
         credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)
         self._credits.put(flow, (credit - (credit >= 1), now), now)
         if credit < 1 and not is_spared:
             return min(math.ceil((1 - credit) * gap_ns), _LONGEST_PAUSE_NS)
-        self._spared_until = min(spared_until + spared_ns, now + SECOND)
+        self._spared_until = min(spared_until + spared_ns, now + 2 * SECOND)
         return 0
 
     def _late(self, now: int) -> float:
