@@ -23,10 +23,13 @@ def test_failures_stay_within_the_stated_chances(kind):
     assert sum(check_chances(seed, 150) for seed in seeds) > 180
 
 
-NEEDS_WARMTH = pytest.mark.xfail(strict=True, reason="Only a set's chance counts a warm memory")
+@pytest.mark.parametrize(("seed", "orders"), [(94, 400), (6148, 1000), (6377, 200)])
+def test_they_do_so_where_orders_of_unlike_shapes_meet(seed, orders):
+    """Another's stale halves, a batch that cannot fill, and a set that is passed."""
+    assert check_chances(seed, orders) > 20
 
 
-@pytest.mark.parametrize("seed", [pytest.param(s, marks=[NEEDS_WARMTH] * (s == 11)) for s in SEEDS])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_what_is_feasible_is_not_called_hopeless(seed):
     trial = draw(seed, 1)
     trial = trial._replace(flows=[flow._replace(arrivals_s=[0]) for flow in trial.flows])

@@ -29,10 +29,9 @@ _SLOWEST_OFFERED = 0.25
 def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
-    work, limit = plan.alone, limit - late_ns
-    late = work.risk(limit)
-    if is_warm and work.gathering and plan.recipe and plan.recipe.keeps_warm:
-        late = min(late, work.gathering.risk(limit, 0, math.inf))
+    late = plan.alone.risk(limit - late_ns)
+    if is_warm:
+        late = min(late, plan.warm_risk(limit - late_ns, math.inf))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
@@ -100,7 +99,7 @@ def refusal(
     elif cause is Cause.NOISY:
         retry_ms = RETRY_WHEN_NOISY_MS
     elif cause is Cause.COLD:
-        retry_ms = math.ceil(queue.warmth.cutoff_ns / MS) * 2.0
+        retry_ms = max(math.ceil(queue.warmth.cutoff_ns / MS), 1) * 2.0
     offers: tuple[CounterOffer, ...] = ()
     if cause is Cause.RESERVE and not fits_an_idle_link(
         schedule.link, schedule.reserve, terms, job.delays

@@ -83,6 +83,15 @@ class Plan:
     def work(self, pairs: int, holds: Holds) -> Work:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
 
+    def warm_risk(self, limit: float, warm_ns: float) -> float:
+        """On an idle link. Pairs one by one have all come by the time that they would as a set."""
+        recipe, law = self.recipe, self.alone.gathering
+        if not (recipe and recipe.keeps_warm and self.pairs <= min(self.source.qubits, self.grant)):
+            return 1.0
+        usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
+        law = law or gathering(self.source, 0, self.pairs, usable_ns, recipe.cutoff_ns)
+        return law.risk(limit, 0, warm_ns)
+
     def _work(self, pairs: int, holds: Holds) -> Work:
         if (recipe := self.recipe) is None:
             return measured_work(self.source, pairs, holds)

@@ -44,6 +44,8 @@ class Entry:
     """How long it was to wait for its turn."""
     counted: int = 0
     """Its job's `remaining` when `work` was worked out."""
+    is_cramped: bool = False
+    """Whether others' qubits leave too few for all its pairs."""
     served_ns: float = 0.0
     """How long it has been first in line since its last news, before the present turn."""
 
@@ -152,9 +154,14 @@ class Queue:
             ahead = waits + toll_ns, variance, third
             late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)
         elif work.gathering and is_first:
-            late = work.gathering.risk((limit - work.shift) / work.stretch, 0, warm_ns)
+            limit = (limit - work.shift) / work.stretch
+            late = work.gathering.risk(limit, 0, warm_ns)
+            if self.warmth.cutoff_ns and plan.recipe and not plan.recipe.keeps_warm:
+                late = max(late, work.gathering.risk(limit, 0, math.inf))  # Stale halves fill it.
         else:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
+            if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
+                late = min(late, plan.warm_risk(limit, self._warmth_for(plan, now)))
         time = own[0] + toll_ns, own[1] + toll_variance, own[2]
         return Entry(
             job,
@@ -170,6 +177,7 @@ class Queue:
             0.0,
             waits,
             job.remaining,
+            bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits,
         )
 
     def passing(self, new: Entry, keep: float, wait_ns: int, now: int) -> list[Change] | None:
@@ -192,6 +200,8 @@ class Queue:
             risk_after = standing.interruptions([new.plan, *plans], now).risk
         for behind, entry in enumerate(entries[position:], position):
             work, time, old = entry.work, entry.time, entry.time
+            if is_begun := not behind and entry.plan.is_set:
+                time = max(old, work.time)  # What it has gathered may be taken, or reset.
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
             if leaves:  # It also has to do without the new one's qubits.
                 holds = sorted(self.holds(now + after[0], behind) + leaves)
@@ -199,7 +209,7 @@ class Queue:
                 more = [
                     max(new - old, 0) for new, old in zip(work.time, entry.work.time, strict=True)
                 ]
-                time = old[0] + more[0], old[1] + more[1], old[2] + more[2]
+                time = time[0] + more[0], time[1] + more[1], time[2] + more[2]
             ago = ago + time[0] if leaves else NEVER
             before = [before[0] + old[0], before[1] + old[1], before[2] + old[2]]
             after = [after[0] + time[0], after[1] + time[1], after[2] + time[2]]
@@ -211,7 +221,7 @@ class Queue:
                 added = late - risk_before(before[0], before[1], before[2], limit)
                 if added > entry.allowance or late > 1 - entry.job.terms.confidence:
                     return None
-            if added > 0 or leaves:
+            if added > 0 or leaves or is_begun:
                 changes.append((entry, work, time, max(added, 0)))
         return changes
 

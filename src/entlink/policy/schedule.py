@@ -2,6 +2,8 @@
 
 from itertools import product
 
+from msgspec.structs import replace
+
 from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import SECOND
@@ -120,7 +122,10 @@ class Schedule:
             toll = round(entry.toll_rate * plan.alone.time[0] * count / plan.pairs)
             self.bookings.paid(toll)
         self.queue.warmth = plan.recipe.warmth
-        return count, Slot(entry.rank, entry.expires, plan.recipe, toll, self.discards)
+        recipe = plan.recipe
+        if entry.is_cramped and not plan.is_set:  # A batch might never fill.
+            recipe = replace(recipe, batch=1)
+        return count, Slot(entry.rank, entry.expires, recipe, toll, self.discards)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         if (entry := self._entries.get(job)) is None:
