@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.errors import ClientClosed
-from entlink.model.orders import Quote, Reason
+from entlink.client.stream import Cursor
+from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import (
@@ -180,3 +181,14 @@ def test_a_receiver_waits_for_the_node_and_gives_no_verdict(news, outcome):
     script.say(news, news)
     assert script.outcomes() == [outcome]
     assert script.sent() == []
+
+
+def test_pairs_of_an_order_whose_history_came_back_are_reported_lost_with_its_terms():
+    script, terms = Script(), Terms.standing(1, 0.9, 10, 32)
+    order = script.session.resume(Cursor(INCOMING, "b", 0, period=0), script.now)
+    script.say(wire.Status(INCOMING, "unknown"))
+    script.disconnect()
+    script.connect()
+    script.say(wire.Status(INCOMING, "running", terms=terms), lost(INCOMING, 0, 3))
+    assert script.outcomes() == ["unconfirmed: history_lost"]
+    assert (script.reports(), order.terms) == ([(0, 3, True)], terms)

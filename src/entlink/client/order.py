@@ -333,6 +333,8 @@ class Order(Struct, eq=False):
     def _receive_status(self, status: wire.Status, now: int) -> None:
         if status.state == "catching_up":
             return
+        if self.stream.terms is None:  # Old disks can bring pairs of an order that had ended.
+            self._set_terms(status.terms, status.bases or self.stream.bases)
         self.stream.doubted |= status.doubted
         self._expect_more(False, now)  # a `void` follows if it is still open
         if self.outcome:

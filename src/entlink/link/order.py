@@ -82,6 +82,8 @@ class Order(Struct, eq=False):
     first_delays: Delays | None = None
     watched_grant: int = 0
     """The stamp of a standing order's last grant that was given a time limit."""
+    planned_for_ns: int = 0
+    """How slow a hand-over was when that grant was planned."""
     failing: Reason | None = None
     """Why it is to fail, once its grant is closed."""
 

@@ -123,6 +123,7 @@ class Link:
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
+        end.hardware.keep_house()
         self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)

@@ -79,6 +79,9 @@ class Policy(Protocol):
     def waiting(self) -> Collection[Job]:
         """In the order in which to ask again."""
 
+    def stop_warming(self, idle_ns: int, now: int) -> None:
+        """If the memory has been warm and unused for so long, let `warmth` be none."""
+
     def begin(self, clock: int, now: int) -> None:
         """An epoch starts, on the clock of this name, with no jobs and an empty memory."""
 

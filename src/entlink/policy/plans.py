@@ -16,7 +16,7 @@ from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import stages
+from entlink.policy.duration import Cumulants, stages
 from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
@@ -191,6 +191,7 @@ def _plan(
 
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
+    batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
     # A qubit waits for the slower end, and the means themselves are unsure.
     spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
@@ -207,9 +208,14 @@ def _plan(
     margin_ns = max(margin_ns, min(hand_over.exceeded_by(1e-3), life_ns / 50))
     if worth == EASY:  # Now and then a process stalls for far longer.
         margin_ns = max(margin_ns, life_ns / 16)
+    if worth > BARE:  # Life that gathering does not need goes to delays that pings have not shown.
+        ample_ns = 8 * max(hand_over.slow_ns, MS)
+        unneeded_ns = life_ns - _slow_filling_ns(source, batch) - ample_ns
+        margin_ns = max(
+            margin_ns, min(ample_ns, unneeded_ns, life_ns / (2 if worth == EASY else 8))
+        )
     margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), life_ns // 2, HANDOVER_LIMIT_NS)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
-    batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = delays.grace_ns
@@ -221,6 +227,7 @@ def _plan(
     # In a small memory, stale pairs can be more in the way than fresh ones are of use.
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
+    keeps_warm &= life_ns <= _testable_ns(source)
     if (cutoff_ns := life_ns + grace_ns) > link.decay_ms * MS * STALE_DECAYS:
         # Such pairs are too old to test, so a memory that is full of them would hide a noisy link.
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
@@ -248,18 +255,29 @@ def _plan(
 def _life_to_use(
     link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
 ) -> int:
-    filling_ns, variance, _ = stages([source.rate_beside(taken) for taken in range(1, at_once)])
     slow_ns = max(hand_over.slow_ns, MS)
     if worth == EASY:  # It has time to let some pairs expire.
-        needed_ns = power_of_two(filling_ns + 4 * math.sqrt(variance) + 16 * slow_ns)
+        needed_ns = power_of_two(_slow_filling_ns(source, at_once) + 16 * slow_ns)
     else:
-        needed_ns = power_of_two(8 * filling_ns + 40 * slow_ns)
-    fresh_ns = min(
-        link.decay_ms * MS * FRESH_DECAYS, FILLINGS * link.qubits / source.rate_beside(0)
-    )
+        needed_ns = power_of_two(8 * _filling(source, at_once)[0] + 40 * slow_ns)
+    fresh_ns = min(link.decay_ms * MS * FRESH_DECAYS, _testable_ns(source))
     enough_ns = min(max(int(fresh_ns), needed_ns), LONGEST_LIFE_NS)
     life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
     return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
+
+
+def _filling(source: Emitters, pairs: int) -> Cumulants:
+    """From a set's first pair to its last, if none expires."""
+    return stages([source.rate_beside(taken) for taken in range(1, pairs)])
+
+
+def _slow_filling_ns(source: Emitters, pairs: int) -> float:
+    mean_ns, variance, _ = _filling(source, pairs)
+    return mean_ns + 4 * math.sqrt(variance)
+
+
+def _testable_ns(source: Emitters) -> float:
+    return FILLINGS * source.qubits / source.rate_beside(0)
 
 
 @lru_cache(maxsize=256)

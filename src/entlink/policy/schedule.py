@@ -50,6 +50,11 @@ class Schedule:
         self._entries.clear()
         self._counted_until = now
 
+    def stop_warming(self, idle_ns: int, now: int) -> None:
+        queue = self.queue
+        if not (queue.entries or self.standing.bookings) and now - queue.since >= idle_ns:
+            queue.warm_for(Warmth(), now)
+
     def set_rate(self, rate: float) -> None:
         self.rate = rate
         self.bookings.unit_rate = self.link.emitters * self.link.emitter_rate * rate / SECOND
@@ -155,9 +160,9 @@ class Schedule:
                 self.remove(job, now)
 
     def _rhythm(self, job: Job) -> Rhythm:
-        """The first of these that keeps its share, or else the likeliest.
+        """The first of these that gathers its share of sets, or else the likeliest.
 
-        A slow spell is soon over, and a plan for it would cost periods long after that. And on a
+        A slow spell is soon over, and a plan for it must not cost periods long after that. And on a
         link that is as it was, the room that it had is still its own, whoever was restored first.
         """
         rooms, tried = [self.room_for(job)], []
@@ -165,7 +170,7 @@ class Schedule:
             rooms.append(1 - self.reserve)
         for delays, room in product((job.delays, job.first_delays or job.delays), rooms):
             rhythm = rhythm_for(self.link, self.rate, job.terms, delays, most_for(job.terms, room))
-            if rhythm.risk <= 1 - job.share:
+            if 1 - rhythm.risk > job.share * (1 - rhythm.plan.miss):
                 return rhythm
             tried.append(rhythm)
         return min(tried, key=lambda rhythm: rhythm.risk)

@@ -44,6 +44,7 @@ class Hardware:
             keepalive_ns=NEVER,
         )
         self._is_local = end.device_is_local
+        self._unanswered_bytes = 0
         self.generation = 0
         """Grows whenever either channel starts afresh; 0 while one is not ready."""
 
@@ -58,6 +59,12 @@ class Hardware:
                 channel.reset()  # a late datagram would bring a reading of the earlier clock
         station, device = self.station.agreed, self.device.agreed
         self.generation = station + device if station and device else 0
+
+    def keep_house(self) -> None:
+        """A lost command comes with the next one. If there has been none, an order may be stuck."""
+        if 0 < self.device.backlog == self._unanswered_bytes:
+            self.device.probe()
+        self._unanswered_bytes = self.device.backlog
 
     def is_silent(self, now: int) -> bool:
         return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)

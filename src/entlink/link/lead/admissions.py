@@ -11,7 +11,8 @@ from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import refusal, too_busy
-from entlink.model.time import MS
+from entlink.model.slot import Warmth
+from entlink.model.time import MS, SECOND
 from entlink.policy import policies
 from entlink.policy.interface import Job
 from entlink.wire.channel import Pace
@@ -19,6 +20,7 @@ from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import Epoch, Known, Record, Ticket
 
 _SLOW_NS = 20 * MS
+_UNUSED_NS = 5 * SECOND
 
 
 class Admissions:
@@ -93,6 +95,12 @@ class Admissions:
             if self._waiting:
                 self._end.alarms[self._judge_again, True] = now
 
+    def make_room_for_tests(self, now: int) -> None:
+        """A memory that is full makes few test pairs, so a recovery would go unseen for long."""
+        warmth = self.policy.warmth
+        self.policy.stop_warming(_UNUSED_NS, self._end.clock.at_least(now))
+        self._follow_warmth(warmth)
+
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""
         end, ticket = self._end, request.ticket
@@ -122,9 +130,7 @@ class Admissions:
             return
         warmth = self.policy.warmth
         quote = self.policy.admit(job, link_now)
-        if self.policy.warmth != warmth:
-            end.grants.warm(self.policy.warmth)
-            end.peer.send(Warm(self.policy.warmth), Pace.TWICE)
+        self._follow_warmth(warmth)
         if quote is None:
             self._waiting[job] = request
             self._watch_the_waiting()
@@ -132,6 +138,11 @@ class Admissions:
             self._pass_on(ticket, job, quote, now)
         else:
             self._admit(request, request.holder, job, quote.chance, link_now, now)
+
+    def _follow_warmth(self, before: Warmth) -> None:
+        if (warmth := self.policy.warmth) != before:
+            self._end.grants.warm(warmth)
+            self._end.peer.send(Warm(warmth), Pace.TWICE)
 
     def _judge_again(self, has_room: bool, now: int) -> None:
         """Those whose time is up, or all if a job has ended. An epoch's end leaves none waiting."""

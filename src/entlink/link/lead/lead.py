@@ -305,6 +305,8 @@ class Lead:
         self._epochs.station_says(light)
         self._policy.set_rate(self._epochs.light.rate)
         self._standing.set_rate(self._epochs.light.rate, now)
+        if self.measurements.fidelity_loss and self._epochs.is_equipped():
+            self._admissions.make_room_for_tests(now)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:
         """Only this commit gives a measured pair to an order."""

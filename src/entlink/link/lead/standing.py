@@ -6,8 +6,9 @@ from entlink.link.end import End
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
 from entlink.link.order import Order
-from entlink.model.time import SECOND
-from entlink.policy.interface import Job
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy.interface import Delays, Job
+from entlink.wire.records import Grant
 
 _PATIENCE_NS = 2 * SECOND
 """A first period may start so late."""
@@ -42,6 +43,9 @@ class StandingOrders:
         if (grant := record.grant) and grant.stamp != order.watched_grant:
             order.watched_grant, sets = grant.stamp, len(grant.bells) // terms.pairs
             end.alarms[self._plan_anew, order] = now + _PATIENCE_NS + 2 * sets * terms.period_ns
+            order.planned_for_ns = _hand_over_ns(job.delays)
+        elif grant and self._is_too_hasty(order, grant, now):
+            order.planned_for_ns, end.alarms[self._plan_anew, order] = NEVER, now + MS
         ends = record.starts + terms.periods * terms.period_ns + terms.period_grace_ns
         if now < (over_at := end.clock.local_after(ends)):
             end.alarms[self._advance, order] = over_at
@@ -70,7 +74,19 @@ class StandingOrders:
             for order in [order for order in self._end.book.open.values() if order.standing]:
                 self._end.fence(order, now)
 
+    def _is_too_hasty(self, order: Order, grant: Grant, now: int) -> bool:
+        """Whether the grant has lost a set, and hand-overs are far slower than it allows for."""
+        record = order.record
+        if not any(each.lost and each.lost[-1].end > grant.position for each in record.cursors):
+            return False
+        slow_ns = _hand_over_ns(self._admissions.timings.delays(record.ticket, now))
+        return slow_ns > max(2 * order.planned_for_ns, order.margin_ns)
+
     def _plan_anew(self, order: Order, now: int) -> None:
-        """Most of its grant's periods were missed, perhaps for a plan that is out of date."""
+        """Its grant misses periods, perhaps for a plan that is out of date."""
         self._admissions.timings.retime(order.record.ticket, now)
         self._end.fence(order, now)
+
+
+def _hand_over_ns(delays: Delays) -> int:
+    return delays.herald.slow_ns + delays.taking.slow_ns
