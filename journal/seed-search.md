@@ -287,3 +287,24 @@ runs that [one disk alone had settled](outcomes.md#any-number-of-lost-runs). It 
 
 Two late seeds were traced. 19339091 is the recalibration above. In 19353853 a hub answered `drain` on its first worker's
 word, while another had just hung up on the operator and so ignored it, and went on draining. It now waits for all of them.
+
+## The core with grants
+
+37,000 seeds from 41,000,000 ran at 8802987, and 11 failed. No check was changed. The scripts are in
+`tests/virtual/test_rare_finds.py`, but for the first, which is in `tests/client/test_outcome.py`.
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 41141435 (standing) | A resumed order had ended as `history_lost`, without terms. Old disks brought it back, and its lost pairs came with an order whose `terms` raised. | A client takes the terms from any status. |
+| 41001978 | Both copies of the rule that gave a device back to measured orders were lost. A lost command comes with the next, and there was none for 8.7 s. | Housekeeping probes a device that has owed an acknowledgement for a whole round. A busy link sends nothing more. |
+| 41110633 | One lucky ping made a tunable link plan a life of 2 ms for an application that takes up to 2 ms. The lead knew better after two periods, but the grant covered all 19. | A standing order that has lost a set is planned anew, once hand-overs are twice as slow as planned. A plan for the new delays is taken if it gathers enough sets, even if some will still be late. |
+| 41011986, 41041999, 41042130, 41090979, 41110966 | A probe was given a half from under a shorter cut-off, with a margin of about 2 ms, and hops took up to 2 ms. That is luck within the stated chance: five in over 100,000 probes. But the order had life and time to spare. | Life that gathering does not need goes to the margin, up to 8 slow hand-overs. |
+| 41011024, 41081065 | After a slow application, a memory of one or two qubits stayed warm with a cut-off of seconds. It made a test pair every 2 to 4 s, which would also have hidden new noise. | No memory is kept warm for more than 30 fillings. |
+| 41031497 | An ordinary warm memory gave 30 test pairs a second, too few to rule out a loss of 0.08 in time. | A noisy link stops warming a memory that is not used. |
+
+At first the wider margin counted one pair's gathering for a one-by-one order. Its warm memory then held a whole
+batch less often, and the order cost 5% more bytecodes, so the batch counts.
+
+| Commit | First seed | Mixed | Standing | Turmoil | Attrition | Failures |
+|---|---|---|---|---|---|---|
+| dee0519 | 42,000,000 | 7,000 | 4,000 | 2,000 | 800 | none |
