@@ -55,8 +55,8 @@ def draw(seed):
         app = f"app{number}"
         orders += poisson(rng, app, shape, part / cost_s, seconds, rng.choice((1, 1, 1, 2)))
         modest |= {app} if part < 0.5 / len(apps) else set()
-    hand_over_ms = rng.choice((0.4, 0.6, 1.1))
-    timing = as_measured(hand_over_ms, 2.7 * hand_over_ms, rng.choice((3, 3, 8)) * hand_over_ms)
+    hand_over_ms = rng.choice((0.5, 0.8, 1.3))
+    timing = as_measured(hand_over_ms, 1.5 * hand_over_ms, rng.choice((3, 3, 8)) * hand_over_ms)
     scenario = Scenario([link], orders, [Fault(0, "loss", "*", seconds, 0.01)])
     return scenario, timing, modest, f"load {load}, hand-over {hand_over_ms} ms"
 

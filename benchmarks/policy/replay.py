@@ -13,7 +13,7 @@ from entlink.virtual.replay import replay
 from entlink.virtual.timing import as_measured
 
 FRESH = 0.98
-USUAL = as_measured(0.75, 2.2, 2.6)
+USUAL = as_measured(0.9, 1.3, 2.6)
 """Real processes on an idle 32-core virtual machine."""
 
 
