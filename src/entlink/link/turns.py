@@ -12,10 +12,10 @@ from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.time import MS
 from entlink.wire.peer_messages import Request
 
-CALM_LINKS = 3
+CALM_LINKS = 8
 """A turn is calm if no more links than this have news."""
 _LONGEST_UNARMED_NS = 30 * MS
-_WAITS_PART = 0.6
+_WAITS_PART = 0.7
 """An order that has waited for this part of its deadline is refused with no look at the link."""
 
 

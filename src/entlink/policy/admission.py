@@ -268,6 +268,8 @@ class Admission(Schedule):
         has_gap = not (plan.recipe or bookings.toll(now, now, lenient=False))
         toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
+        if toll:  # It takes time too, in which they need more.
+            toll = min(round(toll * toll_rate / bookings.pace), max(bookings.remaining, toll))
         later = round(toll_rate * (mean_ns - first_ns))
         entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False, bookings=bookings)
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0

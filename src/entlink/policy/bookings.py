@@ -59,6 +59,10 @@ class Bookings:
         self.jobs.clear()
         self.pace, self.setting = 0.0, 1.0
 
+    @property
+    def remaining(self) -> int:
+        return sum([job.remaining for job in self.jobs])
+
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow has booked, and that the others have."""
         own = sum([b.booked for job, b in self.jobs.items() if job.flow == flow])

@@ -94,7 +94,9 @@ class Plan:
 
     def _work(self, pairs: int, holds: Holds) -> Work:
         if (recipe := self.recipe) is None:
-            return measured_work(self.source, pairs, holds)
+            # The devices pause while one has a new table of streams and the other has not.
+            mean, variance, third = measured_work(self.source, pairs, holds).time
+            return Work((mean + self.regrant_ns, variance, third), [])
         if self.is_set:
             usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
             work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
@@ -186,8 +188,11 @@ def _plan(
     )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
-        closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns
-        return Plan(source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns)
+        closing_ns += 2 * sum(delays.sync) + 2 * delays.peer_ns  # One may be in front of each.
+        return Plan(
+            source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns,
+            regrant_ns=delays.peer_ns,
+        )  # fmt: skip
 
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
