@@ -310,6 +310,14 @@ class Admission(Schedule):
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
+            if (
+                room.part and entry.job.terms.deadline_ns > self._shares.shortest_ns
+            ):  # It must afford all that will go before it.
+                mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
+                passed_ns = entry.job.terms.deadline_ns - self._shares.shortest_ns
+                mean += min(mean, passed_ns) * room.part / max(1 - room.part, self.reserve)
+                if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
+                    return False
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
             return all(self._fits(flow, holds, now) for flow in examples)
 
