@@ -268,6 +268,8 @@ class Admission(Schedule):
         has_gap = not (plan.recipe or bookings.toll(now, now, lenient=False))
         toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
         toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
+        if toll:  # It takes time too, in which they need more.
+            toll = min(round(toll * toll_rate / bookings.pace), max(bookings.remaining, toll))
         later = round(toll_rate * (mean_ns - first_ns))
         entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False, bookings=bookings)
         entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
@@ -308,6 +310,14 @@ class Admission(Schedule):
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
         with queue.supposing(entry, now):
+            if (
+                room.part and entry.job.terms.deadline_ns > self._shares.shortest_ns
+            ):  # It must afford all that will go before it.
+                mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
+                passed_ns = entry.job.terms.deadline_ns - self._shares.shortest_ns
+                mean += min(mean, passed_ns) * room.part / max(1 - room.part, self.reserve)
+                if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
+                    return False
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
             return all(self._fits(flow, holds, now) for flow in examples)
 
