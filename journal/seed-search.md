@@ -1,6 +1,6 @@
 # Searching seeds
 
-*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
+*All but the [last section](#the-core-with-grants) is about the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
 
 The promises must hold under any interleaving of faults, and a test on real processes sees a few
 hundred interleavings a minute, none of which can be repeated. So the shipped code also runs on a
