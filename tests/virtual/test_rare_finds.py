@@ -5,11 +5,12 @@ from msgspec.structs import replace
 
 from entlink.model.delays import Delay
 from entlink.model.orders import Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, US
 from entlink.policy.interface import Delays
 from entlink.policy.plans import EASY, plan_for
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
+from entlink.virtual.timing import Span, Timing
 from tests.support.disks import ENDS
 from tests.support.virtual import ONE_PAIR, audited, delivered, key, link, run_to_end
 
@@ -71,3 +72,15 @@ def test_a_warm_memory_does_not_hide_a_link_s_recovery():
     cluster.run(60)
     assert state(cluster) == "idle"
     audited(cluster)
+
+
+def test_the_chance_of_a_set_that_lives_for_three_hand_overs_allows_for_its_age():
+    hardware = link(qubits=400, success_prob=1e-4, decay_ms=35)
+    hops = Timing(datagram=Span(20 * US, 2 * MS), local_devices=True)
+    cluster, orders = Cluster([hardware], timing=hops), []
+    for _ in range(200):
+        orders.append(cluster.app("a").order("b", Terms("keep", 8, 0.9, 100, True, confidence=0)))
+        cluster.run(0.1)
+    admitted = [order for order in orders if order.chance]
+    stated = sum(order.chance for order in admitted)
+    assert run_to_end(cluster, *admitted).count("fulfilled") > stated - 5 > 100

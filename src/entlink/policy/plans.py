@@ -238,6 +238,9 @@ def _plan(
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
+    # Those are the sets near their end. In a life of few hand-overs, a usual set is at risk too.
+    age_ns = min(_filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))
+    miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
     grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
     return Plan(
