@@ -296,7 +296,7 @@ word, while another had just hung up on the operator and so ignored it, and went
 | Seeds | Cause | Mend |
 |---|---|---|
 | 41141435 (standing) | A resumed order had ended as `history_lost`, without terms. Old disks brought it back, and its lost pairs came with an order whose `terms` raised. | A client takes the terms from any status. |
-| 41001978 | Both copies of the rule that gave a device back to measured orders were lost. A lost command comes with the next, and there was none for 8.7 s. | Housekeeping probes a device that has owed an acknowledgement for a whole round. A busy link sends nothing more. |
+| 41001978 | Both copies of the rule that gave a device back to measured orders were lost. A lost command comes with the next, and there was none for 8.7 s. | Housekeeping probes a device that owes an acknowledgement while an order is open. |
 | 41110633 | One lucky ping made a tunable link plan a life of 2 ms for an application that takes up to 2 ms. The lead knew better after two periods, but the grant covered all 19. | A standing order that has lost a set is planned anew, once hand-overs are twice as slow as planned. A plan for the new delays is taken if it gathers enough sets, even if some will still be late. |
 | 41011986, 41041999, 41042130, 41090979, 41110966 | A probe was given a half from under a shorter cut-off, with a margin of about 2 ms, and hops took up to 2 ms. That is luck within the stated chance: five in over 100,000 probes. But the order had life and time to spare. | Life that gathering does not need goes to the margin, up to 8 slow hand-overs. |
 | 41011024, 41081065 | After a slow application, a memory of one or two qubits stayed warm with a cut-off of seconds. It made a test pair every 2 to 4 s, which would also have hidden new noise. | No memory is kept warm for more than 30 fillings. |
@@ -308,3 +308,28 @@ batch less often, and the order cost 5% more bytecodes, so the batch counts.
 | Commit | First seed | Mixed | Standing | Turmoil | Attrition | Failures |
 |---|---|---|---|---|---|---|
 | dee0519 | 42,000,000 | 7,000 | 4,000 | 2,000 | 800 | none |
+| 7da03a7 | 42,100,000 | 16,000 | 7,000 | 6,000 | 2,000 | 42113400 |
+| 9a44918 | 42,200,000 | 20,000 | 5,000 | 4,000 | 1,500 | 42200470, 42200876, 42206516, 42216991 |
+
+All five are of the mixed draw, and each is an overstated chance or share. **The search is not clean.**
+
+| Seed | Cause | State |
+|---|---|---|
+| 42206516 | A standing order stood still for 3.8 s after a lost device command, as the probe waited for a second round. | Mended: with a grant in the queue, the first round probes. |
+| 42113400 | Sets that live for 2.7 ms, with hops of up to 2 ms. The risk of a late hand-over counted only the sets near the end of their life. | The seed passes, as a set's usual age now counts. **Partly mended**: see below. |
+| 42200470 | One qubit, and an application that never releases it in 30% of the periods. It is reclaimed only after the hand-over's time limit, which costs the next period. The share does not allow for that, and the audit does not excuse it. | Open |
+| 42200876 | A `rekey` ended the sessions while three heralds were on their way. The audit does not count a `rekey` as a disturbance. | Open: probably the audit should. |
+| 42216991 | A tunable link of 8 qubits made no set of 6 in 40 ms, although the chance was 0.998. Its first round opened while 6 qubits were held. Perhaps the rounds then stayed out of step; that is not confirmed. | Open |
+
+Of 200 orders for sets at fidelity 0.9, on a link of 400 qubits and 4,000 pairs a second, with hops of 0.02 to 2 ms:
+
+| Decay | Pairs | Stated before | Stated now | Fulfilled |
+|---|---|---|---|---|
+| 20 ms | 4 | 157 | 109 | 65 |
+| 23 ms | 4 | 176 | 145 | 112 |
+| 28 ms | 4 | 193 | 180 | 165 |
+| 28 ms | 8 | 173 | 150 | 121 |
+| 35 ms | 8 | 195 | 172 | 180 |
+| 50 ms | 8 | 200 | 197 | 200 |
+
+So chances are still too high where a pair lives for less than about two hand-overs.

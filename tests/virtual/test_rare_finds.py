@@ -33,6 +33,16 @@ def test_a_measured_order_goes_on_although_the_last_command_to_a_device_is_lost(
     assert str(measured.outcome) == "fulfilled"
 
 
+@pytest.mark.parametrize("at_s", [0.5, 1, 1.5, 2])
+def test_a_set_is_soon_gathered_although_the_devices_rule_is_lost(at_s):
+    cluster = Cluster([link()])
+    cluster.run(at_s)
+    cluster.inject("device_loss", "a:b", 0.05, 1)
+    order = cluster.app("a").order("b", Terms("keep", 8, 0.9, 10_000, together=True))
+    cluster.run(2.2)
+    assert str(order.outcome) == "fulfilled"
+
+
 def test_a_long_lived_pair_is_not_handed_over_at_the_end_of_an_earlier_cut_off():
     """No ping or hand-over has shown yet that the application can be slow."""
     ends = []

@@ -123,7 +123,7 @@ class Link:
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
-        end.hardware.keep_house()
+        end.hardware.keep_house(has_grants=bool(end.grants.queue))
         self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)

@@ -60,11 +60,15 @@ class Hardware:
         station, device = self.station.agreed, self.device.agreed
         self.generation = station + device if station and device else 0
 
-    def keep_house(self) -> None:
-        """A lost command comes with the next one. If there has been none, an order may be stuck."""
-        if 0 < self.device.backlog == self._unanswered_bytes:
+    def keep_house(self, *, has_grants: bool) -> None:
+        """A lost command comes with the next one, but an order that waits for it may cause none.
+
+        Measured orders can wait for a second round, which spares their links most of the probes.
+        """
+        backlog = self.device.backlog
+        if backlog and (has_grants or backlog == self._unanswered_bytes):
             self.device.probe()
-        self._unanswered_bytes = self.device.backlog
+        self._unanswered_bytes = backlog
 
     def is_silent(self, now: int) -> bool:
         return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)
