@@ -1,10 +1,77 @@
 # The independent check
 
-*These runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
-
 The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
+
+## The rebuilt core again, at 5a23176
+
+**One wrong outcome was found, after a repeated ID. Promise 5 still breaks. Standing orders kept their promises.**
+Each run of 120 s was made once, on an 8-core machine of its own.
+
+| | Seed 32000001 | 32000002, datagrams | 32000003, long gap | 32000004, hub | 32000005, disks | 32000007, tunable |
+|---|---|---|---|---|---|---|
+| Faults | 107 | 40 | 5 | 106 | 50 | 120 |
+| Orders fulfilled | 5,525 | 6,157 | 6,554 | 8,708 | 6,770 | 6,440 |
+| 5.5, calm modest orders fulfilled | **74 of 117** | **86 of 156** | 156 of 208 | **22 of 97** | 111 of 154 | **78 of 121** |
+| 5.9, refusals with no advice | 0 | **1** | 0 | **16** | **3** | **4** |
+| Also broken | **2.7, 3.16, 5.4** | | | | | **3.16, 5.4** |
+
+The 75% and 72% pass only because the check allows for chance. `doctor` caught 62 of 63 forgeries; the other cannot show
+in records that already break 5.5.
+
+| Check | Found | Why |
+|---|---|---|
+| 3.16, 5.4 | A second client repeated an ID, and took the order from its live holder. The recorder then cancelled it. Left to run, 10 of 24 trials were taken over, and in 8 **the holder said `failed` while the receiver said `fulfilled`**. The new drill 3.21 stages it. | The repeat waits for the holder only once, before its look-up, and the node restarted meanwhile. A displaced holder is told nothing until it reconnects. |
+| 2.7 | One delivered pair was reset 31 ms into a hold of 100 ms. | Its station was killed within 1 ms of the herald, and the simulated devices died with it before they had `Keep`. The guarantees except only a node's restart. |
+| 5.5 | The earlier replay in virtual time now gives the modest application 185 of 235. | Refusals for `queue` and `qubits`, and at the hub for `cpu`. |
+| 5.9 | The refusals come in short clumps, and the same terms get offers soon after. | Probably because offers must fit the present delays, and `hopeless` is judged at the best. |
+| 5.16 | 24 pairs on 20 held qubits: 85 of 145 were fulfilled, with 4.4 stated. | Not traced. |
+
+The other drills passed (seed 32000006). Weights of 3 and 1 got 626 and 231, and a stream waited at most 6.9 s. The modest
+application got 58 to 71 of 75 beside each rival but the patient flood, where its 49 pass only by the allowance for chance.
+
+### Standing orders
+
+The drills 9.1 to 9.6 are new. Eight orders of 700 periods (seeds 32000040 and 32000041) met 159 faults. Both ends reported every
+period once, in order and on time. Every set was the same at both ends, or else lost at one and void at the other. All 1,617 calm
+periods were served, with 98.9% promised.
+
+The first draft of 9.1 wanted exactly one set in a lost block, and so failed the first four orders. After an outage such a block has up
+to 36 whole sets. The manual's "a set" is loose, but nothing false is reported, and the check now takes any whole number.
+
+### On separate machines
+
+Eight machines of 8 cores, with a tunnelled network whose speed varies. Each run was made once, with no control.
+
+| Replay | Fulfilled | Kept | Violations |
+|---|---|---|---|
+| `overload`, 30 s, two seeds | 0.870 and 0.813 of capacity | 98.54%, 97.99% | none |
+| `tidewater`, 150 s | 92.6% of possible orders | 99.12% | 1 `chances_overstated` |
+| With four partitions and four power cuts | 74.6% | 98.83% | none |
+
+The second `overload` had 536 refusals for `disk` or `cpu`, 386 of them on one link, and the first had none. In the run with faults,
+7,112 orders fell due while their applications were down. Links that no fault touched fulfilled 93.8% during the faults and 93.7% between them.
+No run leaked a qubit, and no outcome was late.
+
+**`chances_overstated` is traced.** On one link 17 of 118 orders failed, with 4.1 stated. Its lead shared the station's machine, and its follower had each
+set 1.8 ms later. After 1.5 s with no herald the lead forgets the follower's delay, and goes by its own round trips. In virtual time, with the
+follower 1.3 ms away, an order every 2 s gives 65 failures in 397 with 14.9 stated. One every 0.5 s gives 17 in 393, with 19.1.
+
+The independent check (seed 32000030) had the same faults as before, and 4,095 fulfilled orders. It broke only 0.3, once: a question raised
+`NodeUnreachable` while its node was cut off for over 5 s. That error is documented, and the recorder's repeat of an ID does not catch it.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 2.5 and 2.7 undecided while a node's commands to its memory are dropped | Strict enough. The promise assumes that those are not lost, and 2.7 still broke above. |
+| 5.9 takes a counter-offer for the reserve | Strict enough. Such a refusal must still have one kind of advice. |
+| A refusal's budget, from 3,300 to 3,400 bytecodes | Looser by 3%, and no promise rests on it. It costs 3,375. |
+| The expected failure in `test_workloads.py` | It keeps its bound of 85%, but records a broken promise: 83%, as in 5.5. |
+| 150 orders a trial in `test_random_links.py`, from 250 | Less power, but it hides nothing. All 24 seeds pass with 250, in 5 s on 4 cores. |
+| Five workload tests left out | **Not strict enough.** No test asserts the rule that replaced theirs, of at most 5 s behind the pace. Their workloads fall 1.6 to 5.3 s behind. They also checked chances and admission, and one now has its urgent order refused. |
+| The audit's excuses on noisy links | **Looser than the promise.** The 150 s stop while over 1% of datagrams are lost, and start again whenever the station restarts before they are up. So 2% loss, or a restart every 149 s, excuses poor pairs for ever. |
 
 ## The rebuilt core, at 5c2c770
 
@@ -64,6 +131,8 @@ The second had three machines short of CPU, and 74% against 76%.
 followed blamed the disk, and only one that blames a delay has the application timed again.
 
 ## At eeca190
+
+*From here on, the runs were of the core before [grants](grant-or-direct.md), which has been replaced. Commit c0a837b has it.*
 
 Two runs of 100 s on 8 CPUs, while a seed search filled the machine's other 24. Promises 1 to 4 held, and so did 5.2.
 With `--fault-gap 3 --datagram-faults` (seed 28000001) **5.5 broke**: the modest application got 89 of 141 calm orders.

@@ -10,7 +10,19 @@ from pathlib import Path
 from threading import Semaphore
 
 from ..record import Record
-from . import attrition, bad_disks, changes, client_rules, lies, refusals, rollbacks, sharing, waits
+from . import (
+    attrition,
+    bad_disks,
+    changes,
+    client_rules,
+    lies,
+    refusals,
+    repeats,
+    rollbacks,
+    sharing,
+    standing,
+    waits,
+)
 from .stage import Stage
 
 TIMEOUT_S = 900
@@ -23,8 +35,9 @@ def run(out: Path, prefixes: list[str], seed: int) -> None:
     Those that put a link under load come last, and get two CPUs each.
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS | lies.DRILLS
-    rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS)]
-    loaded_jobs = list((attrition.DRILLS | sharing.DRILLS | refusals.DRILLS).items())
+    rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS | repeats.DRILLS)]
+    loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS
+    loaded_jobs = list(loaded.items())
     cpus = len(os.sched_getaffinity(0))
     for jobs, at_once in *((jobs, len(jobs)) for jobs in rounds), (loaded_jobs, max(1, cpus // 2)):
         chosen = [job for job in jobs if job[0].startswith(tuple(prefixes) or "")]
