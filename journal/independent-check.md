@@ -22,7 +22,7 @@ in records that already break 5.5.
 
 | Check | Found | Why |
 |---|---|---|
-| 3.16, 5.4 | A second client repeated an ID, and took the order from its live holder. The recorder then cancelled it. Left to run, 10 of 24 trials were taken over, and in 8 **the holder said `failed` while the receiver said `fulfilled`**. The new drill 3.21 stages it. | The repeat waits for the holder only once, before its look-up, and the node restarted meanwhile. A displaced holder is told nothing until it reconnects. |
+| 3.16, 5.4 | A second client repeated an ID, and took the order from its live holder. The recorder then cancelled it. Left to run, 10 of 24 trials were taken over, and in 8 **the holder said `failed` while the receiver said `fulfilled`**. The new drill 3.21 broke in 5 trials of 12. In two of those the repeat got no answer, the holder failed, and the receiver was `unconfirmed` a minute later. | The repeat waits for the holder only once, before its look-up, and the node restarted meanwhile. A displaced holder is told nothing until it reconnects. |
 | 2.7 | One delivered pair was reset 31 ms into a hold of 100 ms. | Its station was killed within 1 ms of the herald, and the simulated devices died with it before they had `Keep`. The guarantees except only a node's restart. |
 | 5.5 | The earlier replay in virtual time now gives the modest application 185 of 235. | Refusals for `queue` and `qubits`, and at the hub for `cpu`. |
 | 5.9 | The refusals come in short clumps, and the same terms get offers soon after. | Probably because offers must fit the present delays, and `hopeless` is judged at the best. |
