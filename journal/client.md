@@ -158,6 +158,18 @@ request with the node's decoder first. That costs 3.1 µs an order, and needs no
 - `OrderIncoming` left the application to read the starting position from the order. Lost pairs in
   the same read had already moved it, which the seed search found. The event now carries it.
 
+## A repeated ID and a live holder
+
+At first the client waited half a second, looked the order up, and resumed it if nobody was attending. A node that
+restarted in that time answered the look-up before the holder had redialled: the repeat took a live holder's order in
+10 of 24 trials. Now the node decides, as it acts (`if_abandoned`).
+
+- The node does not hold the request while it waits. A client that had timed out meanwhile would become the holder.
+- It counts the holder's absence in steps between questions. An idle node cannot see that it was paused for a second.
+- After a restart it waits 3 s. The 60 s that a silent holder gets for its verdict would outlast most deadlines.
+- Claims on one order wait in line. With two take-overs under way at once, the record passes through a holder that
+  is about to be replaced, and neither claim can be answered from it.
+
 ## Smaller choices
 
 - The requester sends its `ack` even when its verdict follows at once. They then share one write, and

@@ -2,15 +2,18 @@
 
 import asyncio
 import json
+import os
 import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
 import entlink
 from entlink import AsyncClient, Client
+from entlink.client import events
 from tests.support.cluster import eventually
 
 KEY = {"pairs": 3000, "min_fidelity": 0.9, "deadline_ms": 120_000, "id": "key"}
@@ -143,6 +146,35 @@ def test_a_repeat_leaves_a_living_client_its_order_even_if_it_is_given_up(alice,
                 second.create_measure("b", "bob", **KEY | change)
         asyncio.run(give_up(first.credential))
         assert not order.resumed and finish(order, bob)
+
+
+@pytest.mark.parametrize("mode", ["measure", "keep"])
+def test_a_repeat_waits_for_a_holder_that_is_slow_to_find_its_restarted_node(
+    cluster, alice, bob, mode
+):
+    terms = KEY | {"pairs": 20_000}
+    client = f"entlink.Client({str(cluster.credential('a', 'alice'))!r}).connect()"
+    placed = f"import entlink, os; order = {client}.create_{mode}('b', 'bob', **{terms})"
+    script = f"{placed}; os.kill(os.getpid(), {signal.SIGSTOP:d}); input()"
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as holder:
+        try:
+            os.waitpid(holder.pid, os.WUNTRACED)
+            cluster.supervisor.kill("a")
+            cluster.supervisor.start("a")
+            with alice(timeout_s=30, on_event=(seen := []).append) as second:
+                eventually(lambda: second.links()[0].state not in ("down", "catching_up"))
+                seen.clear()
+
+                def wake_the_holder():
+                    eventually(lambda: sum(type(e) is events.Answered for e in seen) > 10)
+                    holder.send_signal(signal.SIGCONT)
+
+                with ThreadPoolExecutor() as pool, suppress(entlink.HeldElsewhere):
+                    pool.submit(wake_the_holder)
+                    again = getattr(second, f"create_{mode}")("b", "bob", **terms)
+                    assert mode == "keep" and str(again.outcome()) == "failed: handover_missed"
+        finally:
+            holder.kill()
 
 
 def test_a_repeated_stored_order_gives_its_outcome_and_no_pair_again(alice, bob):

@@ -50,6 +50,8 @@ class Order(Struct, eq=False):
     holding: bool = False
     """Whether the outcome is this client's to decide."""
     resuming: bool = False
+    if_abandoned: bool = False
+    """Whether it is resuming only on that condition."""
     resumed: bool = False
     """Whether an earlier client placed it, or this one resumed it."""
     cancelling: bool = False
@@ -169,7 +171,9 @@ class Order(Struct, eq=False):
         stream, take_over = self.stream, self.resuming and self.is_requester
         place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
         past = stream.last_seen, stream.settled
-        return wire.Resume(*place, take_over, self._known_deadline, *past, now=now)
+        claim = wire.Resume(*place, take_over, self._known_deadline, *past, now=now)
+        claim.if_abandoned = take_over and self.if_abandoned
+        return claim
 
     def send_verdict(self, now: int, *, hurry: bool) -> None:
         outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
@@ -484,4 +488,5 @@ class Order(Struct, eq=False):
 
 def _is_closed_to_us(status: wire.Status) -> bool:
     """A client that does not hold an order may still read what is left of a resumable one."""
-    return status.state == "running" or not (status.terms is None or status.terms.is_resumable)
+    is_anothers = status.state == "running" or status.attended
+    return is_anothers or not (status.terms is None or status.terms.is_resumable)

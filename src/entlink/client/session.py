@@ -198,8 +198,11 @@ class Session:
         self._orders.review(order)
         return order
 
-    def resume(self, cursor: Cursor, now: int) -> Order:
-        """Carry on with a resumable order where an earlier client, now gone, left off."""
+    def resume(self, cursor: Cursor, now: int, *, if_abandoned: bool = False) -> Order:
+        """Carry on with a resumable order where an earlier client, now gone, left off.
+
+        With `if_abandoned`, the node declines unless it too has given that client up.
+        """
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
         deadline, last_seen, settled = cursor.deadline, cursor.last_seen, cursor.settled
@@ -210,6 +213,7 @@ class Session:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
+        order.if_abandoned = if_abandoned
         order.resume_from(cursor, now)
         return order
 

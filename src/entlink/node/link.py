@@ -14,6 +14,7 @@ from entlink.model.limits import RECONNECT_GRACE_NS
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
+from entlink.node.service.holders import Holders
 from entlink.node.service.placing import Placing
 from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
@@ -37,7 +38,8 @@ class Link:
         self.readers = Readers(end, self.tally, clients.lags)
         self.placing = Placing(end, self.readers, self.tally)
         self.verdicts = Verdicts(end, self.readers, self.tally, clients)
-        self.progress = Progress(end, self.readers, self.verdicts)
+        self.holders = Holders(end, self.readers, clients)
+        self.progress = Progress(end, self.readers, self.verdicts, self.holders)
         self.receiving = Receiving(end, self.readers, clients)
         self._lags = clients.lags
         self._parking = parking
@@ -89,6 +91,7 @@ class Link:
         self.verdicts.publish_again()
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = now
+        self.progress.reconsider(now)
         self._find_readers(None, now)
 
     def ask_again(self, now: int) -> None:
@@ -118,6 +121,7 @@ class Link:
         end = self.end
         self.tally.forget_before(now - retention_ns)
         end.qubits.forget_operations(retention_ns, now)
+        self.holders.keep_house()
         if not (end.book.open and end.replica.caught_up):
             return False
         for order in end.book.open.values():

@@ -126,6 +126,8 @@ class Resume(_Request, omit_defaults=True):
     settled: Count = 0
     period: Count = 0
     """Both as in `ack`."""
+    if_abandoned: bool = False
+    """With `take_over`: only if the order is neither `attended` nor `awaited`."""
 
 
 class Verdict(_Request):
@@ -142,10 +144,12 @@ class Verdict(_Request):
     """Sync it now, not with the next batch: the client is waiting to close."""
 
 
-class Cancel(_Question):
+class Cancel(_Question, omit_defaults=True):
     """Answered by `ok` once passed on. The order's outcome says whether it came in time."""
 
     order: OrderName
+    if_abandoned: bool = False
+    """Only if the order is neither `attended` nor `awaited`. Otherwise the error is `busy`."""
 
 
 class LookUp(_Question):
@@ -349,7 +353,10 @@ class Recorded(_Event):
 
 
 class Status(_Event):
-    """An order as this end knows it. Answers `look_up` (with `ref`), `resume` and a reused ID."""
+    """An order as this end knows it. Answers `look_up` (with `ref`), `resume` and a reused ID.
+
+    It also tells a holder that another client has taken its order over.
+    """
 
     order: str
     state: State
@@ -378,9 +385,11 @@ class Status(_Event):
     settled_lost: int = 0
     """The pairs before `settled` that either application lost."""
     attended: bool = False
-    """Whether a connected client at this end holds or reads it. Not in answer to `resume`."""
+    """Whether a connected client at this end holds or reads it."""
     period: int = 0
     """Of a standing order: the first that this end has not acknowledged."""
+    awaited: bool = False
+    """Its holder is not connected, but may yet be back. Ask again in 100 ms."""
 
 
 class Orders(_Event):

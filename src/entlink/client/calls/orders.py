@@ -1,26 +1,36 @@
 """The calls that place, resume and receive orders."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import cancel, look_up
-from entlink.client.calls.waiting import ASK_AGAIN_S, after, answer_to, no_answer, patiently, pause
+from entlink.client.calls.questions import look_up
+from entlink.client.calls.waiting import (
+    ASK_AGAIN_S,
+    after,
+    answer_to,
+    ask,
+    no_answer,
+    patiently,
+    pause,
+)
 from entlink.client.errors import HeldElsewhere, InvalidRequest, NodeBusy, Refused, Unanswered
 from entlink.client.order import Order
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
+from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
-RECONNECT_S = 0.5
-"""An order's earlier client gets this long to redial, and its node to see that it has hung up."""
+HANG_UP_S = 0.5
+"""A node gets this long to see that an order's earlier client has hung up."""
 
 
 def create_keep(
@@ -140,21 +150,42 @@ def _inherit(
     """Carry on with an earlier client's resumable order. Of another, only the outcome is left."""
     if order.terms.mode == "measure" and status.bases != order.stream.bases:
         raise Refused(order.name, Quote(0.0, Reason.ID_IN_USE))
-    if status.state == "running":
-        yield from pause(RECONNECT_S)
-        status = yield from _caught_up_status(client, order.name)
-        if status.state == "running" and status.attended:
-            raise HeldElsewhere(status)
-    if order.terms.is_resumable and not status.attended:
-        cursor = _start_of(order.name, order.peer, order.terms)
-        return (yield from resume(client, cursor, auto_ack=auto_ack))
-    if status.state == "running":
-        yield from cancel(client, order.name)
+    while True:  # The node checks again as it acts, since the holder may be back by then.
+        status = yield from _unless_held(client, status)
+        if order.terms.is_resumable and not status.attended:
+            cursor = _start_of(order.name, order.peer, order.terms)
+            try:
+                return (yield from _resume(client, cursor, auto_ack, if_abandoned=True))
+            except HeldElsewhere as held:
+                status = held.status
+                if not (status.attended or status.awaited):
+                    raise
+        elif status.state != "running":
+            break
+        else:
+            with suppress(NodeBusy):
+                yield from ask(client, wire.Cancel, wire.Ok, order=order.name, if_abandoned=True)
+                break
+            yield from pause(ASK_AGAIN_S)
+            status = yield from _caught_up_status(client, order.name)
     while status.state == "running":
         yield from pause(ASK_AGAIN_S)
         status = yield from _caught_up_status(client, order.name)
     order.recall(status, now_ns())
     return Reader(client.session, order, auto_ack=auto_ack)
+
+
+def _unless_held(client: BaseClient, status: wire.Status) -> Steps[wire.Status]:
+    """The order's status once it has ended, or its node has given its holder up."""
+    held_at, give_up_at = after(HANG_UP_S), after(client.timeout_s) + VERDICT_GRACE_NS
+    while status.state == "running" and (status.attended or status.awaited):
+        if status.attended and now_ns() >= held_at:
+            raise HeldElsewhere(status)
+        if now_ns() >= give_up_at:
+            raise NodeBusy(f"the holder of {status.order} may yet be back")
+        yield from pause(ASK_AGAIN_S)
+        status = yield from _caught_up_status(client, status.order)
+    return status
 
 
 def resume(
@@ -173,7 +204,13 @@ def resume(
         cursor = _start_of(status.order, status.peer, status.terms)
     elif not isinstance(cursor, Cursor):
         raise InvalidRequest(f"expected a cursor or an order's name, not a {type(cursor).__name__}")
-    order = client.session.resume(_on_this_clock(cursor), now_ns())
+    return (yield from _resume(client, cursor, auto_ack, if_abandoned=False))
+
+
+def _resume(
+    client: BaseClient, cursor: Cursor, auto_ack: bool, *, if_abandoned: bool
+) -> Steps[Reader[Any]]:
+    order = client.session.resume(_on_this_clock(cursor), now_ns(), if_abandoned=if_abandoned)
     reader: Reader[Block] = Reader(client.session, order, auto_ack=auto_ack)
     give_up_at = after(client.timeout_s)
     try:

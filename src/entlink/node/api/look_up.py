@@ -7,7 +7,6 @@ from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
-from entlink.node.service.status import status
 from entlink.wire.client_messages import Error, GetOrders, LookUp, Orders, Status
 
 
@@ -47,7 +46,7 @@ def open_orders(
     listed = []
     for order in link.end.book.open.values():
         if order.app == connection.app:
-            found = status(link.end, order, now, attended=order in link.readers)
+            found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:
                 listed.append(found)
@@ -55,10 +54,7 @@ def open_orders(
 
 
 def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
-    record, found = (
-        order.record,
-        status(link.end, order, now, ref=ref, attended=order in link.readers),
-    )
+    record, found = order.record, link.holders.status(order, now, ref)
     if record.verdict and record.verdict.refused:
         quote = Quote(0.0, found.reason)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)

@@ -12,7 +12,6 @@ from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
-from entlink.node.service.status import status
 from entlink.wire import client_messages as client
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import Ticket
@@ -97,7 +96,7 @@ def _place_again(
     if replace(placed, weight=ticket.weight) != ticket:
         connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
     elif order.record.holder != connection.client:
-        connection.send(status(link.end, order, now, attended=order in link.readers))
+        connection.send(link.holders.status(order, now))
     else:
         order.holder_was_short = True  # it has yet to hear the answer
         link.restate(order, deadline, connection.clock, now)

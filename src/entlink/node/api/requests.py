@@ -150,8 +150,11 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link and order and (operator or order.app == connection.app):
-            link.end.cancel(order, Reason.CANCELLED, now)
-            connection.send(client.Ok(ref))
+            if request.if_abandoned and not link.holders.is_abandoned(order, now):
+                connection.send(client.Error("busy", "its holder is there, or may be back", ref))
+            else:
+                link.end.cancel(order, Reason.CANCELLED, now)
+                connection.send(client.Ok(ref))
         elif not own and not (operator and link):
             connection.send(client.Error("invalid", "there is no such order here", ref))
         elif link or all(each.end.replica.caught_up for each in self._links):
@@ -242,9 +245,9 @@ def _is_valid(connection: Connection, objection: str | None, ref: int | None) ->
 
 
 def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
-    own = order.app == connection.app
+    own, record = order.app == connection.app, order.record
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
-        return own and order.record.holder == connection.client
+        return own and (connection.client == record.holder or connection.client in record.replaced)
     return own
 
 

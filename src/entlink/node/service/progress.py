@@ -1,5 +1,7 @@
 """What applications report about one link's orders: cursors and resumptions."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from entlink.link.end import End
@@ -11,6 +13,7 @@ from entlink.model.orders import Lost, Reason
 from entlink.model.time import MS
 from entlink.node.connection import Connection
 from entlink.node.service import statements
+from entlink.node.service.holders import Holders
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.verdicts import Verdicts
@@ -19,18 +22,23 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
 from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
 
+_Claim = tuple[Connection, client.Resume]
+
 
 class Progress:
-    def __init__(self, end: End, readers: Readers, verdicts: Verdicts) -> None:
-        self.claims: dict[str, tuple[Connection, client.Resume]] = {}
-        """By order, the resumptions that are yet to be answered."""
+    def __init__(self, end: End, readers: Readers, verdicts: Verdicts, holders: Holders) -> None:
+        self.claims: dict[str, _Claim] = {}
+        """By order, the resumption that is being decided."""
+        self._in_line: dict[str, dict[str, _Claim]] = {}  # those behind it, by order and client
+        self._holders = holders
         self._end = end
         self._readers = readers
         self._verdicts = verdicts
 
     def connections(self) -> list[Connection]:
         """Those that are waiting for an answer."""
-        return [connection for connection, _ in self.claims.values()]
+        lines = (self.claims, *self._in_line.values())
+        return [connection for line in lines for connection, _ in line.values()]
 
     def acknowledge(
         self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
@@ -39,6 +47,27 @@ class Progress:
             self._publish(order, acked, now)
 
     def resume(
+        self, order: Order, connection: Connection, request: client.Resume, now: int
+    ) -> None:
+        """One client at a time, so that each is answered, and by who holds the order by then."""
+        first = self.claims.get(order.name)
+        is_first = first is not None and first[0].client == connection.client
+        if first and not (is_first or first[0].closed):
+            waiting = self._in_line.get(order.name, {})
+            line = {who: claim for who, claim in waiting.items() if not claim[0].closed}
+            self._in_line[order.name] = line | {connection.client: (connection, request)}
+        elif is_first or not self._must_spare_holder(order, connection, request, now):
+            self._claim(order, connection, request, now)
+        else:
+            connection.send(self._holders.status(order, now))
+
+    def _must_spare_holder(
+        self, order: Order, connection: Connection, request: client.Resume, now: int
+    ) -> bool:
+        is_holder = order.record.holder == connection.client
+        return request.if_abandoned and not (is_holder or self._holders.is_abandoned(order, now))
+
+    def _claim(
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         record = order.record
@@ -79,7 +108,8 @@ class Progress:
             return
         holding = order.side == RECEIVER or record.holder == connection.client
         if request.take_over and order.side == REQUESTER:
-            if not (holding or record.ended) or not self._end.replica.is_safe(order):
+            is_over = record.ended or order.name not in self._end.book.open
+            if not (holding or is_over) or not self._end.replica.is_safe(order):
                 return
             if holding and order.expires is None:
                 return  # the new holder needs the time to its deadline
@@ -103,12 +133,30 @@ class Progress:
             elif holding and not order.stated_deadline:
                 order.stated_deadline = request.deadline or 0
             connection.send(answer)
-            self._readers.attach(order, connection, now, request.send_from)
+            if holding or record.verdict or not self._readers.has_holder(order):
+                self._readers.attach(order, connection, now, request.send_from)
+        self._take_up(self._in_line.pop(order.name, {}).values(), now)
+
+    def reconsider(self, now: int) -> None:
+        """A new session has caught up, so a take-over that it lacks can still be called off."""
+        for name, claim in list(self.claims.items()):
+            if self.claims.get(name) is claim and (claim[0].closed or claim[1].if_abandoned):
+                del self.claims[name]
+                self._take_up([claim, *self._in_line.pop(name, {}).values()], now)
+
+    def _take_up(self, claims: Iterable[_Claim], now: int) -> None:
+        for connection, request in claims:
+            if connection.closed:
+                continue
+            if order := self._end.book.find(request.order):
+                self.resume(order, connection, request, now)
+            else:
+                connection.send(client.Status(request.order, "unknown"))
 
     def ask_again(self, now: int) -> None:
         """A new epoch is safe: repeat the take-overs that the lead may have ignored."""
         end = self._end
-        for name, (connection, request) in self.claims.items():
+        for name, (connection, request) in list(self.claims.items()):
             if request.take_over and origin_of(name) != end.config.peer:
                 end.role.tell(TakeOver(name, connection.client), now)
 

@@ -12,7 +12,7 @@ from entlink.model.runs import Runs, covers
 from entlink.node.connection import Connection
 from entlink.node.lags import Lags
 from entlink.node.service import handover
-from entlink.node.service.status import outcome
+from entlink.node.service.status import outcome, status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
@@ -24,6 +24,8 @@ class _Reader(Struct):
     sent: int
     """The position of the next pair to send."""
     announced: bool
+    holds: bool
+    """Whether, for all that it has been told, it is the holder."""
     unsent: list[Hold] = field(default_factory=list)
     untaken: list[Hold] = field(default_factory=list)
     void: tuple[Lost, ...] = ()
@@ -57,7 +59,8 @@ class Readers:
     def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
-        self._readers[order.name] = _Reader(connection, sent, resume_from is not None)
+        holds = order.side == REQUESTER and connection.client == order.record.holder
+        self._readers[order.name] = _Reader(connection, sent, resume_from is not None, holds)
         connection.reading[order.name] = self._end.link
         order.attended = True
         if order.side == RECEIVER:
@@ -69,6 +72,8 @@ class Readers:
     ) -> None:
         """The same in place of any other connection, for an order that is under way."""
         if (last := self._readers.get(order.name)) and last.connection is not connection:
+            if last.holds and last.connection.client != connection.client:
+                self.report(order, now)  # that it is replaced, or how its order ended
             _say_whether_more_may_follow(order, last, False)
         self._unlink(order.name)
         self.open(order, connection, resume_from)
@@ -101,6 +106,8 @@ class Readers:
         if (reader := self._readers.get(order.name)) is None:
             return
         record, is_open = order.record, order.name in self._end.book.open
+        if record.replaced and self._dismiss_if_replaced(order, reader, now):
+            return
         if reader.announced or self._announce(order, reader, now):
             if order.standing and not reader.has_period:
                 self._send_period(order, reader, now)
@@ -118,6 +125,17 @@ class Readers:
             if not (record.verdict or record.failure):  # the peer has forgotten how it ended
                 reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
+
+    def _dismiss_if_replaced(self, order: Order, reader: _Reader, now: int) -> bool:
+        """Tell a holder of a take-over, once that is safe. Returns whether it reads no more."""
+        is_replaced = reader.holds and reader.connection.client != order.record.holder
+        if not (is_replaced and self._end.replica.is_safe(order)):
+            return False
+        reader.holds = False
+        reader.connection.send(news := status(self._end, order, now))
+        if news.state == "running":
+            self.detach(order, now)
+        return news.state == "running"
 
     def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
         """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""

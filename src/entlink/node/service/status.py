@@ -25,7 +25,6 @@ def status(
     *,
     ref: int | None = None,
     holding: bool = False,
-    attended: bool = False,
 ) -> Status:
     record = order.record
     state, reason = outcome(end, order)
@@ -48,6 +47,5 @@ def status(
         doubted=record.doubted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
-        attended=attended,
         period=order.cursor.period,
     )

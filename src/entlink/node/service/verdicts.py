@@ -45,6 +45,11 @@ class Verdicts:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
             connection.send(client.Recorded(order.name))
             return
+        if connection.client != record.holder:  # It gave up before it heard that it was replaced.
+            if request.outcome == "failed" and not record.verdict:
+                end.cancel(order, Reason.CANCELLED, now)
+            connection.send(client.Recorded(order.name))
+            return
         verdict = statements.verdict(order, request)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms

@@ -1,0 +1,59 @@
+"""Whether an order's holder is there, or may yet be back. A repeated ID leaves it its order."""
+
+from msgspec import Struct
+
+from entlink.link.end import End
+from entlink.link.order import Order
+from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
+from entlink.model.time import MS
+from entlink.node.clients import Clients
+from entlink.node.service.readers import Readers
+from entlink.node.service.status import status
+from entlink.wire.client_messages import Status
+from entlink.wire.records import REQUESTER
+
+MAX_STEP_NS = 150 * MS
+"""The most that counts of the time between two questions, as the node may have been paused."""
+
+
+class _Absence(Struct):
+    holder: str
+    left_at: int
+    asked_at: int
+    length_ns: int = 0
+
+
+class Holders:
+    def __init__(self, end: End, readers: Readers, clients: Clients) -> None:
+        self._end = end
+        self._readers = readers
+        self._clients = clients
+        self._absences: dict[Order, _Absence] = {}
+
+    def status(self, order: Order, now: int, ref: int | None = None) -> Status:
+        """With `attended` and `awaited`."""
+        found = status(self._end, order, now, ref=ref)
+        found.attended = order in self._readers
+        if order.side == REQUESTER and found.state == "running":
+            found.attended |= self._clients.find(order.app, order.record.holder) is not None
+            found.awaited = not found.attended and self._may_be_back(order, now)
+        if found.attended:
+            self._absences.pop(order, None)
+        return found
+
+    def is_abandoned(self, order: Order, now: int) -> bool:
+        found = self.status(order, now)
+        return not (found.attended or found.awaited)
+
+    def keep_house(self) -> None:
+        is_open = self._end.book.open.__contains__
+        self._absences = {o: absence for o, absence in self._absences.items() if is_open(o.name)}
+
+    def _may_be_back(self, order: Order, now: int) -> bool:
+        """A holder that this process has not seen hang up gets longer: it has yet to find it."""
+        absence, holder = self._absences.get(order), order.record.holder
+        if absence is None or (absence.holder, absence.left_at) != (holder, order.left_at):
+            absence = self._absences[order] = _Absence(holder, order.left_at, now)
+        absence.length_ns += min(now - absence.asked_at, MAX_STEP_NS)
+        absence.asked_at = now
+        return absence.length_ns < (RECONNECT_GRACE_NS if order.holder_left else VERDICT_GRACE_NS)
