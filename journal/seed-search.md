@@ -310,6 +310,7 @@ batch less often, and the order cost 5% more bytecodes, so the batch counts.
 | dee0519 | 42,000,000 | 7,000 | 4,000 | 2,000 | 800 | none |
 | 7da03a7 | 42,100,000 | 16,000 | 7,000 | 6,000 | 2,000 | 42113400 |
 | 9a44918 | 42,200,000 | 20,000 | 5,000 | 4,000 | 1,500 | 42200470, 42200876, 42206516, 42216991 |
+| e06c706 | 42,300,000 | 7,000 | 3,500 | 2,000 | 600 | none |
 
 All five are of the mixed draw, and each is an overstated chance or share. **The search is not clean.**
 
