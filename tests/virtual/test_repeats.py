@@ -151,9 +151,9 @@ def test_a_failure_that_it_declared_before_it_heard_is_everyones_outcome(ends):
     assert [(e["state"], e["reason"]) for e in heir.of_type("ended")] == [("failed", "cancelled")]
 
 
-def test_a_take_over_of_a_sealed_order_leaves_its_holder_to_hear_that_it_is_complete(ends):
+def test_a_take_over_of_a_sealed_order_leaves_it_with_its_holder(ends):
     holder, heir = ends.client("holder"), ends.client("heir")
-    asked = {"terms": terms(), "submitted": ends.cluster.loop.now}
+    asked = {"terms": terms(deadline_ms=2000), "submitted": ends.cluster.loop.now}
     holder.send("order", id="o1", peer=ends.there, receiver="app", **asked)
     ends.cluster.run(1)
     holder.send("ack", order=ends.name, through=10)
@@ -161,11 +161,8 @@ def test_a_take_over_of_a_sealed_order_leaves_its_holder_to_hear_that_it_is_comp
     assert not heir.answer_to(ends.resumption(heir, take_over=True)).get("holding")
     heir.close()
     ends.cluster.run(10)
-    assert holds(holder) == [] and not heir.of_type("complete")
-    holder.send("verdict", order=ends.name, peer=ends.there, outcome="fulfilled")
-    ends.cluster.run(0.1)
     found = ends.cluster.operator(ends.there).ask(wire.LookUp, order=ends.name)
-    assert found.state == "fulfilled"
+    assert found.state == "running" and holds(holder) == []
 
 
 @pytest.mark.parametrize(
