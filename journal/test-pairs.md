@@ -69,3 +69,6 @@ and `storm` were at a tenth of their size.
   loss is stated about that much too high.
 - False alarms are counted on the meter alone. A year of the whole service would take days.
 - Noise that is not depolarising would be averaged over X, Y and Z, which still gives the fidelity.
+- The audit first began the 150 s again at each restart of the station, and left out all time at over 1% loss. Either
+  excused poor pairs without end. With one allowance, 5 of the 778 noisy seeds below 10,000 fail (378, 1875, 4709, 5768, 6597).
+  Each restarts the station and the lead together, and a restarted lead does not read the loss back from its disk.

@@ -41,16 +41,17 @@ def test_failures_are_excused_for_a_time(run, action, value, success_prob, notic
 @pytest.mark.parametrize(
     ("faults", "is_excused"),
     [
-        ([("kill_station", "a:b", 11, 30)], True),  # before it could have noticed
-        ([("kill_station", "a:b", 29, 30)], False),  # The lead reminds it.
+        ([("kill_station", "a:b", 11, 30)], True),  # It has seen 1.5 s of it.
+        ([("kill_station", "a:b", 11.9, 30)], False),
+        ([("kill_station", "a:b", 29, 30)], False),
         ([("kill", "a", 29, 30)], False),
         ([("kill_station", "a:b", 29, 30), ("kill", "b", 29, 30)], False),
-        ([("kill_station", "a:b", 29, 30), ("kill", "a", 28, 28.5)], True),
+        ([("kill_station", "a:b", 29, 30), ("kill", "a", 28, 28.5)], False),
         ([("kill_station", "a:b", 29, 30), ("kill", "a", 20, 21)], False),
         ([("cut", "a:b", 11, 30)], True),
     ],
 )
-def test_the_time_starts_again_only_if_what_was_seen_is_lost(run, faults, is_excused):
+def test_the_time_pauses_while_the_link_stands_still(run, faults, is_excused):
     run.fault("dim", "a:b", 10, 90, 0.5)
     for action, target, start_s, end_s in faults:
         run.fault(action, target, start_s, end_s)
@@ -96,6 +97,32 @@ def test_noisy_pairs(run, order, loss, at_s, found, excused, scheduled):
         run.fault("noisy", "a:b", 10, 90, loss)
     getattr(run, order)(round(at_s * SECOND))
     assert (run.found(), run.audit().pairs_off_calibration) == (found, excused)
+
+
+@pytest.mark.parametrize(
+    ("faults", "overdue_s"),
+    [
+        ([], 160),
+        ([("loss", "*", 0, 900, 0.02)], 160),
+        ([("loss", "*", 0, 900, 0.9)], 160),
+        ([("device_loss", "a:b", 0, 900, 0.3)], 160),
+        ([("delay", "*", 0, 900, 300)], 160),
+        ([("hoard", "a", 0, 900)], 160),
+        ([("loss", "*", 20, 50, 1)], 190),
+        ([("kill_station", "a:b", at_s, at_s + 1) for at_s in range(149, 900, 149)], 161),
+        ([("kill_station", "a:b", at_s, at_s + 5) for at_s in range(20, 900, 50)], 180),
+        ([("kill_station", "a:b", 100, 102), ("kill", "a", 100, 102)], 162),
+    ],
+)
+@pytest.mark.parametrize("is_overdue", [False, True])
+def test_noise_has_one_allowance_whatever_else_goes_wrong(run, faults, overdue_s, is_overdue):
+    run.links["a:b"] = structs.replace(LINK, success_prob=1e-4)
+    run.fault("noisy", "a:b", 10, 900, 0.17)
+    for fault in faults:
+        run.fault(*fault)
+    run.sensing_order(round((overdue_s + (0.5 if is_overdue else -0.5)) * SECOND))
+    expected = ({"below_minimum"}, 0) if is_overdue else (set(), 2)
+    assert (run.found(), run.audit().pairs_off_calibration) == expected
 
 
 def test_overlapping_faults_combine_on_the_timeline():

@@ -168,6 +168,29 @@ def test_noise_is_noticed_through_bad_messages(action, value, for_s):
     assert at_lead(cluster).measured.fidelity_loss > 0.17
 
 
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [(0, "loss", "*", 149, 0.6)],
+        [(at_s, "kill_station", "a:b", 0.05) for at_s in (20, 80, 140)],
+        pytest.param(
+            [(140, "kill_station", "a:b", 0.05), (140, "kill", "a", 0.05)],
+            marks=pytest.mark.xfail(strict=True, reason="Both forget the loss: docs/physics.md"),
+        ),
+    ],
+    ids=["loss", "station", "station and lead"],
+)
+def test_no_poor_pair_is_delivered_after_150_s_of_noise_and_faults(faults):
+    cluster = Cluster([link(success_prob=1e-4)])
+    start_s = cluster.now_s
+    cluster.inject("noisy", "a:b", 160, 0.17)
+    for at_s, *fault in faults:
+        cluster.at(start_s + at_s, cluster.inject, *fault)
+    cluster.run(152)
+    run_to_end(cluster, cluster.app("a").order("b", SENSING))
+    assert audited(cluster).pairs_off_calibration == 0
+
+
 def test_a_memory_that_hardly_decays_is_tested_too():
     cluster = Cluster([link(success_prob=1e-4, decay_ms=1e9)])
     assert is_admitted(cluster)

@@ -10,7 +10,7 @@ from entlink.audit.evidence.clocks import FOREVER, Clocks
 from entlink.audit.evidence.faults import LOSES_DISK, RESTARTS_END, STOPS_NODE
 from entlink.audit.evidence.history import Application, History
 from entlink.audit.evidence.links import SECOND, link_between
-from entlink.audit.evidence.noticing import after_seeing, unnoticed_spells
+from entlink.audit.evidence.noticing import after_seeing
 from entlink.audit.evidence.spells import Interval, Spells
 from entlink.audit.evidence.stories import End, Story
 from entlink.audit.evidence.truth import Truth
@@ -47,7 +47,7 @@ class Disruptions:
             self._faults[_scope(fault.target)].append((fault, spell))
         self._link_spells: dict[tuple[str, _Kind], Spells] = {}
         self._unnoticed: dict[tuple[str, bool], Spells] = {}
-        self._unnoticed_faults: dict[tuple[str, Interval, str, float], list[Interval]] = {}
+        self._noticed: dict[tuple[str, int, str, float], int] = {}
         self._idle_spells: dict[Application | int, Spells] = {}
         self._freeze_spells: dict[tuple[Application | int, bool], Spells] = {}
 
@@ -110,36 +110,28 @@ class Disruptions:
         """When the hardware, or else the delays, had changed too recently to be known."""
         if (key := (link, hardware)) not in self._unnoticed:
             self._unnoticed[key] = Spells(
-                spell
-                for fault, lasted in self._faults_on(link)
+                (start, until)
+                for fault, (start, end) in self._faults_on(link)
                 if (fault.action in faults.OFF_CALIBRATION) == hardware
-                for spell in self._while_unnoticed(link, fault, lasted)
+                and (until := min(self._noticed_by(link, fault, start), end)) > start
             )
         return self._unnoticed[key]
 
-    def _while_unnoticed(self, link: str, fault: Fault, lasted: Interval) -> list[Interval]:
-        if (key := (link, lasted, fault.action, fault.value)) not in self._unnoticed_faults:
-            notice_ns, (start, end) = (
-                faults.notice_ns(fault, self._truth.links[link].physics),
-                lasted,
-            )
-            spells = [(start, start + notice_ns)] if notice_ns else []
-            if spells and fault.action in ("dim", "noisy"):
-                spells = unnoticed_spells(
-                    start,
-                    notice_ns,
-                    blind=self._on_link(link, _stops_service),
-                    restarts=self._on_link(link, _stops_station),
-                    lead_restarts=self._spells_of(link.partition(":")[0], RESTARTS_END),
-                    handover_ns=RECOVERY_NS,
-                )
-            self._unnoticed_faults[key] = [(a, min(b, end)) for a, b in spells if a < end]
-        return self._unnoticed_faults[key]
+    def _noticed_by(self, link: str, fault: Fault, start: int) -> int:
+        """There is one allowance for each fault. A restart only pauses it."""
+        if (key := (link, start, fault.action, fault.value)) not in self._noticed:
+            notice_ns = faults.notice_ns(fault, self._truth.links[link].physics)
+            if notice_ns and fault.action in ("dim", "noisy"):
+                blind = self._on_link(link, faults.hides_hardware)
+                self._noticed[key] = after_seeing(start, notice_ns, blind)
+            else:
+                self._noticed[key] = start + notice_ns
+        return self._noticed[key]
 
     def lingering(self, link: str) -> Spells:
         """When the link had recovered, but may still have been served as if it had not."""
         physics = self._truth.links[link].physics
-        blind = self._on_link(link, _stops_service)
+        blind = self._on_link(link, faults.hides_hardware)
         return Spells(
             (end, after_seeing(end, lingers_ns, blind))
             for fault, (_, end) in self._faults_on(link)
@@ -160,8 +152,7 @@ class Disruptions:
         for fault, (since, until) in self._faults_on(link):
             if fault.action == "noisy" and since <= end and start < until:
                 most += fault.value
-                unnoticed = self._while_unnoticed(link, fault, (since, until))
-                if end < until and not any(a <= end and start < b for a, b in unnoticed):
+                if end < until and start >= self._noticed_by(link, fault, since):
                     known += fault.value
         return most, known
 
@@ -329,10 +320,6 @@ def applications(story: Story) -> tuple[Application, Application]:
 
 def _stops_service(fault: Fault) -> bool:
     return faults.is_outage(fault) or faults.holds_up_news(fault) or fault.action == "dark"
-
-
-def _stops_station(fault: Fault) -> bool:
-    return fault.action in faults.STOPS_STATION
 
 
 def _scope(target: str) -> str:

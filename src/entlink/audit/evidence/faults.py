@@ -44,6 +44,14 @@ def holds_up_news(fault: Fault) -> bool:
     return is_outage(fault) and fault.action != "hoard"
 
 
+def hides_hardware(fault: Fault) -> bool:
+    """Whether the link stands still, so that nothing can be learnt about its pairs."""
+    if fault.action in ("loss", "device_loss"):
+        return fault.value >= 1
+    stops_a_part = fault.action in _STOPS_A_PART - _STOPS_AN_APPLICATION
+    return stops_a_part or fault.action in ("cut", "dark")
+
+
 def hides_count(fault: Fault) -> bool:
     """Whether the station forgets how many pairs it has bound, or cannot say for long."""
     if fault.action in STOPS_STATION:
