@@ -8,17 +8,21 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy.calibration import surprise
+from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND, US
 from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.timing import Span, Timing
-from tests.support.virtual import ONE_PAIR, SENSING, delivered, key, link
+from tests.support.virtual import ONE_PAIR, SENSING, delivered, key, link, recorded
 
 KEY = key(50_000, 3 * 3_600_000)
+FAR = replace(KEY, pairs=2000)
 STREAM = replace(SENSING, together=False)
 LARGE = Terms("keep", 50, 0.9, 400, hold_ms=5)
 """A link takes one of these at a time, about three a second, and cannot gather one beforehand."""
+MOST_BEHIND_S = 5 + 4
+"""A booking falls at most 5 s behind its pace, and its pairs come in batches of up to 4 s."""
 
 
 def hardware(qubits, emitters, life_ms, emitter_rate=10):
@@ -103,6 +107,25 @@ class Run:
         failed = sum(not order.outcome.fulfilled for order in ended)
         return surprise(failed, stated)
 
+    def most_behind_s(self, app=""):
+        """The latest that any admitted measured order got a pair, against an even pace."""
+        orders = [o for o in self.orders(app) if o.chance and o.terms.mode == "measure"]
+        return max(late_ns for order in orders for late_ns in self._lateness(order)) / SECOND
+
+    def _lateness(self, order):
+        """Of each batch's first pair, and of the next one that it still lacks."""
+        got, pair_ns = 0, order.terms.deadline_ns / order.terms.pairs
+        for batch in recorded(self.cluster, records.Measured, "a", order):
+            yield batch.t - order.submitted_ns - (got + 1) * pair_ns
+            got += len(batch.seqs)
+        if got < order.terms.pairs:
+            end = order.outcome.at_ns if order.outcome else self.cluster.loop.now
+            yield end - order.submitted_ns - (got + 1) * pair_ns
+
+
+def keys(count):
+    return [Request(0, f"key{i}", FAR) for i in range(count)]
+
 
 RIVALS = {
     "a flood of the same orders": [(SENSING, 58)],
@@ -155,11 +178,52 @@ def test_a_link_does_not_stand_mostly_idle_for_a_rare_flow():
     assert Run(rare + traffic(30, flood=(LARGE, 12)), 31).fulfilled("flood") > 45
 
 
+def test_a_key_order_keeps_pace_and_leaves_a_busy_link_to_sensing_orders():
+    measured = [Request(0, "key", KEY), *(Request(at_s, "b", key(100, 10_000)) for at_s in (5, 15))]
+    stored = traffic(30, sense=(SENSING, 28), stream=(STREAM, 0.6))
+    run = Run(measured + stored, 30, hardware(20, 20, 50))
+    assert run.pairs(*run.orders("key")) > 30 * KEY.pairs / 10_800
+    assert run.most_behind_s("key") < MOST_BEHIND_S
+    assert run.fulfilled("sense") > 8 * 30
+
+
+def test_a_key_order_takes_turns_with_one_long_stored_order():
+    long = Request(1, "long", Terms("keep", 2500, 0.8, 30_000))
+    run = Run([Request(0, "key", replace(KEY, pairs=400_000)), long], 31)
+    assert run.fulfilled("long")
+    assert run.most_behind_s() < MOST_BEHIND_S
+
+
 def test_long_measured_orders_all_keep_pace():
     long = [Request(0, f"key{pairs}", replace(KEY, pairs=pairs)) for pairs in (10_000, 50_000)]
     run = Run(long + traffic(300, single=(ONE_PAIR, 2)), 300, SERIAL)
     for order in run.orders("key"):
         assert run.pairs(order) / order.terms.pairs > 300 * SECOND / order.terms.deadline_ns
+
+
+def test_measured_orders_keep_moving_in_a_mixed_overload():
+    run = Run(keys(3) + traffic(30, nearer=(key(300, 15_000), 1)) + motley(30), 31)
+    assert all(order.chance for order in run.orders("key"))
+    assert run.surprise() < 3
+    assert run.most_behind_s() < MOST_BEHIND_S
+
+
+REFUSED = pytest.mark.xfail(strict=True, reason="It is admitted beside either rival, but not both")
+
+
+@pytest.mark.parametrize("pairs", [1000, pytest.param(1900, marks=REFUSED)])
+def test_they_keep_moving_behind_a_long_stored_order_and_an_urgent_measured_one(pairs):
+    stored = Request(0.001, "stored", Terms("keep", 500, 0.8, 60_000))
+    run = Run([*keys(5), stored, Request(0.002, "urgent", key(pairs, 14_000))], 20)
+    assert run.fulfilled("urgent") and run.fulfilled("stored")
+    assert run.most_behind_s("key") < MOST_BEHIND_S
+
+
+def test_they_keep_moving_on_a_flooded_slow_link():
+    flood = traffic(120, flood=(ONE_PAIR, 20), samples=(key(15, 10_000), 0.5))
+    run = Run(keys(5) + flood, 121, SERIAL)
+    assert run.surprise() < 3
+    assert run.most_behind_s("key") < MOST_BEHIND_S
 
 
 def test_chances_allow_for_slow_applications_on_a_link_of_fleeting_pairs():
