@@ -16,6 +16,7 @@ from entlink.storage.disk import FORMAT_VERSION
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
 from tests.fixtures import write_ledger as fixture
+from tests.fixtures import write_standing_orders as standing
 from tests.fixtures import write_stored_orders as stored
 from tests.support.ledgers import flip_bits
 from tests.support.raw_client import RawClient
@@ -88,6 +89,40 @@ def test_a_kept_ledgers_stored_orders_go_on(name, kept, tmp_path):
 def test_the_script_still_writes_stored_orders(tmp_path):
     stored.write(tmp_path / "new")
     assert_stored_orders_go_on(tmp_path / "new", "ab", tmp_path)
+
+
+def assert_a_standing_order_goes_on(ledgers, kept, folder):
+    """Both ends know how far it got, and get the same new sets from there on."""
+    expected = json.loads((ledgers / "expected.json").read_text())
+    for node in kept:
+        shutil.copytree(ledgers / node, folder / node)
+    cluster = fixture.cluster_on(folder, expected["written_s"])
+    for node in "ab":
+        found = {name: fixture.account_of(cluster, node, name) for name in expected["finished"]}
+        assert found == expected["finished"]
+        assert standing.cursor_of(cluster, node) == expected["open"]
+
+    period, position, ids = expected["sets"][-1]
+    cursor = {"order": standing.OPEN_ORDER, "through": position + len(ids), "period": period + 1}
+    ends = {node: RawClient(cluster, node, "key", "standing") for node in "ab"}
+    for node, client in ends.items():
+        client.send("resume", peer=fixture.PEER[node], **cursor)
+    standing.take_sets(cluster, ends, 5)
+    here, there = map(standing.sets_told, ends.values())
+    assert here == there and len(here) >= 8
+    assert here[0][0] > period and here[0][1] >= cursor["through"] and here[0][2][0] > ids[-1]
+    fixture.shut_down(cluster)
+
+
+@pytest.mark.parametrize("kept", ["ab", "a", "b"])
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("standing-*")))
+def test_a_kept_ledgers_standing_order_goes_on(name, kept, tmp_path):
+    assert_a_standing_order_goes_on(FIXTURES / name, kept, tmp_path)
+
+
+def test_the_script_still_writes_standing_orders(tmp_path):
+    standing.write(tmp_path / "new")
+    assert_a_standing_order_goes_on(tmp_path / "new", "ab", tmp_path)
 
 
 def with_a_wal(source, target):
