@@ -23,9 +23,9 @@ def test_failures_stay_within_the_stated_chances(kind):
     assert sum(check_chances(seed, 150) for seed in seeds) > 180
 
 
-@pytest.mark.parametrize(("seed", "orders"), [(94, 400), (6148, 1000), (6377, 200)])
+@pytest.mark.parametrize(("seed", "orders"), [(94, 400), (6148, 1000), (6377, 200), (20015, 400)])
 def test_they_do_so_where_orders_of_unlike_shapes_meet(seed, orders):
-    """Another's stale halves, a batch that cannot fill, and a set that is passed."""
+    """Another's stale halves, a batch that cannot fill, a set that is passed, and a burst."""
     assert check_chances(seed, orders) > 20
 
 

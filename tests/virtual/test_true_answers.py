@@ -138,3 +138,16 @@ def test_a_final_refusal_has_a_counter_offer_that_gets_in(emitters):
             offers += 1
         cluster.run(0.1)
     assert offers > 10
+
+
+def test_a_quiet_link_remembers_that_its_follower_is_far():
+    cluster = Cluster([replace(link(success_prob=1e-4, decay_ms=430.8), km=33)])
+    cluster.inject("delay", "b", 2000, 1.3)
+    orders = []
+    for _ in range(300):
+        orders.append(cluster.app("a").order("b", SENSING))
+        cluster.run(2)
+    admitted = [order for order in orders if order.chance]
+    stated = sum(1 - order.chance for order in admitted)
+    assert len(admitted) > 100
+    assert len(admitted) - fulfilled(admitted) < stated + 3 * stated**0.5 + 1

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from msgspec.structs import replace
 
@@ -71,7 +71,13 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
         return None
     if link is not schedule.calibrated and is_too_noisy(schedule, job.terms):
         quote = Quote(quote.chance, Reason.LINK_NOISY, RETRY_WHEN_NOISY_MS)
-    return replace(quote, counter_offers=_idle_offers(link, reserve, job.terms, job.delays))
+    return replace(quote, counter_offers=_final_offers(link, reserve, job))
+
+
+def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterOffer, ...]:
+    """While the delays allow nothing at all, these are for when they have passed."""
+    offers = partial(_idle_offers, link, reserve, job.terms)
+    return offers(job.delays) or offers(_NO_DELAYS)
 
 
 def refusal(
@@ -104,7 +110,7 @@ def refusal(
     if cause is Cause.RESERVE and not fits_an_idle_link(
         schedule.link, schedule.reserve, terms, job.delays
     ):
-        retry_ms, offers = None, _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
+        retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
     elif trial and cause is not Cause.PLACES:
         offers = _later(job, clear_ns, trial)
         if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.

@@ -16,7 +16,7 @@ from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import Cumulants, stages
+from entlink.policy.duration import Cumulants, risk, stages
 from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
@@ -75,6 +75,8 @@ class Plan:
     deadline_ns: int = 0
     setting: float = 1.0
     """At which `source` has its rate."""
+    others_syncs_ns: int = 0
+    """What its closing takes more on a busy link."""
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -85,12 +87,32 @@ class Plan:
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """On an idle link. Pairs one by one have all come by the time that they would as a set."""
-        recipe, law = self.recipe, self.alone.gathering
-        if not (recipe and recipe.keeps_warm and self.pairs <= min(self.source.qubits, self.grant)):
+        if not ((recipe := self.recipe) and recipe.keeps_warm):
             return 1.0
+        source, late = self.source, 1.0
         usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
-        law = law or gathering(self.source, 0, self.pairs, usable_ns, recipe.cutoff_ns)
-        return law.risk(limit, 0, warm_ns)
+        if self.pairs <= min(source.qubits, self.grant):
+            law = self.alone.gathering
+            law = law or gathering(source, 0, self.pairs, usable_ns, recipe.cutoff_ns)
+            late = law.risk(limit, 0, warm_ns)
+        attempting = min(source.emitters, source.qubits / (1 + source.rate * recipe.cutoff_ns))
+        ready = int(attempting * source.rate * usable_ns * 0.9)
+        if self.is_set or warm_ns < recipe.cutoff_ns or not 0 < ready < self.pairs - 2:
+            return late
+        mean, variance, third = self._work(self.pairs - ready, [(self.kept_ns, ready)]).time
+        spread_ns = math.sqrt(ready) / source.rate_beside(ready)
+        return min(late, risk(mean, variance + spread_ns**2, third, limit))
+
+    def stale_ns(self, warm_ns: float) -> float:
+        """A memory that filled in one burst goes stale in one, the first few times.
+
+        If it is now at that point, a set starts from nothing, this much later. Otherwise 0.
+        """
+        assert self.recipe is not None
+        cutoff_ns, stale_ns = self.recipe.cutoff_ns, self.recipe.margin_ns + self.recipe.grace_ns
+        if self.source.rate * cutoff_ns < 4 or not 1 < (warm_ns + stale_ns) / cutoff_ns < 4:
+            return 0.0
+        return stale_ns * ((warm_ns + stale_ns) % cutoff_ns < stale_ns + self.alone.time[0])
 
     def _work(self, pairs: int, holds: Holds) -> Work:
         if (recipe := self.recipe) is None:
@@ -188,11 +210,11 @@ def _plan(
     )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
-        closing_ns += 2 * sum(delays.sync) + 2 * delays.peer_ns  # One may be in front of each.
-        return Plan(
-            source, terms.pairs, None, opening_ns=opening_ns, closing_ns=closing_ns,
-            regrant_ns=delays.peer_ns,
-        )  # fmt: skip
+        closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns
+        plan = Plan(source, terms.pairs, None, regrant_ns=delays.peer_ns)
+        plan.opening_ns, plan.closing_ns = opening_ns, closing_ns
+        plan.others_syncs_ns = 3 * delays.sync.usual_ns // 2
+        return plan
 
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1

@@ -138,6 +138,7 @@ class Queue:
     ) -> Entry:
         """The job as it would be in the queue, with its risk of not ending in time."""
         position, expires = self.position_of(rank), job.deadline - plan.closing_ns
+        expires -= plan.others_syncs_ns * bool(self.entries)
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
         holds, toll_ns, toll_variance = self.holds(now + waits, position), 0.0, 0.0
@@ -158,6 +159,8 @@ class Queue:
             late = work.gathering.risk(limit, 0, warm_ns)
             if self.warmth.cutoff_ns and plan.recipe and not plan.recipe.keeps_warm:
                 late = max(late, work.gathering.risk(limit, 0, math.inf))  # Stale halves fill it.
+            elif warm_ns and (stale_ns := plan.stale_ns(warm_ns)):
+                late = max(late, work.gathering.risk(limit - stale_ns))
         else:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:

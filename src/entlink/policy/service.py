@@ -99,7 +99,7 @@ def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) 
         return work
     (mean, variance, third), part = work.time, _left_to_chance(source, pairs, kept_ns)
     # A pair that waits both for a qubit and for luck comes later than either would on average.
-    mean += (1 - part) * math.sqrt(variance * part) / 2
+    mean += (1 - part) * math.sqrt(variance * part) * (2 - source.emitters / source.qubits) / 4
     return Work((mean, variance * part, third * part**1.5), work.leaves)
 
 

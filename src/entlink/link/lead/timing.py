@@ -47,7 +47,8 @@ class Timings:
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:
-            trip_ns = max(station_ns, device_ns)
+            # What the follower last said still counts, as far as its distance explains it.
+            trip_ns = max(station_ns, device_ns, min(peer_ns, 2 * follower.heralds.slow_ns))
             heralds = (
                 Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)),
                 follower.heralds if is_recent else Delay(),
