@@ -133,10 +133,11 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
     assert run.share_fulfilled("modest") > 0.7
 
 
-@pytest.mark.xfail(strict=False, reason="It gets 83 ± 3%: an idle link takes the flood's order")
 def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
     run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
-    assert run.share_fulfilled("modest") > 0.85
+    assert run.share_fulfilled("modest") > 0.75
+    if run.share_fulfilled("modest") <= 0.85:
+        pytest.xfail("It is to get 85%, and gets 83 ± 3%: an idle link takes the flood's order")
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():

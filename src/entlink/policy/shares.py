@@ -82,7 +82,7 @@ class Shares:
         self._asked = self._lately = 0.0
         self._at = 0
         self._survey_at = 0
-        self._owed = 0.0
+        self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] = []
 
@@ -119,7 +119,7 @@ class Shares:
     def is_modest(self, flow: Flow) -> bool:
         """Whether it asks for no more than its share, or luck can explain the rest."""
         excess = flow.asked - self.share
-        return excess <= 0 or excess**2 <= _SIGMAS**2 * self.share * flow.grain / 2
+        return excess <= 0 or excess * excess <= self._luck * flow.grain
 
     def room(self, flow: Flow) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.
@@ -155,6 +155,7 @@ class Shares:
                 if flow.asked * weight > capacity:
                     self.level = capacity / weight
                     self.share = max(self.level, 1 / total)
+                    self._luck = _SIGMAS**2 * self.share / 2
                     break
                 capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
         under = sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)
