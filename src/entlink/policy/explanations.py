@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -76,8 +76,8 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
 
 def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterOffer, ...]:
     """While the delays allow nothing at all, these are for when they have passed."""
-    offers = partial(_idle_offers, link, reserve, job.terms)
-    return offers(job.delays) or offers(_NO_DELAYS)
+    offers = _idle_offers(link, reserve, job.terms, job.delays)
+    return offers or _idle_offers(link, reserve, job.terms, _NO_DELAYS)
 
 
 def refusal(

@@ -195,7 +195,7 @@ class Admissions:
 
     def _pass_on(self, ticket: Ticket, job: Job, quote: Quote, now: int) -> None:
         """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
-        if quote.cause is Cause.DELAY or (quote.cause and job.delays.overstay.slow_ns > _SLOW_NS):
+        if quote.cause and (quote.cause is Cause.DELAY or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
         self._answer(ticket, quote, now)
 
