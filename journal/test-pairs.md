@@ -25,6 +25,8 @@ where nothing expires. A pair that expired at 0.9 has a base rate of 6.7%, and g
 - **A new loss opens an epoch.** Both ends then agree on it, it is on both disks, and every order is planned
   again by code that restarts already test. That costs the spare pairs, so the loss moves in steps of 0.03 or more.
 - **The lead reminds a restarted station,** which would otherwise serve the link as good for another minute.
+- **The latest epoch's loss is kept in checkpoints and catch-ups,** and a restarted lead starts from it. With it go the measured
+  fidelity, which recovery is tested against, the station's run, which may know better by now, and the calibration, which may have been corrected.
 
 ## Cost
 
@@ -70,5 +72,5 @@ and `storm` were at a tenth of their size.
 - False alarms are counted on the meter alone. A year of the whole service would take days.
 - Noise that is not depolarising would be averaged over X, Y and Z, which still gives the fidelity.
 - The audit first began the 150 s again at each restart of the station, and left out all time at over 1% loss. Either
-  excused poor pairs without end. With one allowance, 5 of the 778 noisy seeds below 10,000 fail (378, 1875, 4709, 5768, 6597).
-  Each restarts the station and the lead together, and a restarted lead does not read the loss back from its disk.
+  excused poor pairs without end. With one allowance, 5 of the 778 noisy seeds below 10,000 failed (378, 1875, 4709, 5768, 6597).
+  Each restarts the station and the lead together, and a restarted lead did not yet read the loss back from its disk.

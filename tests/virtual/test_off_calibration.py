@@ -128,6 +128,49 @@ def test_a_noisy_link_refuses_what_it_cannot_make_and_lowers_the_bounds_of_the_r
 
 
 @pytest.mark.parametrize(
+    "faults",
+    [{"a": "kill"}, {"a": "wipe"}, {"a": "kill", "b": "kill"}, {"a": "wipe", "b": "kill"}],
+    ids=str,
+)
+def test_a_loss_outlives_the_station_and_the_lead_together_until_the_link_is_sound(faults):
+    cluster = noisy_cluster(link(success_prob=1e-4), for_s=300)
+    for _ in range(3):
+        loss = at_lead(cluster).measured.fidelity_loss
+        cluster.inject("kill_station", "a:b", 0.1)
+        for node, action in faults.items():
+            cluster.inject(action, node, 0.1)
+        cluster.run(2)
+        assert (at_lead(cluster).state, at_lead(cluster).measured.fidelity_loss) == ("noisy", loss)
+        cluster.run(20)
+    cluster.run(64)
+    assert at_lead(cluster).state == "idle" and is_admitted(cluster)
+    audited(cluster)
+
+
+def test_a_station_that_saw_the_link_recover_is_not_reminded_of_its_own_finding():
+    cluster = noisy_cluster(link(success_prob=1e-4), for_s=201)
+    old_disks = {name: node.disk.snapshot() for name, node in cluster.nodes.items()}
+    cluster.run(30)
+    for name, node in cluster.nodes.items():
+        cluster.inject("kill", name, 0.1)
+        cluster.run(0.001)
+        node.disk.restore(old_disks[name])
+    cluster.run(1)
+    assert at_lead(cluster).state == "idle"
+
+
+def test_a_loss_is_not_carried_over_to_another_calibration():
+    cluster = noisy_cluster(link(success_prob=1e-4), for_s=201)
+    cluster.inject("kill_station", "a:b", 1)
+    for node in cluster.nodes.values():
+        (end,) = node.config.links
+        corrected = replace(end, calibration=replace(end.calibration, fidelity=0.81))
+        node.reload(replace(node.config, links=(corrected,)))
+    cluster.run(2)
+    assert at_lead(cluster).state == "idle"
+
+
+@pytest.mark.parametrize(
     "terms", [key(2000, 900_000), replace(ONE_PAIR, pairs=2000, deadline_ms=900_000)]
 )
 def test_an_admitted_order_waits_out_the_noise(terms):
@@ -173,10 +216,7 @@ def test_noise_is_noticed_through_bad_messages(action, value, for_s):
     [
         [(0, "loss", "*", 149, 0.6)],
         [(at_s, "kill_station", "a:b", 0.05) for at_s in (20, 80, 140)],
-        pytest.param(
-            [(140, "kill_station", "a:b", 0.05), (140, "kill", "a", 0.05)],
-            marks=pytest.mark.xfail(strict=True, reason="Both forget the loss: docs/physics.md"),
-        ),
+        [(140, "kill_station", "a:b", 0.05), (140, "kill", "a", 0.05)],
     ],
     ids=["loss", "station", "station and lead"],
 )

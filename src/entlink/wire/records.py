@@ -178,6 +178,12 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """Neither end has run since it last knew the link's history."""
     fidelity_loss: float = 0.0
     """Both ends take its new pairs to be this much worse than calibrated."""
+    calibrated: float = 0.0
+    """With a loss: the fidelity that it was found against."""
+    measured: float | None = None
+    """With a loss: the fidelity that test pairs showed."""
+    found_by: int = 0
+    """The run of the station that found the loss."""
 
 
 class Committed(Struct, frozen=True, array_like=True, tag=5):
@@ -268,6 +274,8 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The nonce of the last cold epoch, from which the link's history descends."""
     ancestry: tuple[int, ...] = ()
     """The last few lineages that this end has had, or has merged."""
+    noisy: Epoch | None = None
+    """The latest epoch, if it has a fidelity loss."""
 
 
 Entry = Fact | Forgotten | Outcomes | Marks

@@ -39,6 +39,8 @@ class Book:
         self.open: dict[str, Order] = {}
         self.open_by_flow: Counter[str] = Counter()
         self.epoch = 0
+        self.noisy: Epoch | None = None
+        """The latest epoch, if it has a fidelity loss."""
         self.lacking = ledger.lacking
         self._node = node
         self._ledger = ledger
@@ -51,7 +53,9 @@ class Book:
     @property
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
-        return Marks(self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry)
+        return Marks(
+            self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry, self.noisy
+        )
 
     @property
     def next_epoch(self) -> int:
@@ -119,15 +123,18 @@ class Book:
                 return self._close(name)
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
+                self.noisy = entry if entry.fidelity_loss else None
                 if cold:
                     self._descend(nonce, self._ancestry)
                     for order in self.open.values():
                         record = order.record
                         record.doubted |= not (record.failure and record.verdict)
-            case Marks(epoch, filed_through, forgotten_through, lineage, ancestry):
+            case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
                 mine = self._ancestry
                 newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry
                 self._descend(lineage, newest_first)
+                if epoch > self.epoch or (epoch == self.epoch and not self.noisy):
+                    self.noisy = noisy
                 self.epoch = max(self.epoch, epoch)
                 self._filed_through = max(self._filed_through, filed_through)
                 self._forgotten_through = max(self._forgotten_through, forgotten_through)

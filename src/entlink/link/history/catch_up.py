@@ -64,7 +64,8 @@ class CatchUp:
                 if self.cold and not restarted:
                     self._drop_orders_unless_descended(marks.lineage)
                 elif not self.cold and marks.epoch > self._book.epoch:
-                    self._save(Marks(marks.epoch, 0, 0))  # or their disk could later seem ahead
+                    # Or their disk could later seem ahead.
+                    self._save(Marks(marks.epoch, 0, 0, noisy=self._book.noisy))
                 self.cold &= restarted
             case Backlog(filed, known):
                 for entry in filed:

@@ -6,6 +6,8 @@ in the fidelity that test pairs show starts one too, so that every open order is
 
 An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
 epoch than its peer's, and yet lack an order that was acknowledged.
+
+A lead that has restarted takes up the latest epoch's fidelity loss, from either end's disk.
 """
 
 from random import Random
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
+from entlink.model.physics import Measurements
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
@@ -35,6 +38,7 @@ class Epochs:
         """What the station last said, but with an earlier run's findings until it is reminded."""
         self._findings = 0  # grows with the first of those, and with each new fidelity
         self._found_by = 0  # that run of the station
+        self._has_recalled = False
         self._end = end
         self._random = Random(end.host.random_bytes(8))
         self._hardware = (0, 0, 0)  # the generations when the epoch was opened
@@ -45,14 +49,10 @@ class Epochs:
         self.follower, self.active, self.current = Condition(0, None), False, None
 
     def station_says(self, light: Light) -> None:
-        known = self.light
-        loss = known.measurements.fidelity_loss
-        if light.run != self._found_by and not light.is_reminded and (loss or known.rate < 1):
-            self._end.hardware.station.send(Remind(known))
-            self.light = replace(known, lit=light.lit, run=light.run)
-            return
-        self.light, self._found_by = light, light.run
-        if not self._findings or light.measurements.fidelity_loss != loss:
+        loss = self.light.measurements.fidelity_loss
+        if self._believe(light) and (
+            not self._findings or light.measurements.fidelity_loss != loss
+        ):
             self._findings += 1
             self.open_if_due()
 
@@ -70,11 +70,11 @@ class Epochs:
             return
         end.epoch_is_due = False
         cold = catch_up.cold and end.replica.state is not SERVING
-        nonce, loss = (
-            int.from_bytes(end.host.random_bytes(8)),
-            self.light.measurements.fidelity_loss,
-        )
-        self.current = Epoch(end.book.next_epoch, nonce, cold, loss)
+        if not self._has_recalled and end.book.noisy:
+            self._recall(end.book.noisy)
+        self._has_recalled = True
+        nonce = int.from_bytes(end.host.random_bytes(8))
+        self.current = self._with_findings(Epoch(end.book.next_epoch, nonce, cold))
         self._stamp = (self.current.number << STAMP_BITS) + self.current.nonce % _FIRST_COUNTS
         self._hardware, self.active, self._seq = hardware, False, 1
         end.grants.end_epoch()
@@ -100,6 +100,40 @@ class Epochs:
         self._seq += count
         bells = self._random.randbytes(count).translate(_LABELS)
         return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, self.light.run)
+
+    def _believe(self, light: Light) -> bool:
+        """Or else remind the station of what an earlier run found. Returns whether it believed."""
+        known = self.light
+        is_off = known.measurements.fidelity_loss or known.rate < 1
+        if is_off and light.run != self._found_by and not light.is_reminded:
+            self._end.hardware.station.send(Remind(known))
+            self.light = replace(known, lit=light.lit, run=light.run)
+            return False
+        self.light, self._found_by = light, light.run
+        return True
+
+    def _recall(self, epoch: Epoch) -> None:
+        """Go on as if this lead had heard of the loss before anything that the station has said."""
+        said, loss = self.light, epoch.fidelity_loss
+        is_recalibrated = epoch.calibrated != self._end.config.calibration.fidelity
+        if is_recalibrated or said.measurements.fidelity_loss >= loss:
+            return
+        found = Measurements(fidelity=epoch.measured, fidelity_loss=loss)
+        self.light, self._found_by = replace(said, measurements=found), epoch.found_by
+        if self._findings:
+            self._believe(said)
+
+    def _with_findings(self, epoch: Epoch) -> Epoch:
+        found = self.light.measurements
+        if not found.fidelity_loss:
+            return epoch
+        return replace(
+            epoch,
+            fidelity_loss=found.fidelity_loss,
+            calibrated=self._end.config.calibration.fidelity,
+            measured=found.fidelity,
+            found_by=self._found_by,
+        )
 
     def _generations(self) -> tuple[int, int, int]:
         return self._end.hardware.generation, self.follower.hardware, self._findings
