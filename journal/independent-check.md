@@ -4,6 +4,48 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
+## The release candidate, at 77529f1
+
+**No wrong outcome or lost pair was found. The modest application still misses its 85%, and one outcome was late after a take-over.**
+Each run of 120 s was made once, on an 8-core machine of its own.
+
+| | Seed 33000001 | 33000002, datagrams | 33000003, long gap | 33000004, hub | 33000005, disks | 33000007, tunable |
+|---|---|---|---|---|---|---|
+| Faults | 134 | 31 | 10 | 99 | 54 | 106 |
+| Orders fulfilled | 4,754 | 7,906 | 7,085 | 17,226 | 7,224 | 7,130 |
+| 5.5, calm modest orders fulfilled | **26 of 49** | 129 of 179 | **159 of 222** | **64 of 105** | **114 of 173** | 55 of 72 |
+| Also broken | | | | | **3.2** | |
+
+The 72% and 76% pass only because the check allows for chance. `doctor` caught 62 of 63 forgeries; the other cannot show in
+records that already break 5.5. All 68 drills passed (seed 33000006), and 3.16, 3.21, 5.4, 5.9 and 5.16 now hold. Beside the patient
+flood the modest application got 53 of 75, and beside a flood of quotes 58; those too pass only by the allowance.
+
+- **3.2.** A client called `resume` 0.9 s before the deadline, while the peer was down, and its own node's disk then filled. The call returned
+  3.3 s after the deadline, with the true outcome. A dead peer is enough to block it, at c0a837b too. After 5 s it says that its *own* node did not answer.
+- **2.6, on seven machines.** With 1% loss, partitions and power cuts, 5,261 orders were fulfilled, and only this check broke. One half of 21,226
+  has no end in the truth, as its simulated device lost power 36 ms into a hold of 100 ms. That is no leak. The check is unchanged.
+- **The far follower.** Its chances are now true in virtual time: 13 of 219 orders failed, with 8.1 stated. But the idle link refuses 181 of 400,
+  so 206 are fulfilled where 332 were.
+
+Eight machines of 8 cores, on a tunnelled network whose speed varies, each made these runs once. None had a violation, a crash or a leaked qubit.
+
+| Replay | Fulfilled | Kept |
+|---|---|---|
+| `overload`, 30 s, two seeds | 0.904 and 0.908 of capacity | 98.27%, 98.44% |
+| `tidewater`, 150 s | 92.9% of possible orders | 99.29% |
+| With four partitions and four power cuts | 72.2% | 98.85% |
+
+In the last, 7,621 orders fell due while their applications were down, and two outcomes were late in stalls of the load generator. Links that
+no fault touched fulfilled 88.2% during the faults and 88.6% between them. In the calm run they had 93%; the gap is not traced.
+
+| Changed test | Verdict |
+|---|---|
+| The audit's one allowance for a dim or noisy link | Approved: it is stricter. It still pauses while any part of the link is down. |
+| Measured orders "behind their pace", in place of silence | Approved for today's rule, which is weaker. They were up to 6.6 s behind, with 9 allowed, and silent for up to 14 s. |
+| The key order that is ahead | Looser. It gets 775 pairs, and the old limit of 500 is gone. |
+| The urgent measured order | Looser. It had 2,500 pairs; now 1,000 are admitted and 1,300 are refused. The expected failure is strict, but stands at 1,900. |
+| The link that barely serves the modest application | A known miss, and no pass: 100 of 121, where 85% was required. |
+
 ## The rebuilt core again, at 5a23176
 
 **One wrong outcome was found, after a repeated ID. Promise 5 still breaks. Standing orders kept their promises.**
