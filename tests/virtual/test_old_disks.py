@@ -357,3 +357,32 @@ def test_both_ends_choose_the_same_of_two_pasts(cluster):
     restart(cluster, {"a": copy_disks(cluster)["a"], "b": with_commit})
     cluster.run(130)
     assert [cluster.inspect(node).links[0].open_orders for node in "ab"] == [0, 0]
+
+
+@ENDS
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_new_receiver_is_not_told_the_unused_ids_of_a_grant_that_old_disks_revive(
+    requester, receiver, is_closed, resumes
+):
+    cluster = Cluster([link()], seed=1, warm_up_ns=10**9)
+    cluster.app(receiver).habits = Habits(resumes=resumes)
+    order = acknowledged(cluster, requester, receiver, Terms.standing(1, 0.8, 50, 200))
+    cluster.run(0.2)
+    disks = copy_disks(cluster)
+    cluster.inject("rekey", "a", for_s=0.01)  # The next grant is of a later epoch.
+    cluster.run(0.4)
+    cluster.inject("dark", "a:b", for_s=2)
+    cluster.run(0.1)
+    if not is_closed:
+        cluster.inject("cut", "a:b", for_s=0.5)
+    cluster.inject("kill_app", receiver, for_s=0.1)
+    cluster.run(0.4)  # The new client has the order, but has seen no pair.
+    cluster.inject("pause_app", requester, for_s=2)
+    cluster.inject("power_cut_station", "a:b", for_s=0.1)
+    restart(cluster, disks)
+    assert run_to_end(cluster, order) == ["failed: history_lost"]
+    cluster.run(10)
+    told = recorded(cluster, records.Stored | records.Lost, receiver, order)
+    prefixes = [each.prefix for each in told]
+    assert prefixes == sorted(prefixes) and len(set(prefixes)) == 2

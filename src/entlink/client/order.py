@@ -127,12 +127,13 @@ class Order(Struct, eq=False):
     def offered(self, incoming: wire.Incoming) -> None:
         self._set_terms(incoming.terms, incoming.bases)
         if incoming.position:
-            self.stream.skip_to(incoming.position, incoming.lost, incoming.settled)
+            past = incoming.lost, incoming.settled, incoming.last_seen
+            self.stream.skip_to(incoming.position, *past)
         self.stream.doubted |= incoming.doubted
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.resuming = self.resumed = True
-        self.stream.skip_to(cursor.through, cursor.lost, cursor.settled)
+        self.stream.skip_to(cursor.through, cursor.lost, cursor.settled, cursor.last_seen)
         self.voids.add(cursor.void)
         self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
@@ -371,7 +372,7 @@ class Order(Struct, eq=False):
         self.chance = status.chance
         self._set_terms(status.terms, status.bases or self.stream.bases)
         acknowledged = status.acknowledged[0 if self.is_requester else 1]
-        self.stream.skip_to(acknowledged, status.lost, status.settled)
+        self.stream.skip_to(acknowledged, status.lost, status.settled, status.last_seen)
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
             deadline = self._known_deadline or self._resumed_at + int(remaining_ns)

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from entlink.client.blocks import DECAY_PER_NS, Block, MeasuredBlock, StoredBlock
 from entlink.client.errors import ProtocolError
-from entlink.model.names import pair_id
+from entlink.model.names import pair_id, split_pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs, reaching, room_in, union
@@ -91,7 +91,9 @@ class PairStream(Struct, eq=False, gc=False):
         """
         return room_in(self.lost) <= 0 and self.lost[-1].end == self.reported
 
-    def skip_to(self, position: int, lost: Runs, settled: int) -> None:
+    def skip_to(
+        self, position: int, lost: Runs, settled: int, last_seen: wire.Landmark | None
+    ) -> None:
         """An earlier client of this application has dealt with the pairs before `position`."""
         if position > self.seen:
             self.waiting.clear()
@@ -99,6 +101,9 @@ class PairStream(Struct, eq=False, gc=False):
             self.expires_at = NEVER
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
+            self.last_seen = last_seen or self.last_seen
+            if last_seen and last_seen[0] < position and (last := split_pair_id(last_seen[1])):
+                self._last_pair = max(self._last_pair, last)
             self.settle(settled)
 
     def settle(self, position: int) -> None:

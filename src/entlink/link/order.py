@@ -71,6 +71,8 @@ class Order(Struct, eq=False):
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
+    landmark: tuple[int, str] | None = None
+    """The position and ID of the last pair that this end had acknowledged by then."""
     quiet_since: int | None = None
     """When housekeeping first found that it had ended."""
 

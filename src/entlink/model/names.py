@@ -1,5 +1,6 @@
 """How links, orders and pairs are named."""
 
+import re
 from collections.abc import Iterable
 
 NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
@@ -58,6 +59,12 @@ def pair_id(prefix: str, seq: int) -> str:
 def pair_ids(prefix: str, seqs: Iterable[int]) -> list[str]:
     """As `pair_id` for each, but quicker."""
     return list(map(f"{prefix}%012x".__mod__, seqs))
+
+
+def split_pair_id(pair: str) -> tuple[str, int] | None:
+    """The prefix and number of `pair_id`, or None if it is no such ID."""
+    match = re.fullmatch(r"(.*/)([0-9a-f]{12})", pair)
+    return (match[1], int(match[2], 16)) if match else None
 
 
 def link_of(pair: str) -> str:

@@ -265,6 +265,8 @@ class Incoming(_Event):
     """`lost` leaves out the runs that end before this position."""
     period: int = 0
     """Of a standing order: the first that this end has not acknowledged."""
+    last_seen: Landmark | None = None
+    """An earlier client's, for this one to repeat in `resume` until it has its own."""
 
 
 class Period(_Event):
@@ -390,6 +392,8 @@ class Status(_Event):
     """Of a standing order: the first that this end has not acknowledged."""
     awaited: bool = False
     """Its holder is not connected, but may yet be back. Ask again in 100 ms."""
+    last_seen: Landmark | None = None
+    """In answer to `resume`, as in `incoming`."""
 
 
 class Orders(_Event):

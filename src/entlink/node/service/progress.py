@@ -123,6 +123,7 @@ class Progress:
             waited_ns = max(connection.clock.at_least(now) - request.now, 0)
             remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
             answer.remaining_ms = remaining_ns / MS
+            answer.last_seen = statements.landmark(self._end.link, order)
             seen = max(order.cursor.through, request.through, request.send_from)
             is_short = seen < record.ticket.terms.pairs
             order.holder_was_short |= holding and (

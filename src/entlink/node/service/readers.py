@@ -11,7 +11,7 @@ from entlink.model.refusals import refusal
 from entlink.model.runs import Runs, covers
 from entlink.node.connection import Connection
 from entlink.node.lags import Lags
-from entlink.node.service import handover
+from entlink.node.service import handover, statements
 from entlink.node.service.status import outcome, status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
@@ -82,7 +82,7 @@ class Readers:
 
     def detach(self, order: Order, now: int) -> None:
         self._unlink(order.name)
-        order.left_at = now
+        order.left_at, order.landmark = now, statements.landmark(self._end.link, order)
         self._end.attend(order, False, now)
         self._end.changed(order, now)
 
@@ -160,7 +160,8 @@ class Readers:
         else:
             offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
             past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
-            connection.send(client.Incoming(*offer, *past, order.cursor.period))
+            last_seen = statements.landmark(self._end.link, order)
+            connection.send(client.Incoming(*offer, *past, order.cursor.period, last_seen))
             if 0 < order.margin_ns < 4 * (now - connection.heard_at) * connection.clock.drift:
                 connection.ping(now)
         reader.announced = True

@@ -27,6 +27,15 @@ def pair_at(link: str, record: Record, position: int) -> str | None:
     return None
 
 
+def landmark(link: str, order: Order) -> client.Landmark | None:
+    """A new client's `last_seen`, without which it could not show that two disks are old."""
+    position = order.cursor.through - 1
+    if position < 0 or not (order.stored or order.record.doubted):
+        return None
+    pair = pair_at(link, order.record, position)
+    return (position, pair) if pair else order.landmark
+
+
 def progress(
     link: str, order: Order, ack: client.Ack | client.Resume, safe_stamp: int
 ) -> tuple[int, Runs]:
