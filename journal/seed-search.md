@@ -334,3 +334,32 @@ Of 200 orders for sets at fidelity 0.9, on a link of 400 qubits and 4,000 pairs 
 | 50 ms | 8 | 200 | 197 | 200 |
 
 So chances are still too high where a pair lives for less than about two hand-overs.
+
+## A sweep of 100,000 seeds
+
+These five failed at 77529f1. No check was changed. **Four are open.**
+
+| Seed | Failure | Cause | State |
+|---|---|---|---|
+| 50037741 | `out_of_order` | A new receiving client was offered a standing order at position 13, and had seen no pair when both disks fell back to an earlier grant. Its `resume` had no `last_seen`, so it was told that grant's unused IDs as lost, after later ones. | Mended: see below. |
+| 51005516 (turmoil) | `abandoned`, `measured_order_stopped` | An order that no receiver had accepted was acknowledged, and failed at once as `not_accepting`. | Open: the product is wrong. See below. |
+| 50011768 | `chances_overstated` | Not traced. 5 of 7 undisturbed orders failed, where their chances predict 0.07. | Open |
+| 50072651 | `share_overstated` | Not traced. 13 of 17 undisturbed periods were missed, where the share predicts 0.17. | Open |
+| 50065227 | `still_noisy`, `not_idle` | Not traced. The link ends with a fidelity loss of 0.03, after 1,264 test pairs. | Open |
+
+**50037741.** A client that skips an earlier one's pairs now inherits its `last_seen`, from `incoming` or `status`. Old disks
+then show as they would have to the earlier client. It also reports no ID at or before that one. Without this second part,
+a client that resumed from a cursor heard `unknown`, took the revived order for a new one, and reported the old IDs from position 0.
+The test is in `tests/virtual/test_old_disks.py`.
+
+Withholding the unused IDs of a doubted grant was not tried. After a plain power cut the other application may have had
+some of them, and promise 1 needs those reported.
+
+A gap remains. A node forgets an ID once its grant is closed and both applications have acknowledged it. It notes the last one
+when a client leaves, but only in memory. So it has none to give if it has restarted since, or had forgotten the ID by then.
+
+**51005516.** The receiver was dead at admission, so the follower cancelled, and said that it had never armed the grant.
+The lead had restarted, and waited for the station's count all the same, while the station was down. The follower then lost
+its disk, and its second answer put the whole grant in doubt. Those 29 pairs counted as a sign that the order had been accepted.
+It should have been refused. A likely mend, not tried: the lead closes a grant on the follower's final fence without waiting
+for the count, which it does not use in that case.
