@@ -212,7 +212,7 @@ def test_measured_orders_keep_moving_in_a_mixed_overload():
 REFUSED = pytest.mark.xfail(strict=True, reason="It is admitted beside either rival, but not both")
 
 
-@pytest.mark.parametrize("pairs", [1000, pytest.param(1900, marks=REFUSED)])
+@pytest.mark.parametrize("pairs", [1000, pytest.param(1300, marks=REFUSED)])
 def test_they_keep_moving_behind_a_long_stored_order_and_an_urgent_measured_one(pairs):
     stored = Request(0.001, "stored", Terms("keep", 500, 0.8, 60_000))
     run = Run([*keys(5), stored, Request(0.002, "urgent", key(pairs, 14_000))], 20)

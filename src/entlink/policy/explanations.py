@@ -46,7 +46,7 @@ def impossible(link: Calibration, terms: Terms) -> Quote | None:
     return None
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def _objection(link: Calibration, terms: Terms) -> Quote | None:
     """What no state of the link could change: this takes it to be idle, warm and instant."""
     if quote := impossible(link, terms):

@@ -73,7 +73,7 @@ def shares_halves(one: Plan, other: Plan) -> bool:
     return bool(a and b and (a.cutoff_ns, a.ramp) == (b.cutoff_ns, b.ramp))
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def slowing_ns(plan: Plan, held: int, kept_ns: int) -> float:
     """The time that an order loses while a turn's qubits are held."""
     mean, source = plan.alone.time[0], plan.source
@@ -83,7 +83,7 @@ def slowing_ns(plan: Plan, held: int, kept_ns: int) -> float:
     return kept_ns * max(1 - mean / plan.work(plan.pairs, [(_FOR_GOOD_NS, held)]).time[0], 0)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def waste(plan: Plan, gaps: Gaps, shares: bool) -> tuple[float, Cumulants]:
     """The gathering that an order loses: to each turn, and once in all.
 

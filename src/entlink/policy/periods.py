@@ -113,7 +113,7 @@ def _rhythms(link: Calibration, rate: float, terms: Terms, delays: Delays) -> It
             yield follow(Rhythm(plan, *turns, delays.overstay.usual_ns, sets))
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def follow(rhythm: Rhythm) -> Rhythm:
     """Works out its last three fields."""
     plan, period_ns = rhythm.plan, rhythm.period_ns

@@ -159,7 +159,7 @@ def worth_at(load: float) -> int:
     return EASY if load < CALM_LOAD else FAIR if load < 0.7 else TIGHT
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def plan_for(
     link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int, setting: float = 0
 ) -> Plan:

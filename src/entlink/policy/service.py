@@ -47,7 +47,7 @@ class Work(NamedTuple):
         return self.gathering.risk(limit) if self.gathering else risk(*self.time, limit)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=256)
 def gathering(
     source: Emitters, held: int, pairs: int, usable_ns: int, cutoff_ns: int
 ) -> Gathering | Rounds:

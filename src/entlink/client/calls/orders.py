@@ -18,7 +18,14 @@ from entlink.client.calls.waiting import (
     patiently,
     pause,
 )
-from entlink.client.errors import HeldElsewhere, InvalidRequest, NodeBusy, Refused, Unanswered
+from entlink.client.errors import (
+    HeldElsewhere,
+    InvalidRequest,
+    NodeBusy,
+    NodeUnreachable,
+    Refused,
+    Unanswered,
+)
 from entlink.client.order import Order
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
@@ -216,7 +223,7 @@ def _resume(
     try:
         while order.resuming and not order.is_over:
             if now_ns() >= give_up_at:
-                raise no_answer(client)
+                raise NodeUnreachable(f"{no_answer(client)}: it or its peer is down")
             yield reader.wait()[0], give_up_at
     finally:
         if order.resuming and not order.is_over:
