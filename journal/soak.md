@@ -313,3 +313,19 @@ Three more at b165ce2, each on an idle 8-core virtual machine, with no violation
 | 5202 | 9.58, 1.53, 0.99 | 43.18, 1.44, 0.18 | 2.6, 2.3 | 5.2, 4.3 |
 
 So three of the five runs with both commits pass, and their mean is 0.86.
+
+## The rebuilt core
+
+At 77529f1, ten minutes of `tidewater --scale 0.4` rose by 154, 73 and 71 kB a node a minute, in each third. `benchmarks.growth` saw
+nothing, as it leaves capped tables out, and virtual delays vary too little to fill them. Real delays give most orders a plan of their own.
+
+Four minutes of 40 nodes at twice the load, side by side:
+
+| | Nodes' memory in each minute, MB | Cores |
+|---|---|---|
+| c0a837b | 379, 381, 382, 383 | 1.10 |
+| The policy's caches at 1,024 and 256 entries | 385, 399, 410, 417 | 0.82 |
+| All at 16 | 381, 385, 387, 388 | 0.83 |
+
+So the caches are the cause, and a node of the metro gains nothing from large ones. They are now 256, as a hub needs a plan or two for each
+link. At three times the load that gave 401, 414, 418, 423, 426, 428, 429 and 431 MB. No run was long enough to see it level off.
