@@ -106,7 +106,7 @@ def _rhythms(link: Calibration, rate: float, terms: Terms, delays: Delays) -> It
     for worth in (EASY, TIGHT):
         plan = plan_for(link, rate, terms, delays, worth)
         assert plan.recipe is not None
-        usable_ns = plan.recipe.life_ns - plan.recipe.margin_ns - plan.delay_ns
+        usable_ns = plan.usable_ns
         for lead in _LEADS:
             lead_ns = int(min(lead * plan.alone.time[0], max(usable_ns, 0), period_ns / 2))
             turns = period_ns, lead_ns, period_ns, grace_ns, switch_ns

@@ -69,6 +69,7 @@ class Plan:
     """From its last pair until its holder knows that it is complete."""
     grant: int = 0
     regrant_ns: int = 0
+    """The link's pause between two of its grants, or before a measured order's stream."""
     delay_ns: int = 0
     unevenness: float = 0.0
     """The variance that its qubits' releases add to the link's time."""
@@ -82,6 +83,12 @@ class Plan:
     def __post_init__(self) -> None:
         self.alone = self._work(self.pairs, [])
 
+    @property
+    def usable_ns(self) -> int:
+        """A stored pair can be bound for this long after its herald."""
+        assert self.recipe is not None
+        return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
+
     def work(self, pairs: int, holds: Holds) -> Work:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
 
@@ -89,8 +96,7 @@ class Plan:
         """On an idle link. Pairs one by one have all come by the time that they would as a set."""
         if not ((recipe := self.recipe) and recipe.keeps_warm):
             return 1.0
-        source, late = self.source, 1.0
-        usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
+        source, usable_ns, late = self.source, self.usable_ns, 1.0
         if self.pairs <= min(source.qubits, self.grant):
             law = self.alone.gathering
             law = law or gathering(source, 0, self.pairs, usable_ns, recipe.cutoff_ns)
@@ -120,7 +126,7 @@ class Plan:
             mean, variance, third = measured_work(self.source, pairs, holds).time
             return Work((mean + self.regrant_ns, variance, third), [])
         if self.is_set:
-            usable_ns = recipe.life_ns - recipe.margin_ns - self.delay_ns
+            usable_ns = self.usable_ns
             work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
             if work.time[1] > self.deadline_ns**2:
                 work = given_up(work, self.source, pairs, holds, self.deadline_ns)
@@ -175,7 +181,7 @@ def plan_for(
     if recipe := plan.recipe:
         ramp, fresh_ns = Ramp(setting, setting), recipe.fresh_ns
         if rise:  # The oldest go first, so that each set is one round.
-            rise_ns = max(recipe.life_ns - recipe.margin_ns - plan.delay_ns, 1)
+            rise_ns = max(plan.usable_ns, 1)
             ramp = Ramp(setting, setting * (1 + rise * rise_ns), rise_ns, terms.pairs)
             fresh_ns = recipe.life_ns
         handicap = Handicap.on(link, setting)
@@ -211,10 +217,15 @@ def _plan(
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
         closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns
-        plan = Plan(source, terms.pairs, None, regrant_ns=delays.peer_ns)
-        plan.opening_ns, plan.closing_ns = opening_ns, closing_ns
-        plan.others_syncs_ns = 3 * delays.sync.usual_ns // 2
-        return plan
+        return Plan(
+            source,
+            terms.pairs,
+            None,
+            opening_ns=opening_ns,
+            closing_ns=closing_ns,
+            regrant_ns=delays.peer_ns,
+            others_syncs_ns=3 * delays.sync.usual_ns // 2,
+        )
 
     is_set = terms.together or terms.pairs == 1
     at_once = terms.pairs if is_set else 1
