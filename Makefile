@@ -7,13 +7,17 @@ BIN := $(VENV)/bin
 JOBS ?= auto
 NATIVE := src/entlink/_native.abi3.so
 
-.PHONY: demo test check sanitize format wheel clean
+.PHONY: demo test open-bugs check sanitize format wheel clean
 
 demo: $(NATIVE) $(VENV)/.installed
 	$(BIN)/entlink demo
 
 test: check
 	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal
+
+# The bugs that have no fix yet, on real processes. Each script gets three cores.
+open-bugs: $(NATIVE) $(VENV)/.installed-dev
+	$(BIN)/pytest -q -rsX -n $$(($$(nproc) / 3)) --dist worksteal checks/open_bugs/test_open_bugs.py
 
 check: $(NATIVE) $(VENV)/.installed-dev
 	$(BIN)/ruff check .
