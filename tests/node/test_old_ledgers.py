@@ -11,7 +11,7 @@ from random import Random
 
 import pytest
 
-from entlink.storage import directory
+from entlink.storage import directory, log
 from entlink.storage.disk import FORMAT_VERSION
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
@@ -179,6 +179,14 @@ def test_a_flipped_bit_in_format_1_is_healed_from_the_peer(killed, tmp_path, see
     expected = json.loads((killed / "expected.json").read_text())["finished"]
     assert {name: fixture.account_of(cluster, "a", name) for name in expected} == expected
     fixture.shut_down(cluster)
+
+
+def test_the_release_before_refuses_a_ledger_that_this_one_has_opened(tmp_path, monkeypatch):
+    ledger = shutil.copytree(FIXTURES / "ledger-2.2" / "a", tmp_path / "a")
+    open_ledger(ledger, 3600).close()
+    monkeypatch.setattr(log, "FORMAT_VERSION", 2)
+    with pytest.raises(DiskError, match="format 3"):
+        open_ledger(ledger, 3600)
 
 
 def test_every_version_of_the_format_has_a_kept_ledger():

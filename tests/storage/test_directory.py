@@ -17,6 +17,8 @@ from tests.support.ledgers import sync
 
 ENTRIES = [Filed(f"order{n}", "a:b", n, n, f"body of order {n};".encode()) for n in range(1, 40)]
 
+LATER = log.FORMAT_VERSION + 1
+
 
 def opened(directory, retention_s=3600):
     return closing(open_ledger(directory, retention_s))
@@ -120,25 +122,25 @@ def test_writes_that_the_file_system_refuses_succeed_on_a_retry(tmp_path):
 def test_earlier_releases_find_a_format_that_they_refuse(tmp_path):
     fill(tmp_path)
     with closing(sqlite3.connect(tmp_path / "archive.db")) as db:
-        assert db.execute("PRAGMA user_version").fetchone() == (2,)
+        assert db.execute("PRAGMA user_version").fetchone() == (3,)
 
 
 def test_a_newer_directory_is_refused_and_left_alone(tmp_path):
     for name in ("lock", "log.0", "log.1"):
         (tmp_path / name).touch()
     with closing(sqlite3.connect(tmp_path / "archive.db")) as db:
-        db.execute("PRAGMA user_version = 3")
+        db.execute(f"PRAGMA user_version = {LATER}")
     before = contents(tmp_path)
-    with pytest.raises(DiskError, match=r"format 3.*upgrade"):
+    with pytest.raises(DiskError, match=rf"format {LATER}.*upgrade"):
         open_ledger(tmp_path, 1)
     assert contents(tmp_path) == before
 
 
 def test_a_newer_log_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as later_release:
-        later_release.setattr(log, "FORMAT_VERSION", 3)
+        later_release.setattr(log, "FORMAT_VERSION", LATER)
         fill(tmp_path)
-    with pytest.raises(DiskError, match=r"format 3.*upgrade"):
+    with pytest.raises(DiskError, match=rf"format {LATER}.*upgrade"):
         open_ledger(tmp_path, 1)
 
 

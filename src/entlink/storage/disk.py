@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from entlink.storage.interface import DiskError, Filed
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 LOGS = ("log.0", "log.1")
 SEGMENT_PREFIX = "archive-"
 

@@ -28,7 +28,7 @@ def declared_version(database: bytes) -> int:
     if not database.startswith(STUB[:16]) or len(database) < _VERSIONS.size:
         return 0
     versions: tuple[int, int] = _VERSIONS.unpack_from(database)
-    return FORMAT_VERSION if FORMAT_VERSION in versions else versions[0]
+    return versions[1] if 1 < versions[1] <= FORMAT_VERSION else versions[0]
 
 
 @contextmanager

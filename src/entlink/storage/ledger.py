@@ -164,12 +164,14 @@ class DiskLedger:
         logs = [Log(self._disk, name) for name in reversed(LOGS)]
         logs.sort(key=lambda log: (log.version, log.generation))
         self._idle_log, self._current_log = logs
-        if self._current_log.version == FORMAT_VERSION:
+        version = self._current_log.version
+        if version > 1:
             head, *records = self._replay()
             self._running_ns, extent = msgpack.decode(head, type=_Head)
             self._archive = Archive(self._disk, extent)
         else:
-            records = self._migrate() if self._current_log.version else self._start_empty()
+            records = self._migrate() if version else self._start_empty()
+        if version < FORMAT_VERSION:  # earlier releases must refuse the records that follow
             self._advance(records)
         self._idle_log.erase()
         with suppress(DiskError):  # a node can start on a full disk
