@@ -15,6 +15,8 @@ from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import Snapshot, TooManyDetails
 
 MAX_GROUPS = 100
+OPEN_ROUTES = ("metrics", "healthz")
+"""These and the page's own files need no token. Everything else does."""
 
 _CONTENT_TYPES = {
     ".html": "text/html; charset=utf-8",
@@ -47,12 +49,15 @@ class Routes:
         """A request that is not `trusted` learns what serves, and nothing about any order."""
         if asset := self._assets.get(path):
             return asset
-        if path.startswith("/api/") and not trusted:
+        root, *route = path.split("/")
+        if root or not route:
+            return error(HTTPStatus.BAD_REQUEST, "a path must begin with a slash")
+        if not (trusted or route[0] in OPEN_ROUTES):
             return error(HTTPStatus.UNAUTHORIZED, "this needs the dashboard's token")
         snapshot = self._snapshot()
         if snapshot is None:
             return error(HTTPStatus.SERVICE_UNAVAILABLE, "the first round of polls is not over")
-        match path.split("/")[1:]:
+        match route:
             case ["metrics"]:
                 text = metrics.exposition(snapshot, traffic=trusted)
                 return Response(HTTPStatus.OK, metrics.CONTENT_TYPE, text)
