@@ -164,3 +164,56 @@ def test_two_optional_columns_make_a_standing_order(tmp_path):
     for deadline_ms, cells, complaint in (9000, "100,", "needs both"), (5000, "100,50", "5300"):
         with pytest.raises(ScenarioError, match=complaint):
             read(tmp_path, orders=header + row.format(deadline_ms, cells))
+
+
+def with_notes(*notes, at=9):
+    """A file of links with a typed note in each row, as its column number `at`."""
+    rows = [LINKS.strip(), *(f"n{n},hub,4,1,1,1e5,1e-4,0.98,300" for n in range(len(notes)))]
+    cells = (row.split(",") for row in rows)
+    noted = zip(cells, ("notes", *notes), strict=True)
+    return "".join(",".join([*row[:at], note, *row[at:]]) + "\n" for row, note in noted)
+
+
+@pytest.mark.parametrize("at", [0, 4, 9])
+@pytest.mark.parametrize(
+    "notes", [('"', "ours", "ours"), ('"', '"', "ours"), ('"', "ours", '"'), ('"leased',)]
+)
+def test_an_open_quote_hides_no_row(tmp_path, notes, at):
+    (tmp_path / "links.csv").write_text(with_notes("leased", *notes, at=at))
+    with pytest.raises(ScenarioError, match=r"row 3: a quote .* is not closed"):
+        read_links(tmp_path / "links.csv")
+
+
+def test_a_note_may_have_quotes_commas_and_several_lines(tmp_path):
+    notes = (
+        '""""',
+        '19" rack',
+        '"old" fibre',
+        '"leased in 2019,\nwith ducts, poles, a hut, and 2 keys"',
+    )
+    (tmp_path / "links.csv").write_text(with_notes(*notes))
+    assert len(read_links(tmp_path / "links.csv")) == len(notes)
+
+
+@pytest.mark.parametrize("cells", ['1,100.000,1e-4,"97,5%",2.000', '1,100.000,1e-4,1,"2.000,0"'])
+def test_any_form_of_number_can_settle_the_decimal_mark(tmp_path, cells):
+    (tmp_path / "links.csv").write_text(f"{LINKS}x,y,4,1,{cells}\n")
+    (link,) = read_links(tmp_path / "links.csv")
+    assert (link.attempt_hz, link.decay_ms) == (100_000, 2000)
+
+
+def test_a_comma_that_nothing_else_in_the_file_explains_is_not_guessed(tmp_path):
+    with pytest.raises(ScenarioError, match=r"column at_s: '1,500' is ambiguous"):
+        read(tmp_path, faults=FAULTS + '"1,500",kill,x,2,0\n')
+
+
+@pytest.mark.parametrize("heading", ["Best fidelity (%)", "best_fidelity [1]", "best_fidelty"])
+def test_an_optional_column_that_is_nearly_named_is_not_ignored(tmp_path, heading):
+    text = f"{LINKS.strip()},{heading}\nx,y,4,1,1,1e5,1e-4,0.9,300,0.99\n"
+    with pytest.raises(ScenarioError, match=r"row 1: column best_fidelity is missing.*rename"):
+        read(tmp_path, links=text)
+
+
+def test_faults_in_a_file_that_is_nearly_named_are_not_ignored(tmp_path):
+    with pytest.raises(ScenarioError, match=r"Faults\.csv would be ignored"):
+        read(tmp_path, Faults=FAULTS + "1,kill,x,2,0\n")

@@ -37,6 +37,9 @@ def read_scenario(folder: Path, *, virtual: bool = False) -> Scenario:
     orders = read_orders(folder / "orders.csv", links)
     faults_path = folder / "faults.csv"
     faults = read_faults(faults_path, links, virtual=virtual) if faults_path.exists() else []
+    for path in () if faults_path.exists() else folder.iterdir():
+        if path.name.casefold() in ("faults.csv", "fault.csv", "faults.csv.csv"):
+            raise ScenarioError(f"{path} would be ignored: rename it to faults.csv")
     return Scenario(links, orders, faults)
 
 

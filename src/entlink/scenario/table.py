@@ -2,20 +2,21 @@
 
 import csv
 import io
-import re
 from collections.abc import Callable, Iterator, Sequence
+from difflib import SequenceMatcher
 from functools import cached_property
 from pathlib import Path
 from typing import TypeVar, cast
 
 from entlink.runtime.errors import listed
+from entlink.scenario import numerals
 
 Value = TypeVar("Value")
 
 DELIMITERS = ",;\t|"
 MAX_ROWS_ABOVE_HEADER = 50
-
-_SURE_DECIMAL = re.compile(r"[-+]?(?:0?([.,])\d+|\d+([.,])(?:\d{1,2}|\d{4,}))(?:[eE][-+]?\d+)?")
+MIN_CELLS = 3
+"""Every row of every file has more."""
 
 
 class ScenarioError(ValueError):
@@ -83,10 +84,9 @@ class Table:
     @cached_property
     def decimal_mark(self) -> str | None:
         """The one that the file's unambiguous numbers use; None if they do not settle it."""
-        cells = {cell for column in self._cells.values() for cell in column}
-        matches = (_SURE_DECIMAL.fullmatch(cell.strip()) for cell in cells)
-        marks = {match[1] or match[2] for match in matches if match}
-        if not marks and self.delimiter == ",":
+        cells = {numerals.digits_of(cell) for column in self._cells.values() for cell in column}
+        marks = set(map(numerals.decimal_mark_shown, cells)) - {None}
+        if not marks and self.delimiter == "," and not any("," in cell for cell in cells):
             return "."
         return marks.pop() if len(marks) == 1 else None
 
@@ -110,11 +110,19 @@ class Table:
             needed = ",".join(name for name in columns if name not in optional)
             raise ScenarioError(f"{self.path} has no header row; it needs {needed}")
         _, number, header = best
+        others = [name for name in header if name not in wanted]
         for name in columns:
-            if header.count(name) > 1 or not (name in header or name in optional):
-                problem_text = "appears twice in" if name in header else "is missing from"
-                in_row = self._problems.setdefault(number, {})
-                in_row[name] = f": column {name} {problem_text} the header"
+            if header.count(name) > 1:
+                flaw = "appears twice in the header"
+            elif name in header:
+                continue
+            elif like := next((other for other in others if _resembles(other, name)), None):
+                flaw = f"is missing from the header; rename {like!r}, which looks like it"
+            elif name in optional:
+                continue
+            else:
+                flaw = "is missing from the header"
+            self._problems.setdefault(number, {})[name] = f": column {name} {flaw}"
         self.check()
         while not header[-1]:
             header.pop()
@@ -124,7 +132,11 @@ class Table:
         rows = []
         number = 0
         try:
-            for number, row in enumerate(_rows(text, self.delimiter), 1):
+            # Only an open quote can swallow the empty row that is added here.
+            for number, row in enumerate(_rows(text + "\n\n", self.delimiter), 1):
+                last_row = row
+                if any(self._hides_a_row(cell) for cell in row if "\n" in cell):
+                    raise self._open_quote(number)
                 if number <= header_row or not "".join(row).strip():
                     continue
                 if len(row) != width:
@@ -139,7 +151,20 @@ class Table:
                 self._row_numbers.append(number)
         except csv.Error as problem:
             raise ScenarioError(f"{self.path}, row {number + 1}: {problem}") from None
+        if last_row:
+            raise self._open_quote(number)
         return rows
+
+    def _hides_a_row(self, cell: str) -> bool:
+        """A note may have several lines, but it is not cut into cells with numbers in them."""
+        pieces = [numerals.digits_of(piece) for piece in cell.split(self.delimiter)]
+        return len(pieces) > MIN_CELLS and any(map(numerals.is_numeral, pieces))
+
+    def _open_quote(self, number: int) -> ScenarioError:
+        return ScenarioError(
+            f'{self.path}, row {number}: a quote (") is not closed, and would hide the rows below; '
+            'remove it, or write the cell as """"'
+        )
 
 
 def _read_text(path: Path) -> str:
@@ -158,3 +183,9 @@ def _rows(text: str, delimiter: str) -> Iterator[list[str]]:
 
 def _column_name(cell: str) -> str:
     return "_".join(cell.casefold().replace("-", " ").split())
+
+
+def _resembles(heading: str, column: str) -> bool:
+    """It is the column's name with a unit, or with a slip of the pen."""
+    without_unit = heading.replace("[", "(").partition("(")[0].rstrip("_")
+    return SequenceMatcher(None, without_unit, column).ratio() >= 0.9
