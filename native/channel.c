@@ -250,10 +250,12 @@ static PyObject *begin(Channel *self, PyObject *args) {
 }
 
 static int init(Channel *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    PyObject *encode, *decode, *clock;
-    const char *prefix;
+    PyObject *bytes, *encode, *decode, *clock;
+    char *prefix;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y#OOO", &prefix, &size, &encode, &decode, &clock)) return -1;
+    /* Not the format "y#", which 3.11 refuses in a module that was built with 3.13's headers. */
+    if (!PyArg_ParseTuple(args, "OOOO", &bytes, &encode, &decode, &clock)) return -1;
+    if (PyBytes_AsStringAndSize(bytes, &prefix, &size)) return -1;
     if (self->decode || size != PREFIX_BYTES ||
         !(clock == Py_None || PyObject_TypeCheck(clock, bounds_type))) {
         PyErr_SetString(PyExc_ValueError, "a channel is made once, with a prefix and any bounds");

@@ -3,7 +3,7 @@
 
 #pragma once
 
-#define PY_SSIZE_T_CLEAN
+/* No PY_SSIZE_T_CLEAN, so that 3.11 refuses a "#" format as it would in a later build. */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <stddef.h>

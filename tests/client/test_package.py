@@ -24,6 +24,24 @@ def test_the_client_loads_only_when_it_is_used_and_numpy_not_even_then():
     assert "numpy" not in modules_after("from entlink import *; Client, AsyncClient")
 
 
+@pytest.mark.parametrize("command", ["status", "dashboard", "up", "plan", "order", "receive"])
+def test_a_command_works_without_the_module_in_c_or_says_what_to_install(command):
+    script = "import runpy, sys; sys.modules['entlink._native'] = None"
+    script += "; runpy.run_module('entlink', run_name='__main__')"
+    run = [sys.executable, "-c", script, command, "--help"]
+    done = subprocess.run(run, capture_output=True, text=True)
+    if command in ("order", "receive"):
+        assert done.returncode == 0
+    else:
+        assert done.returncode == 2 and "client-only" in done.stderr
+
+
+def test_the_module_in_c_uses_no_format_that_depends_on_the_headers_it_was_built_with():
+    sources = "".join(path.read_text() for path in (DOCS.parent / "native").glob("*.c"))
+    formats = re.findall(r'(?:PyArg_|Py_BuildValue|PyObject_Call)\w*\([^;]*?"([^;]*)', sources)
+    assert formats and not any("#" in text for text in formats)
+
+
 def test_a_credential_survives_its_file_and_keeps_its_token_private(tmp_path, monkeypatch):
     credential = entlink.Credential("alice", "a", "127.0.0.1", 20001, "hunter2")
     credential.save(path := tmp_path / "alice.json")

@@ -60,6 +60,10 @@ COMMANDS = {
     },
 }
 EXIT_ERROR = 2
+CLIENT_ONLY = (
+    "this command needs entlink's module in C, which a client-only install lacks; "
+    "install again on Linux, without ENTLINK_CLIENT_ONLY"
+)
 
 
 class _Parser(argparse.ArgumentParser):
@@ -82,6 +86,11 @@ def main(argv: Sequence[str] | None = None) -> int:
         return 128 + signal.SIGPIPE
     except (CommandError, NetworkError, OSError) as error:
         print(f"entlink {name}: {_in_words(error)}", file=sys.stderr)
+        return EXIT_ERROR
+    except ModuleNotFoundError as error:
+        if error.name != "entlink._native":
+            raise
+        print(f"entlink {name}: {CLIENT_ONLY}", file=sys.stderr)
         return EXIT_ERROR
 
 

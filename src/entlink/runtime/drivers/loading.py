@@ -1,5 +1,6 @@
 """Finds a driver by its name, and says what is wrong with one that does not work."""
 
+import inspect
 import pkgutil
 import traceback
 from collections.abc import Iterator
@@ -76,8 +77,8 @@ def _find(name: str) -> str:
 
 
 def _members(protocol: type) -> list[str]:
-    spaces = [vars(base) for base in protocol.__mro__]
-    names = {name for space in spaces for name in (*space, *space.get("__annotations__", ()))}
+    bases = protocol.__mro__
+    names = {name for base in bases for name in (*vars(base), *inspect.get_annotations(base))}
     return sorted(name for name in names if not name.startswith("_"))
 
 
