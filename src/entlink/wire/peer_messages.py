@@ -21,16 +21,21 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
 
 
 class Backlog(Struct, frozen=True, array_like=True, tag=31):
-    """Archive entries that the other end lacks. The last one has every open order too."""
+    """Archive entries that the other end lacks, and after all of those, the open orders."""
 
     filed: list[Filed]
     open: list[Known] | None = None
+    more: bool = False
+    """More open orders follow."""
+    gap_after: int = NEVER
+    """Entries after this position have been left out, as the sender could not read them."""
 
 
 class Merged(Struct, frozen=True, array_like=True, tag=32):
     """This end has taken in the whole backlog, whose open orders these are no longer."""
 
     corrections: list[Filed | Forgotten]
+    more: bool = False
 
 
 class Synced(Struct, frozen=True, array_like=True, tag=33):

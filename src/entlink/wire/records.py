@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
+from entlink.model.time import NEVER
 
 REQUESTER, RECEIVER = 0, 1
 
@@ -278,5 +279,22 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The latest epoch, if it has a fidelity loss."""
 
 
-Entry = Fact | Forgotten | Outcomes | Marks
+class Lacks(Struct, frozen=True, array_like=True, tag=22):
+    """What this end knows that it has yet to get from its peer. By default, nothing."""
+
+    filed_after: int = NEVER
+    """The peer could not read some of its archive after this position."""
+    opened_after: int = NEVER
+    """A catch-up is unfinished, so an order that was opened later may be missing and still run."""
+
+
+class Removed(Struct, frozen=True, array_like=True, tag=23):
+    """This end has removed the link, which ended every order that was opened up to this stamp."""
+
+    through: int = 0
+    lineage: int = 0
+    """The history in which stamps compare with that one."""
+
+
+Entry = Fact | Forgotten | Outcomes | Marks | Lacks | Removed
 """What a node's log holds, each with the name of its link."""
