@@ -56,6 +56,8 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     holder: str | None
     clock: int
     """The name of the link's clock, as the sender knew it."""
+    submitted: int | None = None
+    lifeline: str = ""
 
 
 class Cancel(Struct, frozen=True, array_like=True, tag=41):
@@ -66,6 +68,7 @@ class Cancel(Struct, frozen=True, array_like=True, tag=41):
 class TakeOver(Struct, frozen=True, array_like=True, tag=42):
     name: str
     client: str
+    lifeline: str = ""
 
 
 class Attendance(Struct, frozen=True, array_like=True, tag=43):

@@ -99,6 +99,17 @@ class Verdict(Struct, frozen=True, array_like=True):
     """The order was never acknowledged, and nobody knows whether its client heard the refusal."""
 
 
+class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """What the nodes have seen of an order's clients. Of two copies, each field's higher counts."""
+
+    reader: tuple[int, str] = (0, "")
+    """How often the receiving client has changed, and the last one."""
+    forsaken: tuple[int, int] = (0, 0)
+    """By side: no client is left to acknowledge its stored pairs before this position."""
+    short: tuple[int, int] = (0, 0)
+    """An epoch in which a client came back without all its pairs, and that epoch's lineage."""
+
+
 class Record(Struct, array_like=True):
     ticket: Ticket
     chance: float
@@ -134,6 +145,13 @@ class Record(Struct, array_like=True):
     """For the positions from `committed` on. Only the lead opens one."""
     span: int = 0
     """A standing order's periods start this long before `deadline`, and so move with it."""
+    submitted: int | None = None
+    """On the first holder's clock. With that client's ID, it names the admitted request."""
+    lifeline: str = ""
+    """By which others can tell that the holder is gone. Only the lead changes it."""
+    notes: Notes = Notes()
+    landmark: tuple[int, ...] = ()
+    """Until it ends: the position, epoch, nonce and number of the pair just before `commits`."""
 
     @property
     def granted(self) -> int:
@@ -205,11 +223,13 @@ class TakenOver(Struct, frozen=True, array_like=True, tag=7):
     stamp: int
     holder: str
     replaced: tuple[str, ...] = ()
+    lifeline: str = ""
 
 
 class Accepted(Struct, frozen=True, array_like=True, tag=8):
     name: str
     bases: tuple[Basis, ...]
+    client: str = ""
 
 
 class Acked(Struct, frozen=True, array_like=True, tag=9):
@@ -252,7 +272,14 @@ class Closed(Struct, frozen=True, array_like=True, tag=13):
     in_doubt: bool
 
 
-Change = Granted | Closed | Committed | Ended | TakenOver | Rebased | Accepted | Acked | Decided
+class Noted(Struct, frozen=True, array_like=True, tag=14):
+    name: str
+    notes: Notes
+
+
+Change = (
+    Granted | Closed | Committed | Ended | TakenOver | Rebased | Accepted | Acked | Decided | Noted
+)
 Fact = Known | Filed | Epoch | Change
 
 

@@ -33,6 +33,7 @@ from entlink.wire.records import (
     Granted,
     Known,
     Marks,
+    Noted,
 )
 
 
@@ -44,7 +45,7 @@ class State(Enum):
 
 DOWN, CATCHING_UP, SERVING = State
 
-_UNWATCHED = Accepted, Filed
+_UNWATCHED = Accepted, Filed, Noted
 """Nobody needs to know when these are safe."""
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {

@@ -20,6 +20,8 @@ from entlink.wire.records import (
     Ended,
     Grant,
     Granted,
+    Noted,
+    Notes,
     Rebased,
     Record,
     Settled,
@@ -54,8 +56,10 @@ def apply(record: Record, change: Change) -> None:
             if record.grant:
                 _close(record, record.grant, ceiling, in_doubt=in_doubt)
             _trim(record)
-        case Accepted(_, bases) if record.receiver_bases is None:
+        case Accepted(_, bases, client) if record.receiver_bases is None:
             record.receiver_bases = bases
+            if (0, client) > record.notes.reader:
+                record.notes = replace(record.notes, reader=(0, client))
         case Decided(_, verdict):
             record.verdict = _join_verdicts(record.verdict, verdict)
         case Ended(_, stamp, failure) if stamp > record.revision:
@@ -63,8 +67,11 @@ def apply(record: Record, change: Change) -> None:
             _trim(record)
         case TakenOver(_, stamp, holder, replaced) if stamp > record.revision:
             record.revision, record.holder, record.replaced = stamp, holder, replaced
+            record.lifeline = change.lifeline
         case Rebased(_, stamp, deadline, clock) if stamp > record.revision:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
+        case Noted(_, notes):
+            record.notes = _join_notes(record.notes, notes)
 
 
 def merge(one: Record, other: Record) -> Record:
@@ -83,6 +90,7 @@ def merge(one: Record, other: Record) -> Record:
         verdict=_join_verdicts(one.verdict, other.verdict),
         doubted=one.doubted or other.doubted,
         settled=max(one.settled, other.settled),
+        notes=_join_notes(one.notes, other.notes),
     )
     if one.revision == other.revision:  # a record of disk format 1 may lack these
         merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
@@ -185,6 +193,11 @@ def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
     through, told_at = max(one.through, other.through), max(one.told_at, other.told_at)
     period = one.period if one.period > other.period else other.period
     return Cursor(through, lost, max(one.told, other.told), told_at, period)
+
+
+def _join_notes(one: Notes, other: Notes) -> Notes:
+    requester, receiver = map(max, one.forsaken, other.forsaken)
+    return Notes(max(one.reader, other.reader), (requester, receiver), max(one.short, other.short))
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
