@@ -70,9 +70,14 @@ async def main(alice_credential: str, bob_credential: str, pairs: int) -> None:
             deadline_ms=3 * 3600 * 1000,
             bases=BASES,
         )
-        raw_keys = await asyncio.gather(
-            collect(order, verbose=True), collect(await bob.receive_measure(), verbose=False)
-        )
+        try:
+            while (incoming := await bob.receive_measure()).name != order.name:
+                pass  # an order that an earlier run left behind
+            raw_keys = await asyncio.gather(
+                collect(order, verbose=True), collect(incoming, verbose=False)
+            )
+        finally:
+            order.cancel()  # or after Ctrl-C it would wait to be resumed
         print(order.name, await order.outcome())
     report(*raw_keys)
 

@@ -48,6 +48,8 @@ def report(alice: dict[str, Trial], bob: dict[str, Trial]) -> None:
     s = variance = 0.0
     for x, y in itertools.product((0, 1), repeat=2):
         signs = [1 - 2 * (a.bit ^ b.bit) for a, b in trials if (a.setting, b.setting) == (x, y)]
+        if not signs:
+            raise SystemExit(f"{len(trials)} pairs are too few to try all four settings")
         correlation = statistics.fmean(signs)
         s += -correlation if x and y else correlation
         variance += (1 - correlation**2) / len(signs)
@@ -71,9 +73,10 @@ async def main(alice_credential: str, bob_credential: str, pairs: int) -> None:
             deadline_ms=600_000,
             hold_ms=50,
         )
+        while (incoming := await bob.receive_keep()).name != order.name:
+            pass  # an order that an earlier run left behind
         trials = await asyncio.gather(
-            measure_all(alice, order, ALICE_BASES),
-            measure_all(bob, await bob.receive_keep(), BOB_BASES),
+            measure_all(alice, order, ALICE_BASES), measure_all(bob, incoming, BOB_BASES)
         )
         print(order.name, await order.outcome())
     report(*trials)

@@ -35,9 +35,9 @@ async def sense(client: entlink.AsyncClient, order: Order, phase: float) -> Read
     return readings
 
 
-async def near_sensor(
+async def place(
     client: entlink.AsyncClient, far: entlink.Credential, period_ms: float, periods: int
-) -> Readings:
+) -> Order:
     while True:
         try:
             order = await client.create_standing(
@@ -55,11 +55,7 @@ async def near_sensor(
             await asyncio.sleep(refusal.quote.retry_after_ms / 1000)
         else:
             print(f"admitted: at least {order.chance:.1%} of the periods will be served")
-            return await sense(client, order, PHASES[0])
-
-
-async def far_sensor(client: entlink.AsyncClient) -> Readings:
-    return await sense(client, await client.receive_keep(), -PHASES[1])
+            return order
 
 
 async def main(near_credential: str, far_credential: str, period_ms: float, periods: int) -> None:
@@ -68,9 +64,15 @@ async def main(near_credential: str, far_credential: str, period_ms: float, peri
         entlink.AsyncClient(far_credential) as far,
     ):
         await far.accept(f"{near.credential.node}/{near.credential.app}")
-        here, there = await asyncio.gather(
-            near_sensor(near, far.credential, period_ms, periods), far_sensor(far)
-        )
+        order = await place(near, far.credential, period_ms, periods)
+        try:
+            while (incoming := await far.receive_keep()).name != order.name:
+                pass  # an order that an earlier run left behind
+            here, there = await asyncio.gather(
+                sense(near, order, PHASES[0]), sense(far, incoming, -PHASES[1])
+            )
+        finally:
+            order.cancel()  # or after Ctrl-C it would wait to be resumed
 
     if not (shared := here.keys() & there.keys()):
         raise SystemExit("no period was served at both sites")

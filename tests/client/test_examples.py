@@ -127,7 +127,7 @@ def test_receive_ends_quietly_when_nobody_reads_its_pairs(cluster, capfd):
 def test_a_script_that_never_closes_its_client_still_passes_on_its_verdict(cluster):
     script = (
         f"import entlink; client = entlink.Client({str(cluster.credential('a', 'alice'))!r});"
-        "client.connect().create_measure('b', 'bob', pairs=999, min_fidelity=0.9, deadline_ms=1e6)"
+        "client.connect().create_keep('b', 'bob', pairs=999, min_fidelity=0.5, deadline_ms=1e6)"
     )
     with receiver(cluster) as far, started(sys.executable, "-c", script) as near:
         output_of(near)

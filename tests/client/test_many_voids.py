@@ -103,7 +103,7 @@ def test_async_clients_that_acknowledge_seldom(cluster):
     assert ours == theirs and len(ours) == PAIRS
 
 
-def test_the_command_line_prints_each_void_once(cluster, capsys):
+def test_the_command_line_prints_each_void_once(cluster, capfd):
     with (
         ThreadPoolExecutor() as pool,
         Client(cluster.credential("a", "alice")) as alice,
@@ -114,8 +114,10 @@ def test_the_command_line_prints_each_void_once(cluster, capsys):
         theirs = pool.submit(list, bob.receive_measure())
         assert Printer(as_json=True).follow(alice, order).fulfilled
         lost = [block.position for block in theirs.result() if block.lost]
-    lines = map(json.loads, capsys.readouterr().out.splitlines())
+    lines = map(json.loads, capfd.readouterr().out.splitlines())
     void = [entlink.Lost(v["position"], v["count"], "", "") for v in lines if v["type"] == "void"]
+    assert len({(run.position, run.count) for run in void}) == len(void)
+    void = {run.position: run for run in void}.values()  # a run that has grown comes again
     assert sorted(positions(void)) == lost and sum(run.count for run in void) == len(lost)
 
 

@@ -41,7 +41,11 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError("--bases applies only with --measure")
     terms = _terms(args)
     with pairs.connected(args) as client:
-        return _order(client, terms, args)
+        try:
+            return _order(client, terms, args)
+        finally:
+            if args.id is None:  # no later command could carry on with the order
+                client.close()
 
 
 def _terms(args: argparse.Namespace) -> Terms:
@@ -88,8 +92,4 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
         text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
         text += " for each period" * bool(terms.periods)
         printer.say("acknowledged", text, order=order.name, chance=order.chance)
-    try:
-        return int(not printer.follow(client, order).fulfilled)
-    finally:
-        if args.id is None:  # so that no later command would resume it
-            order.cancel()
+    return int(not printer.follow(client, order).fulfilled)

@@ -3,6 +3,8 @@
 import argparse
 import math
 import os
+import signal
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -44,10 +46,24 @@ def connected(args: argparse.Namespace) -> Iterator[Client]:
     elif not path and not os.environ.get(ENVIRONMENT_VARIABLE):
         raise CommandError(f"say who you are: --as, --credential or ${ENVIRONMENT_VARIABLE}")
     try:
-        with Client(path) as client:
+        with _unwinding_on_signals(), Client(path) as client:
             yield client
     except EntlinkError as error:
         raise CommandError(str(error)) from error
+
+
+@contextmanager
+def _unwinding_on_signals() -> Iterator[None]:
+    """SIGTERM and SIGHUP close the client as Ctrl-C does, unless they are ignored."""
+    ending = (n for n in signal.Signals if n.name in ("SIGTERM", "SIGHUP"))  # Windows has one
+    fatal = [n for n in ending if signal.getsignal(n) == signal.SIG_DFL]
+    for number in fatal:
+        signal.signal(number, lambda caught, _: sys.exit(128 + caught))
+    try:
+        yield
+    finally:
+        for number in fatal:
+            signal.signal(number, signal.SIG_DFL)
 
 
 def _parse_bases(text: str) -> tuple[Basis, ...]:

@@ -1,23 +1,27 @@
 """Prints orders and their pairs, as text or as JSON lines."""
 
-import io
 import math
+import os
+import select
 import sys
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import msgspec
 
+from entlink.cli.errors import CommandError
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import MeasuredPair, StoredBlock, StoredPair
 from entlink.client.events import Outcome
 from entlink.model.orders import Quote, Terms
 from entlink.model.physics import Basis, X, Y, Z
-from entlink.model.runs import Runs, reaching, union
 from entlink.model.time import in_words
 from entlink.monitor.meanings import label, meaning
 
 NAMED_BASES = {"X": X, "Y": Y, "Z": Z}
+VOID_POLL_S = 0.1
 _BELL_SYMBOLS = ("Φ+", "Φ−", "Ψ+", "Ψ−")
 
 
@@ -25,10 +29,11 @@ class Printer:
     """Writes whole lines, from any thread."""
 
     def __init__(self, *, as_json: bool) -> None:
+        if sys.stdout is None:
+            raise CommandError("standard output is closed, so the pairs would be lost")
         self._as_json = as_json
-        self._lock = threading.Lock()
-        if isinstance(sys.stdout, io.TextIOWrapper):
-            sys.stdout.reconfigure(errors="namereplace")  # or a label could fail its order
+        self._lock = threading.RLock()
+        self._failure: OSError | None = None
 
     def say(self, kind: str, text: str, **fields: object) -> None:
         self._write([_json(kind, fields) if self._as_json else text])
@@ -52,32 +57,55 @@ class Printer:
 
     def follow(self, client: Client, order: BlockingOrder[Any]) -> Outcome:
         """Print an order's pairs and its outcome. Stored qubits are released at once."""
-        void: Runs = ()
-        for block in order:
-            if isinstance(block, StoredBlock):
-                client.release(block)
-                self._period(block)
-            self._write([self._pair(pair) for pair in block])
-            # The nodes forget a long order's voids, so print them now; but the last may yet grow.
-            void = union(void, order.take_void(forget=True))
-            growing = reaching(void[-1:], order.cursor.settled)
-            self._void(order, void[: len(void) - len(growing)])
-            void = growing
+        with self._voids_as_they_come(order):
+            for block in order:
+                if isinstance(block, StoredBlock):
+                    client.release(block)
+                    self._period(block)
+                self._write([self._pair(pair) for pair in block])
+                self._voids(order)  # before the next block acknowledges them
         outcome = order.outcome()
-        self._void(order, union(void, order.take_void()))
+        self._voids(order)
         text = f"{order.name} {outcome}"
         self.say("outcome", text, order=order.name, state=outcome.state, reason=outcome.reason)
+        if not outcome.fulfilled:
+            unconfirmed = client.await_voids(order)
+            self._voids(order)
+            if count := len(unconfirmed):
+                text = f"{order.name}: the other end has not confirmed the last {count} pairs"
+                place = {"position": unconfirmed.start, "count": count}
+                self.say("unconfirmed_pairs", text, order=order.name, **place)
         return outcome
+
+    @contextmanager
+    def _voids_as_they_come(self, order: BlockingOrder[Any]) -> Iterator[None]:
+        """Also while no block does."""
+        done = threading.Event()
+
+        def watch() -> None:
+            while not done.wait(VOID_POLL_S):
+                with suppress(OSError):  # `follow` meets it too, before it acknowledges more
+                    self._voids(order)
+
+        threading.Thread(target=watch, daemon=True).start()
+        try:
+            yield
+        finally:
+            done.set()
 
     def _period(self, block: StoredBlock) -> None:
         if block.period is not None:
             text = f"{block.order}: period {block.period} {'missed' if block.lost else 'served'}"
             self.say("period", text, order=block.order, period=block.period, served=not block.lost)
 
-    def _void(self, order: BlockingOrder[Any], runs: Runs) -> None:
-        for run in runs:
-            text = f"{order.name}: the other end lost {run.first_pair} to {run.last_pair}"
-            self.say("void", text, order=order.name, **msgspec.structs.asdict(run))
+    def _voids(self, order: BlockingOrder[Any]) -> None:
+        """A run that has grown is printed again."""
+        with self._lock:
+            if self._failure:
+                raise self._failure
+            for run in order.take_void(forget=True):
+                text = f"{order.name}: the other end lost {run.first_pair} to {run.last_pair}"
+                self.say("void", text, order=order.name, **msgspec.structs.asdict(run))
 
     def _pair(self, pair: StoredPair | MeasuredPair) -> str:
         if self._as_json:
@@ -89,9 +117,20 @@ class Printer:
         return f"{pair.id}  {_BELL_SYMBOLS[pair.bell]}  {detail}"
 
     def _write(self, lines: list[str]) -> None:
+        """Not through `sys.stdout`, which can drop part of a write, or hold up an exit."""
+        text = "".join(line + "\n" for line in lines)
+        unwritten = memoryview(text.encode(sys.stdout.encoding, "namereplace"))
         with self._lock:
-            sys.stdout.write("".join(line + "\n" for line in lines))
-            sys.stdout.flush()
+            if self._failure:
+                raise self._failure
+            while unwritten:
+                try:
+                    unwritten = unwritten[os.write(sys.stdout.fileno(), unwritten) :]
+                except BlockingIOError:
+                    select.select([], [sys.stdout], [])
+                except OSError as error:  # whatever followed would have a gap before it
+                    self._failure = error
+                    raise
 
 
 def _json(kind: str, fields: dict[str, object]) -> str:

@@ -5,7 +5,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self
 
-from entlink.client.calls import orders, qubits, questions
+from entlink.client.calls import orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
@@ -84,6 +84,7 @@ class AsyncClient(BaseClient):
     correct = _method(qubits.correct)
     quote = _method(questions.quote)
     look_up = _method(questions.look_up)
+    await_voids = _method(voids.await_voids)
     open_orders = _method(questions.open_orders)
     cancel = _method(questions.cancel)
     links = _method(questions.links)

@@ -7,20 +7,22 @@ application computes. Calls run in the caller's thread, under a lock, and any th
 import asyncio
 import atexit
 import functools
-import sys
+import os
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from typing import Concatenate, ParamSpec, Self
+from weakref import WeakSet
 
-from entlink.client.calls import orders, qubits, questions
+from entlink.client.calls import orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
-from entlink.client.errors import InvalidRequest
+from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
+from entlink.client.session import logger
 from entlink.client.timer import sleep_s
 from entlink.clock import now_ns
 from entlink.model.time import NEVER
@@ -97,6 +99,7 @@ class Client(BaseClient):
     correct = _method(qubits.correct)
     quote = _method(questions.quote)
     look_up = _method(questions.look_up)
+    await_voids = _method(voids.await_voids)
     open_orders = _method(questions.open_orders)
     cancel = _method(questions.cancel)
     links = _method(questions.links)
@@ -113,7 +116,8 @@ class Client(BaseClient):
         super().__init__(credential, timeout_s, on_event)
         self._lock = threading.RLock()
         self._thread: threading.Thread | None = None
-        self._detaches = False
+        self._detaches: bool | None = None
+        """Set by the first call to `close`."""
 
     def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -123,6 +127,7 @@ class Client(BaseClient):
         self._thread = threading.Thread(
             target=asyncio.run, args=[self._serve(connected)], name="entlink client", daemon=True
         )
+        _connected.add(self)
         self._thread.start()
         try:
             connected.result()
@@ -135,11 +140,14 @@ class Client(BaseClient):
     def close(self, *, detach: bool = False) -> None:
         """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
         if self._thread and self._session:
-            atexit.unregister(self._close_at_exit)
-            self._detaches |= detach
+            if self._detaches is None:
+                self._detaches = detach
             self._in_loop(self._closing.set)
-            if threading.get_ident() != self._thread_id:
+            # A signal's handler may have interrupted a call. The thread waits for that call's lock.
+            has_lock = self._lock._is_owned()  # type: ignore[attr-defined]
+            if not has_lock and threading.get_ident() != self._thread_id:
                 self._thread.join()
+                atexit.unregister(self._close_at_exit)
 
     def __enter__(self) -> Self:
         return self.connect()
@@ -148,7 +156,7 @@ class Client(BaseClient):
         self.close(detach=error is not None)
 
     def _close_at_exit(self) -> None:
-        self.close(detach=hasattr(sys, "last_value"))  # which an uncaught exception sets
+        self.close(detach=True)
 
     async def _serve(self, connected: Future[None]) -> None:
         self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
@@ -162,10 +170,33 @@ class Client(BaseClient):
         else:
             connected.set_result(None)
             await self._closing.wait()
-        if self._session:
-            await self._connection.close(detach=self._detaches)
+        finally:  # however the thread ends, no call may go on waiting for it
+            if not connected.done():
+                connected.set_exception(ClientClosed("the client's thread has ended"))
+            if self._session:
+                await self._close_connection()
+
+    async def _close_connection(self) -> None:
+        try:
+            await self._connection.close(detach=self._detaches is not False)
+        finally:
             with self._lock:
                 self._wake_all()
+
+    def _dispatch(self, event: Event) -> None:
+        try:
+            super()._dispatch(event)
+        except SystemExit:  # from `on_event`, whose thread cannot end the program
+            if threading.get_ident() != self._thread_id:
+                raise
+            logger.warning("`on_event` called for an exit, so the client closes")
+            self.close(detach=True)
+
+    def _disown(self) -> None:
+        """In a forked child, which has neither the client's thread nor its socket."""
+        if self._session:
+            self._session.closed = True
+        self._lock, self._thread, self._session = threading.RLock(), None, None
 
     def _act(self, action: Callable[[], object]) -> None:
         with self._lock:
@@ -212,3 +243,15 @@ class Client(BaseClient):
     def _in_loop(self, callback: Callable[[], object]) -> None:
         with suppress(RuntimeError):  # the client has closed, and its loop with it
             self._loop.call_soon_threadsafe(callback)
+
+
+_connected: WeakSet[Client] = WeakSet()
+
+
+def _disown_all() -> None:
+    for client in _connected:
+        client._disown()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_disown_all)

@@ -40,7 +40,8 @@ def check(request: wire.Request) -> None:
             raise InvalidRequest("`together` and `hold_ms` apply only to stored pairs")
     elif isinstance(request, wire.Accept):
         for sender in request.senders:
-            if sender.count("/") > 1 or not ("/" in sender or "*" in sender):
+            _, _, id_start = sender.partition("/")[2].partition("/")
+            if "/" in id_start or "*" in id_start or not ("/" in sender or "*" in sender):
                 raise InvalidRequest(
                     f"{sender!r} can match no sender: write node/application or */name"
                 )

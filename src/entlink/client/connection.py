@@ -1,18 +1,16 @@
 """Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
 
 import asyncio
-import functools
-import ipaddress
 import secrets
 import socket
-import ssl
 import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from typing import cast
 from weakref import WeakValueDictionary
 
-from entlink.client.credential import Credential, CredentialSource
+from entlink.client import dialling
+from entlink.client.credential import Credential, CredentialSource, pinned
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.session import Session, logger
@@ -22,13 +20,12 @@ from entlink.model.time import NEVER
 
 REDIAL_S = 0.1
 DIAL_TIMEOUT_S = 3.0
+"""For each of the node's addresses."""
 DIALS_PER_TURN = 16
 """Of one event loop. Hundreds of TLS handshakes at once would all time out together, for ever."""
 LINGER_S = 1.0
-"""How long `close` waits for verdicts to be recorded."""
+"""The longest that `close` takes, as it waits for verdicts to be recorded."""
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
-SILENT_HOST_S = 5
-"""After this long the kernel probes a remote node, whose machine may be gone."""
 
 _dial_queues = WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore]()
 
@@ -43,7 +40,49 @@ class _ReadBuffer(threading.local):
 _read_buffer = _ReadBuffer()
 
 
-class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
+class _Line(asyncio.Protocol, asyncio.BufferedProtocol):
+    """One socket. Once it is dropped, nothing that happens to it reaches the connection."""
+
+    def __init__(self, owner: "Connection", sock: socket.socket) -> None:
+        self.is_dropped = asyncio.Event()
+        self._owner, self._sock = owner, sock
+        self._transport: asyncio.Transport | None = None
+
+    def drop(self) -> None:
+        if not self.is_dropped.is_set():
+            self.is_dropped.set()
+            if self._transport:
+                self._transport.abort()
+                self._owner._disconnected()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)  # uvloop's is no subclass
+        if self.is_dropped.is_set():
+            self._transport.abort()
+        else:
+            self._transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
+            self._owner._connected(self._transport, self._sock)
+
+    def pause_writing(self) -> None:
+        """The node has stopped reading. A new connection will be told the state."""
+        if self._transport:
+            self._transport.abort()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _read_buffer.view
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.data_received(_read_buffer.view[:nbytes].tobytes())
+
+    def data_received(self, data: bytes) -> None:
+        if not self.is_dropped.is_set():
+            self._owner._received(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.drop()
+
+
+class Connection:
     """Create it in a running loop. `on_event` may call the session; others then `flush_soon`.
 
     `lock` is held whenever the loop uses the session, so that other threads can use it too.
@@ -55,14 +94,15 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         on_event: Callable[[Event], object],
         lock: AbstractContextManager[object] | None = None,
     ) -> None:
-        self._source = credential
+        self._source = credential = pinned(credential)
         if not isinstance(credential, Credential):
             credential = Credential.load(credential)
         self.session = Session(credential, secrets.token_hex(8), clock_name(), steady=IS_STEADY)
         self._on_event = on_event
         self._has_threads = lock is not None
         self._lock = lock or threading.RLock()
-        self._tls = _tls_context(credential.ca)
+        self._tls = dialling.tls_context(credential.ca)
+        self._resolver = dialling.Resolver(credential.host, credential.port)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._side_door: socket.socket | None = None  # the same connection, for other threads
@@ -71,7 +111,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         self._flush_due = self._timer_is_left = False
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
-        self._lost = asyncio.Event()
+        self._credential_trouble = ""
         self._dial_queue = _dial_queues.setdefault(self._loop, asyncio.Semaphore(DIALS_PER_TURN))
         self._has_dialled = asyncio.Event()
         self._dialler = self._loop.create_task(self._keep_connected())
@@ -90,19 +130,17 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         session = self.session
         with self._lock:
             session.close(now_ns(), detach=detach)
-        self.flush()
+        give_up_s = self._loop.time() + LINGER_S
         try:
+            self.flush()
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
-        finally:
-            self._dialler.cancel()
-            self._has_dialled.set()
-            transport = self._transport
-            if transport:
+            if transport := self._transport:
                 transport.close()
-        if transport:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._lost.wait(), LINGER_S)
-            transport.abort()
+                left_s = give_up_s - self._loop.time()
+                await self._until(lambda: self._transport is not transport, left_s)
+        finally:
+            self._dialler.cancel()  # which drops the socket
+            self._has_dialled.set()
         await asyncio.wait([self._dialler])
         self._timer.set(NEVER)
 
@@ -159,6 +197,9 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                 self._on_event(event)
             except Exception:
                 logger.exception("the event callback failed on %s", type(event).__name__)
+            except BaseException:  # which ends the loop, and `close` must still be able to flush
+                self._flush_due = False
+                raise
         self._flush_due = False
         if (data := session.data_to_send()) or self._unwritten:
             data, self._unwritten = self._unwritten + data, b""
@@ -171,30 +212,16 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
             if not waiter.done():
                 waiter.set_result(None)
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)  # uvloop's is no subclass
-        self._transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
-        self._lost.clear()
+    def _connected(self, transport: asyncio.Transport, sock: socket.socket) -> None:
         with self._lock:
-            with suppress(OSError):  # it may be gone already
-                _tune(sock := transport.get_extra_info("socket"))
-                if self._has_threads and not self._tls:
-                    self._side_door = sock.dup()
+            self._transport = transport
+            if self._has_threads and not self._tls:
+                with suppress(OSError):  # it may be gone already
+                    self._side_door = dialling.unshared(sock.dup())
             self.session.connection_made(now_ns())
         self.flush()
 
-    def pause_writing(self) -> None:
-        """The node has stopped reading. A new connection will be told the state."""
-        if self._transport:
-            self._transport.abort()
-
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return _read_buffer.view
-
-    def buffer_updated(self, nbytes: int) -> None:
-        self.data_received(_read_buffer.view[:nbytes].tobytes())
-
-    def data_received(self, data: bytes) -> None:
+    def _received(self, data: bytes) -> None:
         with self._lock:  # throughout, so that no other thread comes upon these events
             try:
                 self.session.data_received(data, now_ns())
@@ -205,8 +232,7 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
                     self._transport.abort()
             self._flush()
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._lost.set()
+    def _disconnected(self) -> None:
         with self._lock:
             if self._side_door:
                 self._side_door.close()
@@ -219,30 +245,51 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
             async with self._dial_queue:  # not held while dialling: a silent node delays no other
                 await asyncio.sleep(0)
             self._has_dialled.set()
-            who = self.session.credential
             next_dial = self._loop.time() + REDIAL_S
             try:
-                async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    await self._loop.create_connection(
-                        lambda: self, who.host, who.port, ssl=self._tls
-                    )
-            except OSError as error:
-                refused = isinstance(error, ConnectionRefusedError)
-                self._trouble = "nothing listens there" if refused else str(error) or "no answer"
-            else:
-                await self._lost.wait()
+                for address in await self._resolver.addresses():
+                    if await self._stay_connected(address):
+                        break
+            except Exception as error:
+                self._trouble = str(error)
             await asyncio.sleep(next_dial - self._loop.time())
             self._reload_credential()
+
+    async def _stay_connected(self, address: dialling.Address) -> bool:
+        """Until the connection is lost. Returns whether there was one."""
+        line, host = None, self._resolver.host if self._tls else None
+        try:
+            async with asyncio.timeout(DIAL_TIMEOUT_S):
+                sock = await dialling.connect(address)
+                line = opened = _Line(self, sock)
+                await self._loop.create_connection(
+                    lambda: opened, sock=sock, ssl=self._tls, server_hostname=host
+                )
+            self._resolver.last_reached = address
+            return await line.is_dropped.wait()
+        except OSError as error:
+            refused = isinstance(error, ConnectionRefusedError)
+            self._trouble = "nothing listens there" if refused else str(error) or "no answer"
+            return False
+        finally:
+            if line:
+                line.drop()
 
     def _reload_credential(self) -> None:
         """The operator may have rotated the token or the certificate in the file."""
         if isinstance(self._source, Credential):
             return
-        with suppress(CredentialError):
+        trouble = ""
+        try:
             old, new = self.session.credential, Credential.load(self._source)
             if new != old and (new.node, new.app) == (old.node, old.app):
-                self._tls = _tls_context(new.ca)
+                self._tls = dialling.tls_context(new.ca)
+                self._resolver = dialling.Resolver(new.host, new.port)
                 self.session.credential = new
+        except CredentialError as error:
+            if (trouble := str(error)) != self._credential_trouble:
+                logger.warning("%s; dialling with the credential as it was", trouble)
+        self._credential_trouble = trouble
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
         with suppress(TimeoutError):
@@ -256,30 +303,3 @@ class Connection(asyncio.Protocol, asyncio.BufferedProtocol):
         with self._lock:
             self.session.advance(now_ns())
             self._flush()
-
-
-@functools.lru_cache(maxsize=64)
-def _tls_context(ca: str | None) -> ssl.SSLContext | None:
-    if ca is None:
-        return None
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    try:
-        context.load_verify_locations(cadata=ca)
-    except (ssl.SSLError, ValueError, TypeError) as error:
-        raise CredentialError(f"the credential's `ca` is not a certificate: {error}") from None
-    return context
-
-
-def _tune(sock: socket.socket) -> None:
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    if ipaddress.ip_address(sock.getpeername()[0]).is_loopback:
-        return
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    options = {
-        "TCP_KEEPIDLE": SILENT_HOST_S,
-        "TCP_KEEPINTVL": 1,
-        "TCP_USER_TIMEOUT": 2 * SILENT_HOST_S * 1000,
-    }
-    for name, value in options.items():
-        if hasattr(socket, name):
-            sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

@@ -48,3 +48,11 @@ class Credential(Struct, frozen=True):
 
 CredentialSource = Credential | str | os.PathLike[str] | None
 """A credential, or its file; None stands for the file that $ENTLINK_CREDENTIAL names."""
+
+
+def pinned(source: CredentialSource) -> CredentialSource:
+    """The same file, whatever the working directory and the environment later become."""
+    if isinstance(source, Credential):
+        return source
+    path = source or os.environ.get(ENVIRONMENT_VARIABLE)
+    return Path(path).absolute() if path else None

@@ -32,6 +32,10 @@ class NodeBusy(EntlinkError):
     """The node turned the call away for now. Slow down and repeat it."""
 
 
+class NoOrder(EntlinkError, TimeoutError):
+    """No order came in for as long as `receive` was to wait."""
+
+
 class ProtocolError(EntlinkError):
     """The other end does not speak this version of the client protocol."""
 

@@ -13,6 +13,7 @@ from entlink.client.errors import (
     InvalidRequest,
     NodeBusy,
     NodeUnreachable,
+    NoOrder,
     ProtocolError,
     Refused,
     Unanswered,
@@ -28,7 +29,7 @@ __all__ = [
     "AsyncClient", "AsyncOrder", "Basis", "Bell", "Block", "BlockingOrder", "Calibration", "Cause",
     "Client", "ClientClosed", "CounterOffer", "Credential", "CredentialError", "Cursor", "Denied",
     "EntlinkError", "HeldElsewhere", "InvalidRequest", "Lost", "MeasuredBlock", "MeasuredPair",
-    "Measurement", "Neighbour", "NodeBusy", "NodeUnreachable", "Outcome", "ProtocolError", "Quote",
-    "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair", "Terms", "Unanswered",
-    "X", "Y", "Z", "now_ns",
+    "Measurement", "Neighbour", "NoOrder", "NodeBusy", "NodeUnreachable", "Outcome",
+    "ProtocolError", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock",
+    "StoredPair", "Terms", "Unanswered", "X", "Y", "Z", "now_ns",
 ]  # fmt: skip

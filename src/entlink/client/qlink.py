@@ -7,7 +7,7 @@ import itertools
 import math
 import re
 import secrets
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import AsyncIterator, Mapping
 from typing import Any
 
@@ -16,6 +16,7 @@ import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import MeasuredBlock, StoredBlock, StoredPair
 from entlink.client.errors import InvalidRequest, Refused, Unanswered
+from entlink.model.limits import WINDOW
 from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
@@ -51,7 +52,7 @@ _ERROR_CODES: dict[Reason | None, str] = {
     Reason.HANDOVER_MISSED: "EXPIRE",
     Reason.NO_SUCH_LINK: "CREATE",
 }
-_ORDER_NAME = re.compile(r".*/qlink:(\d+):(\d+)(:\w+)?")  # 0.1.0 added a token
+_ORDER_NAME = re.compile(r".*/qlink:(-?\d+):(\d+)(:\w+)?")  # 0.1.0 added a token
 _NOT_HEX = re.compile(r"[^0-9a-f]")
 
 Responses = AsyncIterator[list[Any]]
@@ -111,16 +112,20 @@ class QlinkAdapter:
         if not isinstance(request, qlink.ReqReceive | qlink.ReqStopReceive):
             raise InvalidRequest(f"`put` does not take a {type(request).__name__}")
         key = self._node_name(request.remote_node_id), request.purpose_id
-        if isinstance(request, qlink.ReqReceive):
-            self._welcome.add(key)
-        else:
-            self._welcome.discard(key)
-        senders = sorted({f"{node}/{self._remote_app}" for node, _ in self._welcome})
+        earlier = self._welcome
+        self._welcome = (
+            earlier | {key} if isinstance(request, qlink.ReqReceive) else earlier - {key}
+        )
+        senders = [f"{node}/{self._remote_app}/qlink:{purpose}:" for node, purpose in self._welcome]
         bases = [*_bases(self._receiver_basis.name).values()]
-        await self._client.accept(*senders, bases=bases, max_periods=0)
+        try:
+            await self._client.accept(*sorted(senders), bases=bases, max_periods=0)
+        except InvalidRequest:
+            self._welcome = earlier
+            raise
 
     async def receive(self) -> Responses:
-        """The responses to the next remote request. Those for other purposes are cancelled."""
+        """The responses to the next remote request. One that is no longer welcome is cancelled."""
         while True:
             order = await self._client.receive()
             match = _ORDER_NAME.fullmatch(order.name)
@@ -167,8 +172,14 @@ class QlinkAdapter:
             "remote_node_id": self._numbers[order.peer],
         }
         told: Runs = ()
+        recent: deque[StoredBlock | MeasuredBlock] = (
+            deque()
+        )  # the other end has reported on all before these
         try:
             async for block in order:
+                recent.append(block)
+                while recent[0].end < block.position - 2 * WINDOW:
+                    recent.popleft()
                 if block.lost:
                     ids = block.ids
                     responses = [self._expiry(create_id, _number(ids[0]), _number(ids[-1]))]
@@ -182,10 +193,16 @@ class QlinkAdapter:
                 yield responses
         finally:
             order.cancel()  # in case the caller stopped reading
-        responses = self._expiries(create_id, order.take_void(), told)
+        void = order.take_void()
+        responses, told = self._expiries(create_id, void, told), void or told
         outcome = await order.outcome()
         if not outcome.fulfilled:
-            responses.append(self._error(create_id, _ERROR_CODES.get(outcome.reason, "OTHER")))
+            yield [*responses, self._error(create_id, _ERROR_CODES.get(outcome.reason, "OTHER"))]
+            unconfirmed = await self._client.await_voids(order)
+            responses = self._expiries(create_id, order.take_void(), told)
+            blocks = (block for block in recent if block.end > unconfirmed.start)
+            if ids := [pair.id for b in blocks for pair in b if pair.position in unconfirmed]:
+                responses.append(self._expiry(create_id, _number(ids[0]), _number(ids[-1])))
         if responses:
             yield responses
 

@@ -219,10 +219,7 @@ class Session:
 
     def accept(self, senders: Sequence[str], now: int, **limits: Any) -> int:
         """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
-        earlier = self._accepting
         ref = self.ask(wire.Accept, now, senders=tuple(senders), **limits)
-        if earlier:
-            self.forget(earlier.ref)
         question = self._questions[ref]
         assert isinstance(question, wire.Accept)
         self._accepting = question

@@ -105,16 +105,16 @@ class Clients:
     def find(self, app: str, client: str) -> Connection | None:
         return self._by_app.get(app, {}).get(client)
 
-    def accepting(self, app: str, flow: str) -> list[Connection]:
+    def accepting(self, app: str, order: str) -> list[Connection]:
         return [
             connection
             for connection in self._by_app.get(app, {}).values()
-            if not connection.closed and connection.accepts(flow)
+            if not connection.closed and connection.accepts(order)
         ]
 
-    def receiver(self, app: str, flow: str, terms: Terms) -> Connection | Reason:
+    def receiver(self, app: str, order: str, terms: Terms) -> Connection | Reason:
         """The connection that would take a new order, or why none would."""
-        candidates = self.accepting(app, flow)
+        candidates = self.accepting(app, order)
         for connection in candidates:
             limits = connection.acceptance
             if (

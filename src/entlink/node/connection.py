@@ -45,7 +45,8 @@ class Connection:
         self.incoming: set[str] = set()
         """The orders that it receives, and that have not ended."""
         self.parked = 0
-        self._accepts: dict[str, bool] = {}  # by sender
+        self._accepts: dict[str, tuple[str, ...]] = {}
+        """By sender, what the IDs of its orders may begin with."""
         self._outbox = outbox
         self._partial = b""
         self._paid_until = now  # each request costs time, of which it may owe a second
@@ -75,13 +76,14 @@ class Connection:
         self.acceptance, self._accepts = acceptance, {}
         self._paid_until += SECOND // ACCEPTS_PER_S
 
-    def accepts(self, sender: str) -> bool:
+    def accepts(self, order: str) -> bool:
+        sender, _, order_id = order.rpartition("/")
         if sender not in self._accepts:
             if len(self._accepts) >= _REMEMBERED_SENDERS:
                 self._accepts.clear()
-            patterns = self.acceptance.senders if self.acceptance else ()
-            self._accepts[sender] = any(_matches(sender, pattern) for pattern in patterns)
-        return self._accepts[sender]
+            patterns = map(_split, self.acceptance.senders if self.acceptance else ())
+            self._accepts[sender] = tuple(ids for who, ids in patterns if _matches(sender, who))
+        return order_id.startswith(self._accepts[sender])
 
     def requests(self, data: bytes, now: int) -> Iterator[Request]:
         """The requests that `data` completes, up to the first bad one."""
@@ -113,6 +115,12 @@ class Connection:
         elif self._paid_until > now + SECOND:
             self.reject(Error("too_fast", f"the limit is {REQUESTS_PER_S} requests a second"))
         return not self.closed
+
+
+def _split(pattern: str) -> tuple[str, str]:
+    """A pattern of senders, and what their orders' IDs must begin with."""
+    senders, _, ids = pattern.rpartition("/")
+    return (senders, ids) if "/" in senders else (pattern, "")
 
 
 def _matches(text: str, pattern: str) -> bool:

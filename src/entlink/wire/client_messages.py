@@ -21,7 +21,7 @@ OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
-Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_/*-]{1,130}\Z")]
+Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/*-]{1,195}\Z")]
 Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
 Outcome = Literal["fulfilled", "failed"]
@@ -68,7 +68,10 @@ class Accept(_Question):
     """Receive orders on this connection, including open ones that no connection is reading."""
 
     senders: Annotated[tuple[Pattern, ...], Meta(max_length=256)]
-    """Each is `node/application`, where `*` stands for anything. None at all stops accepting."""
+    """Each is `node/application`, where `*` stands for anything. None at all stops accepting.
+
+    `node/application/start` takes only the orders whose IDs begin with `start`.
+    """
     max_pairs: Count = MAX_PAIRS
     max_hold_ms: float = MAX_HOLD_MS
     max_open: Count = 256

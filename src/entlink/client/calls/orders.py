@@ -23,6 +23,7 @@ from entlink.client.errors import (
     InvalidRequest,
     NodeBusy,
     NodeUnreachable,
+    NoOrder,
     Refused,
     Unanswered,
 )
@@ -266,7 +267,7 @@ def receive(
     timeout_s: float | None = None,
     auto_ack: bool = True,
 ) -> Steps[Reader[Any]]:
-    """The next incoming order, of any mode or the one given. Raises TimeoutError."""
+    """The next incoming order, of any mode or the one given. Raises `NoOrder`."""
     give_up_at = NEVER if timeout_s is None else after(timeout_s)
     while True:
         for order in client._incoming:
@@ -277,7 +278,7 @@ def receive(
         if not client._accepting:
             raise InvalidRequest("no order can come in: call `accept` first")
         if now_ns() >= give_up_at:
-            raise TimeoutError(f"no order came in {timeout_s} s")
+            raise NoOrder(f"no order came in {timeout_s} s")
         yield client, give_up_at
 
 

@@ -2,7 +2,6 @@
 
 from entlink.link.end import End
 from entlink.link.order import Order
-from entlink.model.names import flow_of
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.node.clients import Clients, takes_periods
@@ -19,12 +18,12 @@ class Receiving:
         self._clients = clients
 
     def objection(self, ticket: Ticket) -> Reason | None:
-        receiver = self._clients.receiver(ticket.receiver, flow_of(ticket.name), ticket.terms)
+        receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms)
         return receiver if isinstance(receiver, Reason) else None
 
     def admitted(self, order: Order, now: int) -> None:
         """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
-        receiver = self._clients.receiver(order.app, order.flow, order.record.ticket.terms)
+        receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms)
         if isinstance(receiver, Reason):
             self._end.cancel(order, receiver, now)
         else:
@@ -44,7 +43,7 @@ class Receiving:
                 self._adopt(order, now)
             if order.attended and record.receiver_bases is None and not record.ended:
                 # It may have been accepted on a disk that is now lost.
-                receiver = self._clients.receiver(order.app, order.flow, record.ticket.terms)
+                receiver = self._clients.receiver(order.app, order.name, record.ticket.terms)
                 if not isinstance(receiver, Reason):
                     self._accept(order, receiver, Pace.URGENT)
                     self._end.changed(order, now)
@@ -70,7 +69,7 @@ class Receiving:
                 )
                 end.changed(order, now)
                 return
-        accepting = self._clients.accepting(order.app, order.flow)
+        accepting = self._clients.accepting(order.app, order.name)
         if accepting := [each for each in accepting if takes_periods(each, terms)]:
             if is_unsure and not (order.vouched or record.ended):
                 # Old disks may have lost pairs that it had. Only a client that resumes could tell.

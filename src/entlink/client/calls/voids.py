@@ -1,0 +1,29 @@
+"""The call that waits for the voids which can follow a failure."""
+
+from contextlib import suppress
+from typing import Any
+
+from entlink.client.calls.base import BaseClient
+from entlink.client.calls.questions import look_up
+from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
+from entlink.client.errors import NodeBusy, NodeUnreachable
+from entlink.client.reader import BaseOrder, Steps
+from entlink.clock import now_ns
+from entlink.model.runs import uncovered
+
+
+def await_voids(client: BaseClient, /, order: BaseOrder[Any]) -> Steps[range]:
+    """Wait until the other end has reported on every pair that this one has read, or `timeout_s`.
+
+    Returns the positions that it has not. Of those before them, `order.void` has every void.
+    """
+    confirmed, through, give_up_at = 0, order.cursor.through, after(client.timeout_s)
+    while confirmed < through and now_ns() < give_up_at:
+        with suppress(NodeBusy, NodeUnreachable):
+            status = yield from look_up(client, order)
+            theirs = status.acknowledged[order._order.is_requester]
+            untold = (part.start for run in status.void for part in uncovered(run, order.void))
+            confirmed = max(confirmed, min([theirs, *untold]))
+        if confirmed < through:
+            yield from pause(ASK_AGAIN_S)
+    return range(min(confirmed, through), through)

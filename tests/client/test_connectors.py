@@ -1,0 +1,166 @@
+"""The commands, the adapter and the examples pass on all that they were told, and leave nothing."""
+
+import asyncio
+import json
+import os
+import select
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import qlink_interface as qlink
+
+from entlink import AsyncClient, Client, Lost
+from entlink.cli.printer import Printer
+from entlink.client.qlink import QlinkAdapter
+from tests.client.test_examples import ENTLINK, EXAMPLES, example, output_of, started
+from tests.client.test_qlink import NODES, flatten, with_adapters
+from tests.support.cluster import PATIENCE_S, eventually
+
+INTERRUPTIBLE = "env", "--default-signal=INT,HUP"  # A background job ignores these.
+LONG_KEY = "--measure", "-n", 500_000, "--deadline-ms", 3_600_000
+
+
+@pytest.fixture
+def bob(cluster):
+    with Client(cluster.credential("b", "bob")) as client:
+        client.accept("a/alice")
+        yield client
+
+
+def order_command(cluster, *options):
+    credential = cluster.credential("a", "alice")
+    return *INTERRUPTIBLE, *ENTLINK, "order", "--credential", credential, "b/bob", *options
+
+
+def test_a_line_is_written_whole_however_little_each_write_takes(capfd, monkeypatch):
+    write, sizes = os.write, iter([0, 3, 0, 1, 4, 100])
+
+    def write_some(fd, data):
+        if not (size := next(sizes)):
+            raise BlockingIOError
+        return write(fd, data[:size])
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "write", write_some)
+        Printer(as_json=False).say("pair", "a whole line")
+    assert capfd.readouterr().out == "a whole line\n" and next(sizes, None) is None
+
+
+def test_a_void_is_printed_while_no_block_comes(capfd):
+    class Order:
+        name, untaken = "a/alice/1", (Lost(0, 2, "p/1", "p/2"),)
+
+        def __iter__(self):
+            eventually(lambda: '"void"' in capfd.readouterr().out)
+            raise KeyboardInterrupt
+
+        def take_void(self, forget):
+            taken, self.untaken = self.untaken, ()
+            return taken
+
+    with pytest.raises(KeyboardInterrupt):
+        Printer(as_json=True).follow(None, Order())
+
+
+def test_the_command_says_which_pairs_the_other_end_never_confirmed(cluster, bob, capfd):
+    with Client(cluster.credential("a", "alice")) as alice, ThreadPoolExecutor(1) as thread:
+        order = alice.create_measure("b", "bob", pairs=50, min_fidelity=0.9, deadline_ms=1e6)
+        theirs = bob.receive(auto_ack=False)
+        while theirs.cursor.through < 50:
+            next(theirs)
+        theirs.acknowledge(20)
+        eventually(lambda: alice.look_up(order).acknowledged[1] == 20)
+        alice.timeout_s = 2
+        following = thread.submit(Printer(as_json=True).follow, alice, order)
+        eventually(lambda: order.cursor.through == 50)
+        order.cancel()
+        assert not following.result().fulfilled
+    last = json.loads(capfd.readouterr().out.splitlines()[-1])
+    assert last == {"type": "unconfirmed_pairs", "order": order.name, "position": 20, "count": 30}
+
+
+def test_receive_ends_on_ctrl_c_although_its_output_is_blocked(cluster):
+    command = *INTERRUPTIBLE, *ENTLINK, "receive", "--credential", cluster.credential("b", "bob")
+    reading, writing = os.pipe()
+    with (
+        subprocess.Popen(map(str, command), stdout=writing) as far,
+        open(reading) as output,
+        open(writing),
+    ):
+        assert "accepts" in output.readline()
+        with started(*order_command(cluster, *LONG_KEY)):
+            eventually(lambda: not select.select([], [writing], [], 0)[1])
+            far.send_signal(signal.SIGINT)
+            assert far.wait(PATIENCE_S) == 128 + signal.SIGINT
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGHUP, signal.SIGPIPE])
+def test_the_command_cancels_an_order_that_nobody_could_find_again(cluster, bob, ending):
+    with started(*order_command(cluster, *LONG_KEY)) as near:
+        if ending == signal.SIGPIPE:
+            near.stdout.close()
+        else:
+            near.stdout.readline()
+            near.send_signal(ending)
+        assert near.wait(PATIENCE_S) == 128 + ending
+    order = bob.receive()
+    assert eventually(lambda: bob.look_up(order).reason) == "cancelled"
+
+
+@pytest.mark.parametrize(
+    ("name", "long", "short"),
+    [("bbm92.py", "--pairs=20000", "--pairs=500"), ("sensing.py", "--periods=9999", "--periods=9")],
+)
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_an_example_runs_again_after_it_was_interrupted(cluster, name, long, short, ending):
+    credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
+    with started(
+        *INTERRUPTIBLE, sys.executable, "-u", EXAMPLES / name, *credentials, long
+    ) as first:
+        first.stdout.readline()
+        first.send_signal(ending)
+        first.wait(PATIENCE_S)
+    with example(cluster, name, short) as second:
+        second.wait(2 * PATIENCE_S)
+        assert "=" in output_of(second)
+
+
+@pytest.mark.parametrize(("purpose", "code"), [(70, "REJECTED"), (-7, "REJECTED"), (-3, None)])
+def test_the_adapter_lets_in_only_the_purposes_that_are_welcome(cluster, purpose, code):
+    async def scenario(creator, receiver):
+        await receiver.put(qlink.ReqReceive(remote_node_id=1, purpose_id=-3))
+        request = qlink.ReqMeasureDirectly(2, purpose_id=purpose, time_unit=2, max_time=20)
+        reading = code or asyncio.create_task(flatten(receiver.receive()))
+        responses = await flatten(creator.create(request))
+        assert code or len(await reading) == 1
+        return [isinstance(r, qlink.ResError) and r.error_code.name for r in responses]
+
+    assert with_adapters(cluster, scenario) == [code or False]
+
+
+@pytest.mark.parametrize("far_end", ["loses it late", "stays silent"])
+def test_the_adapter_expires_a_pair_whose_loss_follows_the_failure(cluster, far_end):
+    async def main():
+        receive = *ENTLINK, "receive", "--credential", cluster.credential("b", "bob")
+        async with AsyncClient(cluster.credential("a", "alice")) as alice:
+            with started(*receive) as far:
+                far.stdout.readline()
+                far.send_signal(signal.SIGSTOP)
+                alice.timeout_s = 1 if far_end == "stays silent" else PATIENCE_S
+                request = qlink.ReqCreateAndKeep(2, minimum_fidelity=0.85)
+                responses = []
+                async for some in QlinkAdapter(alice, NODES, remote_app="bob").create(request):
+                    responses += some
+                    if not isinstance(some[-1], qlink.ResError):
+                        await asyncio.sleep(1.5)  # longer than the pair stays that good
+                        await alice.cancel(f"qlink:0:{some[0].create_id}")
+                    elif far_end == "loses it late":
+                        far.send_signal(signal.SIGCONT)
+                return responses
+
+    pair, *errors = asyncio.run(main())
+    ranges = [range(e.sequence_number_low, e.sequence_number_high) for e in errors]
+    assert any(pair.sequence_number in expired for expired in ranges)

@@ -1,0 +1,290 @@
+"""However a program, its threads, its children or its sockets end, no call is left waiting."""
+
+import asyncio
+import multiprocessing
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import msgspec
+import pytest
+
+import entlink
+from entlink import AsyncClient, Client, Credential
+from entlink.client import connection, dialling, events
+from entlink.wire import client_messages as wire
+from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.scripted_node import Script
+
+decode = msgspec.json.Decoder(wire.Request).decode
+
+
+class Node:
+    """Welcomes each client that the test has it take, and answers nothing."""
+
+    def __init__(self, stack):
+        self._stack = stack
+        self._server = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self._server.settimeout(PATIENCE_S)
+        self.port = self._server.getsockname()[1]
+
+    def credential(self, host="127.0.0.1", token="secret"):
+        return Credential("alice", "a", host, self.port, token)
+
+    def take(self):
+        """The next client's hello. `self.line` is its socket."""
+        self.line = self._stack.enter_context(self._server.accept()[0])
+        self.line.settimeout(PATIENCE_S)
+        self.line.sendall(msgspec.json.encode(wire.Welcome("a", wire.VERSION)) + b"\n")
+        with self.line.makefile("rb", buffering=0) as lines:
+            return decode(lines.readline())
+
+    def hang_up(self):
+        self.line.shutdown(socket.SHUT_RDWR)
+
+    @contextmanager
+    def client(self, credential=None, **options):
+        with ThreadPoolExecutor(1) as thread:
+            taken = thread.submit(self.take)
+            with Client(credential or self.credential(), timeout_s=PATIENCE_S, **options) as client:
+                taken.result()
+                yield client
+
+
+@pytest.fixture
+def node():
+    with ExitStack() as stack:
+        yield Node(stack)
+
+
+def in_background(call):
+    """Returns a call that waits for the error that this one ends with, or None."""
+    errors = []
+
+    def run():
+        try:
+            errors.append(call() and None)
+        except Exception as error:
+            errors.append(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return lambda: eventually(lambda: errors)[0]
+
+
+def test_an_exit_in_on_event_closes_the_client_and_wakes_its_calls(node):
+    def on_event(event):
+        if isinstance(event, events.Disconnected):
+            sys.exit("the node is gone")
+
+    with node.client(on_event=on_event) as client:
+        client.timeout_s = 10 * PATIENCE_S
+        error = in_background(client.links)
+        assert node.line.recv(1)
+        node.hang_up()
+        assert isinstance(error(), entlink.ClientClosed)
+
+
+def test_closing_from_inside_a_call_does_not_wait_for_that_call(node):
+    """As from a signal's handler."""
+    with node.client() as client:
+        assert in_background(lambda: client._act(client.close))() is None
+        assert node.line.recv(1) == b""
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded")
+def test_a_forked_child_keeps_no_client_alive_and_cannot_use_one(node):
+    def child():
+        with pytest.raises(entlink.ClientClosed):
+            client.links()
+        os.write(to_parent, b"refused")
+        time.sleep(10 * PATIENCE_S)
+
+    from_child, to_parent = os.pipe()
+    worker = multiprocessing.get_context("fork").Process(target=child)
+    try:
+        with node.client() as client:
+            client.timeout_s = 0.1
+            worker.start()
+            os.close(to_parent)
+            assert os.read(from_child, 10) == b"refused"
+        assert node.line.recv(1) == b""
+    finally:
+        worker.kill()
+        worker.join()
+        os.close(from_child)
+
+
+@pytest.mark.parametrize("by_variable", [False, True])
+def test_a_rotated_credential_is_found_from_another_folder(
+    node, tmp_path, monkeypatch, by_variable
+):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ENTLINK_CREDENTIAL", "alice.json")
+    node.credential().save("alice.json")
+    with ThreadPoolExecutor(1) as thread:
+        taken = thread.submit(node.take)
+        with Client(None if by_variable else "alice.json", timeout_s=PATIENCE_S):
+            assert taken.result().token == "secret"
+            monkeypatch.chdir("/")
+            node.credential(token="rotated").save(tmp_path / "alice.json")
+            node.hang_up()
+            assert node.take().token == "rotated"
+
+
+def test_a_slow_name_server_delays_the_first_dial_and_no_other(node, monkeypatch):
+    look_up, answers, at_end = socket.getaddrinfo, [True], threading.Event()
+
+    def slowly(host, port, *arguments, flags=0, **options):
+        if host == "node.test" and not flags & socket.AI_NUMERICHOST:
+            time.sleep(0.6) if answers and answers.pop() else at_end.wait(2 * PATIENCE_S)
+            host = "127.0.0.1"
+        return look_up(host, port, *arguments, flags=flags, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", slowly)
+    monkeypatch.setattr(connection, "DIAL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(dialling, "LOOK_UP_EVERY_S", 0)
+    try:
+        with node.client(node.credential("node.test")):
+            node.hang_up()
+            assert node.take().app == "alice"
+    finally:
+        at_end.set()
+
+
+def test_a_thread_redials_a_name_after_the_main_thread_has_returned(node):
+    script = (
+        "import entlink, sys, threading;"
+        f"client = entlink.Client(entlink.Credential('alice', 'a', 'localhost', {node.port}, 's'));"
+        "client.connect(); threading.Thread(target=sys.stdin.read).start();"
+        "say_when_ended = lambda: (threading.main_thread().join(), print(flush=True));"
+        "threading.Thread(target=say_when_ended).start()"
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], **pipes) as program:
+        node.take()
+        program.stdout.readline()
+        node.hang_up()
+        assert node.take().app == "alice"
+
+
+class Transport(asyncio.Transport):
+    """Closes only when the test says so, as one does whose TLS peer is slow to agree."""
+
+    def __init__(self, protocol, sock):
+        self.protocol, self.sock, self.is_aborted = protocol, sock, False
+
+    def get_extra_info(self, name):
+        return self.sock
+
+    def abort(self):
+        self.is_aborted = True
+
+    def is_closing(self):
+        return False
+
+    def write(self, *_):
+        pass
+
+    close = set_write_buffer_limits = write
+
+
+class Loop(asyncio.SelectorEventLoop):
+    """Its clock jumps over every sleep. The first `late` dials time out as they succeed."""
+
+    late, skipped_s = 0, 0.0
+
+    def __init__(self):
+        super().__init__()
+        self.transports, select = [], self._selector.select
+
+        def skip(timeout_s):
+            ready = select(timeout_s and 0.01)
+            self.skipped_s += 0 if ready else timeout_s or 0
+            return ready
+
+        self._selector.select = skip
+
+    def time(self):
+        return self.skipped_s
+
+    async def create_connection(self, make, *_, sock=None, **__):
+        if sock:
+            sock.close()
+        self.transports.append(transport := Transport(make(), sock or self._csock))
+        transport.protocol.connection_made(transport)
+        transport.protocol.data_received(
+            msgspec.json.encode(wire.Welcome("a", wire.VERSION)) + b"\n"
+        )
+        if len(self.transports) <= self.late:
+            await asyncio.Future()
+
+
+def test_the_end_of_an_earlier_socket_leaves_the_present_one_alone(node):
+    async def main():
+        loop = asyncio.get_running_loop()
+        loop.late = 1
+        async with AsyncClient(node.credential()) as client:
+            await asyncio.sleep(2 * connection.DIAL_TIMEOUT_S)
+            stale, present = loop.transports
+            stale.protocol.connection_lost(None)
+            await asyncio.sleep(connection.DIAL_TIMEOUT_S)
+            assert client.session.connected and loop.transports == [stale, present]
+
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(main())
+
+
+def test_closing_has_one_time_limit(node):
+    async def main():
+        loop = asyncio.get_running_loop()
+        client = await AsyncClient(node.credential()).connect()
+        order = client.session.place(
+            "b", "bob", entlink.Terms("keep", 1, 0.9, 1e6), entlink.now_ns()
+        )
+        client.session.data_received(
+            msgspec.json.encode(wire.Acknowledged(order.name, 0.99)) + b"\n", entlink.now_ns()
+        )
+        began_s = loop.time()
+        await client.close()
+        assert loop.time() - began_s == pytest.approx(connection.LINGER_S)
+        assert loop.transports[0].is_aborted
+
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(main())
+
+
+def test_each_of_two_overlapping_accepts_has_its_answer():
+    script = Script()
+    refs = [script.session.accept([sender], script.now) for sender in ("a/x", "a/y")]
+    script.disconnect()
+    assert [line.senders for line in script.connect()] == [("a/x",), ("a/y",)]
+    script.say(*map(wire.Ok, refs))
+    assert [event.ref for event in script.told(events.Answered)] == refs
+
+
+def test_waiting_in_vain_for_an_order_is_an_error_of_both_kinds(cluster):
+    with Client(cluster.credential("b", "bob")) as bob:
+        bob.accept("*")
+        with pytest.raises(entlink.EntlinkError) as raised:
+            bob.receive(timeout_s=0.01)
+    assert isinstance(raised.value, TimeoutError)
+
+
+def test_an_exit_without_closing_leaves_a_measured_order_running(cluster):
+    script = (
+        f"import entlink, sys; client = entlink.Client({str(cluster.credential('a', 'alice'))!r});"
+        "client.connect().create_measure("
+        "'b', 'bob', pairs=999, min_fidelity=0.9, deadline_ms=1e6, id='key'); sys.exit(3)"
+    )
+    with Client(cluster.credential("b", "bob")) as bob, ThreadPoolExecutor(1) as thread:
+        bob.accept("a/alice")
+        assert subprocess.call([sys.executable, "-c", script]) == 3
+        thread.submit(list, bob.receive())
+        with Client(cluster.credential("a", "alice")) as alice:
+            order = alice.resume("key")
+            assert sum(map(len, order)) == 999 and order.outcome().fulfilled
