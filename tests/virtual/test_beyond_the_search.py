@@ -78,10 +78,7 @@ def test_a_new_calibration_fails_the_orders_that_it_cannot_meet():
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", key(4000))
     cluster.run(1)
-    for node in cluster.nodes.values():
-        (end,) = node.config.links
-        worse = replace(end, calibration=replace(end.calibration, fidelity=0.8))
-        reconfigure(node, replace(node.config, links=(worse,)))
+    cluster.recalibrate(link(fidelity=0.8))
     assert run_to_end(cluster, order) == ["failed: fidelity_unreachable"]
 
 

@@ -162,10 +162,7 @@ def test_a_station_that_saw_the_link_recover_is_not_reminded_of_its_own_finding(
 def test_a_loss_is_not_carried_over_to_another_calibration():
     cluster = noisy_cluster(link(success_prob=1e-4), for_s=201)
     cluster.inject("kill_station", "a:b", 1)
-    for node in cluster.nodes.values():
-        (end,) = node.config.links
-        corrected = replace(end, calibration=replace(end.calibration, fidelity=0.81))
-        node.reload(replace(node.config, links=(corrected,)))
+    cluster.recalibrate(link(success_prob=1e-4, fidelity=0.81))
     cluster.run(2)
     assert at_lead(cluster).state == "idle"
 

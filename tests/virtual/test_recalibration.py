@@ -1,4 +1,4 @@
-"""A new calibration restarts a link within its process, whatever its clients are waiting for."""
+"""A new calibration ends a link's epoch, whatever its clients are waiting for."""
 
 import pytest
 
@@ -49,7 +49,7 @@ def test_an_operation_that_was_with_the_device_is_answered(cluster):
     cluster.inject("device_loss", "b", for_s=1, value=1)
     cluster.at(cluster.now_s + 0.002, cluster.nodes["b"].recalibrate)
     turn = wire.Rotation(f"{stored.prefix}{stored.seqs[0]:012x}", "x", 1.0)
-    assert cluster.app("b", "app").ask(wire.Operate, actions=[turn]).results == [None]
+    assert cluster.app("b", "app").ask(wire.Operate, actions=[turn]).results == [0]
 
 
 def test_a_corrupt_archive_does_not_end_the_node(cluster):

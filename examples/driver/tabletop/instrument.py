@@ -47,8 +47,9 @@ class Instrument:
         try:
             size = int.from_bytes(os.pread(self._file, _SIZE_BYTES, 0))
             table = _DECODER.decode(os.pread(self._file, size, _SIZE_BYTES)) if size else None
-            if not table or (table.link, table.clock_name) != (self._link, self.clock_name):
+            if not table or table.clock_name != self.clock_name:
                 table = Table(self._link, self.clock_name, now)
+            table.link = self._link  # The stored halves outlive a new calibration.
             table.run(now)
             yield table
             data = msgpack.encode(table)

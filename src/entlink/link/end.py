@@ -22,6 +22,7 @@ from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
 from entlink.model.names import link_name, measuring_nonce
 from entlink.model.orders import Reason
+from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.time import MS
 from entlink.wire import peer_messages as peer
@@ -55,6 +56,9 @@ class Role(Protocol):
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         """It is safe."""
 
+    def new_calibration(self, old: Calibration) -> None:
+        """The operator has changed it. The next epoch is the first to use it."""
+
     def new_condition(self, now: int) -> None:
         """This end's hardware, disk, delays or willingness may have changed."""
 
@@ -74,7 +78,9 @@ class End:
         self.host = host
         self.config = config
         self.calibration = config.calibration
-        """Lowered by what test pairs had shown when the epoch opened."""
+        """The latest epoch's, lowered by `fidelity_loss`."""
+        self.fidelity_loss = 0.0
+        """What test pairs had shown when that epoch opened."""
         self.link = link_name(node, config.peer)
         self.leads = node < config.peer
         self.peer = Channel(
@@ -135,12 +141,21 @@ class End:
             peer.Synced: self._on_synced,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
-            **dict.fromkeys((records.Accepted, records.Filed), self._on_news),
+            **dict.fromkeys((records.Accepted, records.Filed, records.Noted), self._on_news),
             **dict.fromkeys((peer.Summary, peer.Backlog, peer.Merged), self._on_catch_up),
             **role.handlers(),
         }
 
     # What the node calls
+
+    def configure(self, config: LinkEnd, now: int) -> None:
+        """Its orders, holds and fences stay, whatever has changed."""
+        old, self.config = self.config.calibration, config
+        self.peer.readdress(config.peer_address, config.peer_secrets)
+        self.hardware.configure(config)
+        if config.calibration != old:
+            self.role.new_calibration(old)
+            self.follow_sessions(now)
 
     def receive(self, channel: Channel, datagram: bytes, now: int) -> None:
         session = channel.session
@@ -378,7 +393,9 @@ class End:
         if not replica.caught_up:
             self.fences.inherit(orders, now)
         replica.state, replica.caught_up = SERVING, True
-        self.calibration = self.config.calibration.lowered(epoch.fidelity_loss)
+        calibration = self.config.calibration
+        self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0
+        self.calibration = calibration.lowered(self.fidelity_loss)
         for order in orders:
             deadlines.note(order, self.clock, now)
         if self.hardware.generation:

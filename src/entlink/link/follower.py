@@ -11,6 +11,7 @@ from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import Order
 from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
 from entlink.model.orders import Reason
+from entlink.model.physics import Calibration
 from entlink.model.time import NEVER
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
@@ -63,6 +64,9 @@ class Follower:
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
+
+    def new_calibration(self, old: Calibration) -> None:
+        """The lead hears that this end's hardware has started afresh."""
 
     def new_condition(self, now: int) -> None:
         end, told = self._end, self._condition

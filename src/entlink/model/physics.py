@@ -1,11 +1,13 @@
 """What the service knows about its hardware."""
 
 import math
+import struct
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
+from hashlib import sha256
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from entlink.model.time import MS, NEVER
 
@@ -77,6 +79,12 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
     decay_ms: float
     best_fidelity: float | None = None
     """Of a tunable link: what a new pair's fidelity tends to as the setting falls to 0."""
+
+    @property
+    def name(self) -> int:
+        """A digest, by which a link's parts compare their calibrations."""
+        values = [value or 0 for value in astuple(self)]
+        return int.from_bytes(sha256(struct.pack(f"!{len(values)}d", *values)).digest()[:8])
 
     @property
     def emitter_rate(self) -> float:

@@ -110,11 +110,11 @@ class Link:
             self.end.role.new_condition(now)
 
     def dismiss_clients(self, now: int) -> None:
-        """It is being removed or replaced. Clients that it owes a word reconnect and ask again."""
+        """It is being removed. Clients that it owes a word reconnect and ask again."""
         self.end.qubits.fail_operations(now)
         owed = (self.readers, self.placing, self.progress, self.verdicts)
         for connection in chain(self._parking.evict(self), *(part.connections() for part in owed)):
-            connection.reject(Error("busy", f"link {self.end.link} has been changed or removed"))
+            connection.reject(Error("busy", f"link {self.end.link} has been removed"))
 
     def keep_house(self, retention_ns: int, now: int) -> bool:
         """Returns whether it had open orders to look after."""

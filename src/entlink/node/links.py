@@ -81,22 +81,16 @@ class Links:
                 self._host.log.append(name, Forgotten(order), True)  # or a restart revives it
             self._remove(name, now)
         for name, end in wanted.items():
-            link = self._by_name.get(name)
-            if link is None:
+            if link := self._by_name.get(name):
+                link.end.configure(end, now)
+            else:
                 self._add(end)
-            elif _hardware(link.end.config) == _hardware(end):
-                _readdress(link, end)
-            else:  # new hardware: as a restart of this link alone
-                self._remove(name, now)
-                self._add(end).end.book.succeed(link.end.book)
         self.stirred |= dict.fromkeys(self)
 
-    def _add(self, config: LinkEnd) -> Link:
+    def _add(self, config: LinkEnd) -> None:
         link = Link(self._host, config, self._clients, self.parking)
-        _readdress(link, config)
         self._by_name[link.end.link] = link
         self.by_channel.update({channel.id: (link, channel) for channel in link.end.channels})
-        return link
 
     def _remove(self, name: str, now: int) -> None:
         link = self._by_name.pop(name)
@@ -110,20 +104,3 @@ class Links:
             del self._host.link_of_request[order]
         for order in link.end.book.open:
             self._host.link_of_order.pop(order, None)
-
-
-def _hardware(config: LinkEnd) -> object:
-    return config.calibration, config.device_is_local
-
-
-def _readdress(link: Link, config: LinkEnd) -> None:
-    link.end.config = config
-    for channel, address, secrets in (
-        (link.end.peer, config.peer_address, config.peer_secrets),
-        (link.end.hardware.station, config.station_address, config.station_secrets),
-        (link.end.hardware.device, config.device_address, config.device_secrets),
-    ):
-        withdrawn = not set(channel.secrets) <= set(secrets)
-        channel.route, channel.secrets = channel.route._replace(address=address), secrets
-        if withdrawn:
-            channel.reset()  # its session's keys may come from the withdrawn secret

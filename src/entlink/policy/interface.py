@@ -82,6 +82,9 @@ class Policy(Protocol):
     def stop_warming(self, idle_ns: int, now: int) -> None:
         """If the memory has been warm and unused for so long, let `warmth` be none."""
 
+    def succeed(self, old: "Policy") -> None:
+        """Take over the holds that the policy of an earlier calibration knew of."""
+
     def begin(self, clock: int, now: int) -> None:
         """An epoch starts, on the clock of this name, with no jobs and an empty memory."""
 

@@ -78,6 +78,9 @@ class Queue:
         self.entries, self.warmth = [], Warmth()
         self.since, self._warm_ns = now, 0.0
 
+    def inherit_holds(self, old: "Queue") -> None:
+        self._held = old._held
+
     def forget_holds(self) -> None:
         self._held.clear()
 

@@ -40,6 +40,11 @@ class Schedule:
         """Pairs a nanosecond, while the bookings have the link."""
         return self.bookings.unit_rate * self.bookings.setting
 
+    def succeed(self, old: object) -> None:
+        assert isinstance(old, Schedule)
+        self._clock = old._clock
+        self.queue.inherit_holds(old.queue)
+
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
             self._clock = clock

@@ -48,6 +48,7 @@ class Device:
             decoder=_DECODER,
             random_bytes=random_bytes,
         )
+        self.channel.name_own_calibration(config.calibration.name)
 
     def receive(self, datagram: bytes, now: int, read_at: int) -> None:
         """It takes effect at `now`, and had surely arrived by `read_at`."""

@@ -79,6 +79,8 @@ class Station:
                 config.ends, config.addresses, config.secrets, strict=True
             )
         )
+        for channel in self.channels:
+            channel.name_own_calibration(config.calibration.name)
         self.serve_at = 0
         """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
         self._link = config.link

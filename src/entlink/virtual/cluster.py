@@ -131,6 +131,22 @@ class Cluster:
         self.nodes[node].reload(replace(config, links=links, applications=applications))
         self.run(0)
 
+    def recalibrate(self, link: Link, parts: Collection[str] | None = None) -> None:
+        """Reload these of the link's ends and its station, or all three, with its new values."""
+        for part in (link.a, link.b, link.name) if parts is None else parts:
+            if part == link.name:
+                self.stations[part].recalibrate(link.calibration)
+                continue
+            config = self.nodes[part].config
+            links = tuple(
+                replace(end, calibration=link.calibration)
+                if link_name(part, end.peer) == link.name
+                else end
+                for end in config.links
+            )
+            self.nodes[part].reload(replace(config, links=links))
+        self.run(0)
+
     def confine(self, cpus: int, turn_ns: int) -> Cpus:
         """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
         shared = Cpus(cpus, turn_ns)

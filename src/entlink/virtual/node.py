@@ -75,7 +75,7 @@ class NodeProcess(Process):
             self.post(self._reconfigure, config)
 
     def recalibrate(self) -> None:
-        """Change each link's calibration by a hair and back, which restarts it in the process."""
+        """Change each link's calibration by a hair and back, which ends its epoch."""
         links = tuple(
             replace(end, calibration=replace(end.calibration, km=end.calibration.km + 0.001))
             for end in self.config.links

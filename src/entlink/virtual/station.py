@@ -5,8 +5,11 @@ from collections import deque
 from collections.abc import Callable
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.audit.records import TruthRecord
 from entlink.model.config import StationConfig
+from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
 from entlink.simulator.clock import Host
 from entlink.simulator.midpoint import Conditions, Midpoint
@@ -53,6 +56,17 @@ class StationProcess(Process):
         self._boots += 1
         self._drift_ppb = self.new_clock().drift_ppb
         self._wall_clock_ns = WALL_CLOCK_NS + wall_clock_error_ns
+
+    def replace_hardware(self) -> None:
+        """Follows a kill: the halves are gone, and nothing keeps the clock from going back."""
+        self._store = NatureStore.in_memory(self._config)
+
+    def recalibrate(self, calibration: Calibration) -> None:
+        """As on a reload, which closes the link's hardware and opens it again."""
+        self._config = replace(self._config, calibration=calibration)
+        if self.alive:
+            self.close()
+            self.revive()
 
     def impair(self, conditions: Conditions) -> Callable[[], None]:
         """The hardware departs from its calibration, on top of other faults. Returns the cure."""

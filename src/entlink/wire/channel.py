@@ -11,6 +11,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
+from entlink.model.config import Address
 from entlink.model.time import MS, NEVER
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
@@ -96,6 +97,8 @@ class Channel(SealedStream):
         """The same, but 0 until the other end is known to be in that session too."""
         self.clock_name = 0
         """What the other end called its clock when the session began."""
+        self.calibration_name = 0
+        """And its calibration, if it is hardware."""
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
@@ -106,9 +109,19 @@ class Channel(SealedStream):
     def secrets(self, secrets: tuple[bytes, ...]) -> None:
         self._handshake.secrets = secrets
 
+    def readdress(self, address: Address, secrets: tuple[bytes, ...]) -> None:
+        withdrawn = not set(self.secrets) <= set(secrets)
+        self.route, self.secrets = self.route._replace(address=address), secrets
+        if withdrawn:
+            self.reset()  # its session's keys may come from the withdrawn secret
+
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name
+
+    def name_own_calibration(self, name: int) -> None:
+        """For a station or a device. A node uses it only while their calibrations are the same."""
+        self._handshake.calibration_name = name
 
     def reset(self) -> None:
         """End the session. A new one follows."""
@@ -155,7 +168,7 @@ class Channel(SealedStream):
         self._leave()
         self.session = self._sessions_begun = self._sessions_begun + 1
         send_key, receive_key, greeting = agreement
-        self.clock_name = greeting.clock_name
+        self.clock_name, self.calibration_name = greeting.clock_name, greeting.calibration_name
         if self.clock:
             self.clock.clear(greeting.clock_name)
         ciphers = AESGCM(send_key).encrypt, AESGCM(receive_key).decrypt

@@ -42,7 +42,7 @@ _SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
 _NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
 _NO_SESSION = bytes(_SESSION_ID_BYTES)
 _MAX_UNANSWERED_KNOCKS = 8
-_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQ")
+_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQ")
 
 _FROM_DIALER = b"dialer"
 _FROM_LISTENER = b"listener"
@@ -56,6 +56,7 @@ class Greeting(NamedTuple):
     echo_stamp: int
     echo_receipt: int
     clock_name: int
+    calibration_name: int
 
 
 class Agreement(NamedTuple):
@@ -76,7 +77,7 @@ class Handshake:
         self, name: str, secrets: tuple[bytes, ...], random_bytes: Callable[[int], bytes]
     ) -> None:
         self.secrets = secrets
-        self.clock_name = 0
+        self.clock_name = self.calibration_name = 0
         self._name = name.encode()
         self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
         self._random_bytes = random_bytes
@@ -116,9 +117,8 @@ class Handshake:
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
     def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
-        body = _GREETING.pack(
-            self._challenge, answers, self._session_id, now, *echo, self.clock_name
-        )
+        names = self.clock_name, self.calibration_name
+        body = _GREETING.pack(self._challenge, answers, self._session_id, now, *echo, *names)
         signed = self._header + body
         return signed + self._mac(secret, self._own_role, signed)
 

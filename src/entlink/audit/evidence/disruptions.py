@@ -7,7 +7,7 @@ from itertools import product
 
 from entlink.audit.evidence import faults
 from entlink.audit.evidence.clocks import FOREVER, Clocks
-from entlink.audit.evidence.faults import LOSES_DISK, RESTARTS_END, STOPS_NODE
+from entlink.audit.evidence.faults import LOSES_DISK, STOPS_NODE
 from entlink.audit.evidence.history import Application, History
 from entlink.audit.evidence.links import SECOND, link_between
 from entlink.audit.evidence.noticing import after_seeing
@@ -248,7 +248,7 @@ class Disruptions:
         """
         start, end = self.clocks.earliest(story.submitted), self.clocks.latest(until)
         restarts = sum(
-            self._struck((node, "*"), RESTARTS_END, start, end) for node in story.link.split(":")
+            self._struck((node, "*"), STOPS_NODE, start, end) for node in story.link.split(":")
         )
         return restarts + self._on_link(story.link, faults.hides_count).touch(start, end) >= 2
 
@@ -257,7 +257,7 @@ class Disruptions:
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
         devices = self._on_link(link, faults.upsets_devices)
         return devices.touch(start - RECOVERY_NS, end) or self._struck(
-            (node, "*"), RESTARTS_END | {"rekey"}, start, end
+            (node, "*"), STOPS_NODE | {"rekey"}, start, end
         )
 
     def requester_cut_off(self, story: Story) -> bool:

@@ -6,11 +6,10 @@ from entlink.audit.records import Fault
 TOLERATED_LOSS = 0.01
 LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
-RESTARTS_END = STOPS_NODE | {"recalibrate"}
 STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect", "hoard"})
-_STOPS_A_PART = RESTARTS_END | STOPS_STATION | _STOPS_AN_APPLICATION | {
-    "pause", "snapshot", "disk_full", "disk_error", "pause_station",
+_STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
+    "pause", "snapshot", "disk_full", "disk_error", "pause_station", "recalibrate",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end waits a second for its station. A handshake can take the other half."""

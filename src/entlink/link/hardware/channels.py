@@ -1,5 +1,6 @@
 """One end's channels to its link's station and to its own device, and the link's clock."""
 
+import logging
 from collections.abc import Callable
 
 from msgspec import msgpack
@@ -15,6 +16,7 @@ from entlink.wire.station_messages import FromStation
 _LOCAL_GRACE_NS = 100 * US
 _FROM_STATION = msgpack.Decoder(FromStation)
 _FROM_DEVICE = msgpack.Decoder(FromDevice)
+_log = logging.getLogger("entlink.link")
 
 
 class Hardware:
@@ -35,8 +37,8 @@ class Hardware:
         )
         self.device = Channel(
             device_channel_name(link, node),
-            Route(end.station_address, link, (node,), classical=False),
-            end.station_secrets,
+            Route(end.device_address, link, (node,), classical=False),
+            end.device_secrets,
             dials=True,
             decoder=_FROM_DEVICE,
             random_bytes=random_bytes,
@@ -44,21 +46,45 @@ class Hardware:
             keepalive_ns=NEVER,
         )
         self._is_local = end.device_is_local
+        self._calibration_name = end.calibration.name
+        self._at_odds: list[str] = []  # the channels to parts with another calibration
         self._unanswered_bytes = 0
         self.generation = 0
-        """Grows whenever either channel starts afresh; 0 while one is not ready."""
+        """Grows whenever either channel starts afresh.
+
+        It is 0 while one is not ready, or leads to a part with another calibration.
+        """
 
     @property
     def grace_ns(self) -> int:
         """The longest that a command can take to reach the device."""
         return _LOCAL_GRACE_NS if self._is_local else MS + self.device.usual_rtt_ns
 
+    def configure(self, end: LinkEnd) -> None:
+        self.station.readdress(end.station_address, end.station_secrets)
+        self.device.readdress(end.device_address, end.device_secrets)
+        self._is_local = end.device_is_local
+        if end.calibration.name != self._calibration_name:
+            self._calibration_name = end.calibration.name
+            self.station.reset()  # which ends the epoch, and makes it say again what it has found
+
+    def shares_calibration(self, channel: Channel) -> bool:
+        return channel.calibration_name == self._calibration_name
+
     def update_generation(self) -> None:
-        for channel in (self.station, self.device):
+        channels = self.station, self.device
+        for channel in channels:
             if channel.session and channel.clock_name != self.clock.name:
                 channel.reset()  # a late datagram would bring a reading of the earlier clock
+        at_odds = [c.name for c in channels if c.agreed and not self.shares_calibration(c)]
+        for name in at_odds:
+            if name not in self._at_odds:
+                _log.warning(
+                    "%s: the calibrations differ, so the link is down until a reload", name
+                )
+        self._at_odds = at_odds
         station, device = self.station.agreed, self.device.agreed
-        self.generation = station + device if station and device else 0
+        self.generation = station + device if station and device and not at_odds else 0
 
     def keep_house(self, *, has_grants: bool) -> None:
         """A lost command comes with the next one, but an order that waits for it may cause none.

@@ -146,14 +146,6 @@ class Book:
             yield Known(order.record)
             yield from order.outcomes.values()
 
-    def succeed(self, old: "Book") -> None:
-        """Take over as from its snapshot, but without reading the archive, which may be corrupt."""
-        self.apply(old.marks)
-        for order in old.open.values():
-            heir = self._open(order.record)
-            heir.outcomes, heir.cancelled = order.outcomes, order.cancelled
-            heir.holder_left, heir.left_at = order.holder_left, order.left_at
-
     def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
         known = dict.fromkeys(filter(None, (lineage, *ancestry)))
         self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]

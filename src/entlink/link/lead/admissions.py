@@ -14,7 +14,7 @@ from entlink.model.refusals import refusal, too_busy
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, SECOND
 from entlink.policy import policies
-from entlink.policy.interface import Job
+from entlink.policy.interface import Job, Policy
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import Epoch, Known, Record, Ticket
@@ -30,6 +30,7 @@ class Admissions:
         self.jobs: dict[str, Job] = {}
         self._end = end
         self._epochs = epochs
+        self._calibration = end.config.calibration  # the policy's
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
@@ -39,6 +40,15 @@ class Admissions:
         self.timings.restart()
         self._waiting.clear()
         self._in_line.clear()
+
+    def follow_calibration(self) -> Policy:
+        """Call as an epoch starts. A new calibration gets a new policy, with the same holds."""
+        end, old = self._end, self.policy
+        if self._calibration != end.config.calibration:
+            self._calibration = end.config.calibration
+            self.policy = policies.create(end.host.policy, self._calibration, end.host.reserve)
+            self.policy.succeed(old)
+        return self.policy
 
     def take(self, request: Request, now: int) -> None:
         ticket = request.ticket
@@ -184,6 +194,7 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
         record.clock = request.clock
+        record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = Known(record)

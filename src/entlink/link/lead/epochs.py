@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
-from entlink.model.physics import Measurements
+from entlink.model.physics import Calibration, Measurements
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
@@ -47,6 +47,13 @@ class Epochs:
     def restart(self) -> None:
         """The session with the follower has changed."""
         self.follower, self.active, self.current = Condition(0, None), False, None
+
+    def recalibrated(self, old: Calibration) -> None:
+        """Findings against the old values are void, but for a loss whose fidelity still stands."""
+        found = self.light.measurements
+        stands = found.fidelity_loss and old.fidelity == self._end.config.calibration.fidelity
+        kept = replace(found, pairs_per_s=None) if stands else Measurements()
+        self.light = Light(self.light.lit, run=self.light.run, measurements=kept)
 
     def station_says(self, light: Light) -> None:
         loss = self.light.measurements.fidelity_loss

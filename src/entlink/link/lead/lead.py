@@ -14,7 +14,7 @@ from entlink.link.order import Order
 from entlink.model.limits import LINGER_NS, MAX_REPLACED_HOLDERS
 from entlink.model.names import measuring_nonce
 from entlink.model.orders import Reason
-from entlink.model.physics import Measurements
+from entlink.model.physics import Calibration, Measurements
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
@@ -34,6 +34,7 @@ class Lead:
         self._standing = StandingOrders(end, self._epochs, self._admissions, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
+        self._leftovers_clock = 0
         self._notices: dict[type, Handler] = {
             peer.Request: self._admissions.take,
             peer.Cancel: self._on_cancel,
@@ -101,11 +102,16 @@ class Lead:
         end = self._end
         self._epochs.active = True
         self._streams.clear()
+        self._policy = self._admissions.follow_calibration()
         self._policy.set_link(end.calibration)
+        self._policy.set_rate(self._epochs.light.rate)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
+
+    def new_calibration(self, old: Calibration) -> None:
+        self._epochs.recalibrated(old)
 
     def new_condition(self, now: int) -> None:
         self._epochs.open_if_due()
@@ -183,7 +189,7 @@ class Lead:
             self._run(order, now)
             return
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
-        if end.calibration is not link and self._policy.is_too_noisy_for(record.ticket.terms):
+        if end.fidelity_loss and self._policy.is_too_noisy_for(record.ticket.terms):
             return  # It waits for the link to recover, which opens an epoch.
         if not order.stored:
             job = self._admissions.job_of(order, now)
@@ -261,9 +267,8 @@ class Lead:
         order = self._end.book.open.get(take_over.name)
         if order and self._epochs.active and not order.record.ended and not order.record.verdict:
             replaced = (*order.record.replaced, order.record.holder)[-MAX_REPLACED_HOLDERS:]
-            self._decide(
-                records.TakenOver(order.name, self._epochs.stamp(), take_over.client, replaced)
-            )
+            holder = take_over.client, replaced, take_over.lifeline
+            self._decide(records.TakenOver(order.name, self._epochs.stamp(), *holder))
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
@@ -296,12 +301,17 @@ class Lead:
 
     def _on_occupied(self, occupied: Occupied, now: int) -> None:
         """The station may say before or after this that some of them can go at once."""
+        if self._leftovers_clock != self._end.clock.name:
+            self._leftovers, self._leftovers_clock = {}, self._end.clock.name
         link_now, left = self._end.clock.at_least(now), self._leftovers | occupied.until
         halves = left.keys() - self._abandoned
         self._leftovers = {half: left[half] for half in halves if left[half] > link_now}
         self._policy.occupied(sorted(self._leftovers.values()))
 
     def _on_light(self, light: station.Light, now: int) -> None:
+        hardware = self._end.hardware
+        if not hardware.shares_calibration(hardware.station):
+            return  # Its findings are against another one.
         self._epochs.station_says(light)
         self._policy.set_rate(self._epochs.light.rate)
         self._standing.set_rate(self._epochs.light.rate, now)

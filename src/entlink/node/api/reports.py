@@ -19,7 +19,7 @@ def state(link: Link, now: int) -> LinkState:
             return "down"
         case Reason.LINK_DARK:
             return "dark"
-    if link.end.calibration is not link.end.config.calibration:
+    if link.end.fidelity_loss:
         return "noisy"
     if link.tally.is_overloaded(now):
         return "overloaded"

@@ -126,6 +126,7 @@ class DrivenDevice(_Driven):
             decoder=_COMMANDS,
             random_bytes=os.urandom,
         )
+        self._channel.name_own_calibration(config.calibration.name)
         super().__init__(config.link, driver, [self._channel])
 
     def reconfigure(self, config: DeviceConfig) -> None:

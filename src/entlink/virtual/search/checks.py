@@ -148,7 +148,7 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
     """
     now, actions = cluster.loop.now, {strike.fault.action for strike in case.strikes}
     deadlines = [r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted)]
-    death_unseen = "kill_app" in actions and actions & (NODE_KILLS | {"recalibrate"})
+    death_unseen = "kill_app" in actions and actions & NODE_KILLS
     if not (death_unseen or any(both_disks_lost(case.strikes, link) for link in cluster.links)):
         return max([now, *deadlines]) + VERDICT_GRACE_NS
     if "power_cut_station" in actions:
