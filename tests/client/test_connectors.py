@@ -8,13 +8,15 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import pytest
 import qlink_interface as qlink
 
 from entlink import AsyncClient, Client, Lost
 from entlink.cli.printer import Printer
-from entlink.client.qlink import QlinkAdapter
+from entlink.client.qlink import QlinkAdapter, _Voids
+from entlink.model.runs import union
 from tests.client.test_examples import ENTLINK, EXAMPLES, example, output_of, started
 from tests.client.test_qlink import NODES, flatten, with_adapters
 from tests.support.cluster import PATIENCE_S, eventually
@@ -164,3 +166,18 @@ def test_the_adapter_expires_a_pair_whose_loss_follows_the_failure(cluster, far_
     pair, *errors = asyncio.run(main())
     ranges = [range(e.sequence_number_low, e.sequence_number_high) for e in errors]
     assert any(pair.sequence_number in expired for expired in ranges)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_adapter_expires_each_void_pair_once_and_only_after_giving_it(seed):
+    def run_of(start, stop):
+        return Lost(start, stop - start, f"a:b/{start:x}", f"a:b/{stop - 1:x}")
+
+    random, voids, known, expired, given, reported = Random(seed), _Voids(), (), [], 0, 0
+    for _ in range(50):
+        start = reported + random.choice([0, 0, 5])
+        reported = start + random.randint(1, 9)
+        known = union(known, [run_of(start, reported)])
+        given += random.randint(0, 12)
+        expired += [number for span in voids.due(known[-1:], given) for number in span]
+        assert expired == [n for run in known for n in range(run.position, min(run.end, given))]

@@ -179,7 +179,9 @@ def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
     texts = [word for word in words if "*" not in word]
     for pattern in words:
         connection.accept(Accept((pattern,), ref=1, now=0))
-        assert list(map(connection.accepts, texts)) == [fnmatchcase(t, pattern) for t in texts]
+        assert [connection.accepts(f"{t}/id") for t in texts] == [
+            fnmatchcase(t, pattern) for t in texts
+        ]
 
 
 @pytest.mark.parametrize("senders", [["[a-z]/app"], ["?/app"], [""], ["*" * 131], ["*"] * 257])

@@ -171,7 +171,11 @@ class QlinkAdapter:
             "purpose_id": purpose_id,
             "remote_node_id": self._numbers[order.peer],
         }
-        told: Runs = ()
+
+        def expiries(spans: list[range]) -> list[Any]:
+            return [self._expiry(create_id, span[0], span[-1]) for span in spans]
+
+        voids = _Voids()
         recent: deque[StoredBlock | MeasuredBlock] = (
             deque()
         )  # the other end has reported on all before these
@@ -187,19 +191,17 @@ class QlinkAdapter:
                     responses = self._kept(block, common)
                 else:
                     responses = _measured(block, common, basis_names)
-                void = order.take_void(forget=True)
-                responses += self._expiries(create_id, void, told)
-                told = void or told  # only the last run can grow
+                given = _number(block.ids[-1]) + 1
+                responses += expiries(voids.due(order.take_void(forget=True), given))
                 yield responses
         finally:
             order.cancel()  # in case the caller stopped reading
-        void = order.take_void()
-        responses, told = self._expiries(create_id, void, told), void or told
+        responses = expiries(voids.due(order.take_void()))
         outcome = await order.outcome()
         if not outcome.fulfilled:
             yield [*responses, self._error(create_id, _ERROR_CODES.get(outcome.reason, "OTHER"))]
             unconfirmed = await self._client.await_voids(order)
-            responses = self._expiries(create_id, order.take_void(), told)
+            responses = expiries(voids.due(order.take_void()))
             blocks = (block for block in recent if block.end > unconfirmed.start)
             if ids := [pair.id for b in blocks for pair in b if pair.position in unconfirmed]:
                 responses.append(self._expiry(create_id, _number(ids[0]), _number(ids[-1])))
@@ -225,14 +227,6 @@ class QlinkAdapter:
             responses.append(response)
         return responses
 
-    def _expiries(self, create_id: int, void: Runs, told: Runs) -> list[Any]:
-        """A run that has grown is told from where it had ended."""
-        told_until = {run.position: _number(run.last_pair) + 1 for run in told}
-        spans = [
-            (told_until.get(r.position, _number(r.first_pair)), _number(r.last_pair)) for r in void
-        ]
-        return [self._expiry(create_id, first, last) for first, last in spans if first <= last]
-
     def _expiry(self, create_id: int, first: int, last: int) -> Any:
         error = self._error(create_id, "EXPIRE")
         error.use_sequence_number_range = True
@@ -247,6 +241,30 @@ class QlinkAdapter:
         if number not in self._nodes:
             raise InvalidRequest(f"no node has the number {number}")
         return self._nodes[number]
+
+
+class _Voids:
+    """The sequence numbers to expire: each once, and only after its pair has been given."""
+
+    def __init__(self) -> None:
+        self._untold: dict[int, range] = {}  # by the run's position
+
+    def due(self, news: Runs, given: int | None = None) -> list[range]:
+        """`given` is the number after the last pair so far, if more may follow."""
+        for run in news:  # One that has grown is told from where it had ended.
+            first, stop = _number(run.first_pair), _number(run.last_pair) + 1
+            self._untold[run.position] = range(
+                self._untold.get(run.position, range(first, first)).start, stop
+            )
+        spans, last = [], max(self._untold, default=None)
+        for position, untold in sorted(self._untold.items()):
+            cut = untold.stop if given is None else max(untold.start, min(untold.stop, given))
+            if cut > untold.start:
+                spans.append(range(untold.start, cut))
+            self._untold[position] = range(cut, untold.stop)
+            if cut == untold.stop and position != last:  # only the last can grow
+                del self._untold[position]
+        return spans
 
 
 def _number(pair_id: str) -> int:

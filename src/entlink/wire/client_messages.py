@@ -21,7 +21,7 @@ OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
-Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/*-]{1,195}\Z")]
+Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_/*-]{1,130}(/[A-Za-z0-9_.:-]{1,64})?\Z")]
 Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
 Outcome = Literal["fulfilled", "failed"]
