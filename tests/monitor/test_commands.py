@@ -14,10 +14,10 @@ PATIENT = {"min_fidelity": 0.5, "deadline_ms": 600_000}
 
 
 @pytest.fixture
-def run(cluster, capsys):
+def run(cluster, capfd):
     def run(*arguments):
         status = main([*arguments, "-d", str(cluster.layout.directory)])
-        out, err = capsys.readouterr()
+        out, err = capfd.readouterr()
         return status, json.loads(out) if "--json" in arguments else " ".join((out + err).split())
 
     return run
