@@ -84,7 +84,8 @@ def test_the_command_says_which_pairs_the_other_end_never_confirmed(cluster, bob
     assert last == {"type": "unconfirmed_pairs", "order": order.name, "position": 20, "count": 30}
 
 
-def test_receive_ends_on_ctrl_c_although_its_output_is_blocked(cluster):
+def test_receive_ends_on_ctrl_c_although_its_output_is_blocked(cluster, monkeypatch):
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
     command = *INTERRUPTIBLE, *ENTLINK, "receive", "--credential", cluster.credential("b", "bob")
     reading, writing = os.pipe()
     with (

@@ -18,6 +18,7 @@ import entlink
 from entlink import AsyncClient, Client, Credential
 from entlink.client import connection, dialling, events
 from entlink.wire import client_messages as wire
+from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.scripted_node import Script
 
@@ -193,24 +194,14 @@ class Transport(asyncio.Transport):
     close = set_write_buffer_limits = write
 
 
-class Loop(asyncio.SelectorEventLoop):
-    """Its clock jumps over every sleep. The first `late` dials time out as they succeed."""
+class Loop(SkippingLoop):
+    """The first `late` dials time out as they succeed."""
 
-    late, skipped_s = 0, 0.0
+    late = 0
 
     def __init__(self):
         super().__init__()
-        self.transports, select = [], self._selector.select
-
-        def skip(timeout_s):
-            ready = select(timeout_s and 0.01)
-            self.skipped_s += 0 if ready else timeout_s or 0
-            return ready
-
-        self._selector.select = skip
-
-    def time(self):
-        return self.skipped_s
+        self.transports = []
 
     async def create_connection(self, make, *_, sock=None, **__):
         if sock:

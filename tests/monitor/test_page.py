@@ -71,6 +71,8 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     expect(page.locator("#focus .why")).to_have_text("c does not answer")
     expect(page.locator("#ranking td")).to_have_text(["b:c", "down", *["unknown"] * 3])
     expect(page.locator("#focus dl:first-of-type dd")).to_have_text(["unknown"] * 4)
+    expect(page.locator("#figures")).to_contain_text("≥")
+    expect(page.locator("#setbacks small")).to_contain_text("1 silent node left out")
 
     cluster.supervisor.start("c")
     expect(page.locator("#health")).to_have_text("All links serving · 1 restart in the last 5 min")
@@ -168,3 +170,25 @@ def test_a_metro_stays_readable_and_text_stays_text(dashboard, page):
     page.mouse.wheel(0, -300)
     expect(page.get_by_role("button", name="Show all")).to_be_visible()
     assert page.locator("#map text").count() > labels
+
+
+def test_a_standing_order_is_shown_by_its_periods_and_no_failure_as_100_percent(
+    alice, dashboard, page
+):
+    alice.create_standing("b", "bob", pairs=4, min_fidelity=0.5, period_ms=500, periods=900)
+    sign_in(page, dashboard)
+    expect(page.locator("#map circle")).to_have_count(3)
+    click_on(page, "a:b")
+    expect(page.locator("#focus .order")).to_contain_text("of 900 periods served")
+    expect(page.locator("#focus .keys")).to_have_text("heldnot held")
+    shown = page.evaluate(
+        """async () => {
+          const trends = new (await import("./trends.js")).Trends();
+          const sample = { time_s: 1, known: true, pairs: 0, refused: {}, failed: {} };
+          return Array.from({ length: 50 }, (_, n) => {
+            trends.show([{ ...sample, fulfilled: (n + 1) / 1.0037 }]);
+            return document.getElementById("figures").textContent;
+          });
+        }"""
+    )
+    assert all("Promises kept100" in text for text in shown)

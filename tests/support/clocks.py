@@ -1,5 +1,6 @@
 """A machine whose clocks the test bends, as `entlink.clock` sees them. No real clock changes."""
 
+import asyncio
 import time
 from pathlib import Path
 
@@ -27,3 +28,21 @@ def former_cursor_clock():
     """What their cursors call it."""
     offsets = Path("/proc/self/timens_offsets")
     return "/".join([boot_id(), *(offsets.read_text().split()[-2:] if offsets.exists() else [])])
+
+
+class SkippingLoop(asyncio.SelectorEventLoop):
+    """Its clock starts at 0, and jumps over every sleep."""
+
+    def __init__(self):
+        super().__init__()
+        self._skipped_s, select = 0.0, self._selector.select
+
+        def skip(timeout_s):
+            ready = select(timeout_s and 0)
+            self._skipped_s += 0 if ready else timeout_s or 0
+            return ready
+
+        self._selector.select = skip
+
+    def time(self):
+        return self._skipped_s

@@ -34,14 +34,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     raise_open_file_limit()
-    groups, silent = asyncio.run(gather(layout_of(args), args.words, args.timeout))
+    groups, silent, unwatched = asyncio.run(
+        gather(layout_of(args), args.words, args.timeout, each=args.json)
+    )
     if args.json:
-        print(as_json({"version": VERSION, "groups": groups, "silent": silent}))
+        left_out = {"silent": silent, "unwatched": unwatched}
+        print(as_json({"version": VERSION, "groups": groups, **left_out}))
     elif groups:
         print(table.setbacks_as_text(groups, each=bool(args.words), everything=args.all))
     else:
         matching = f" that matches {' and '.join(args.words)}" if args.words else ""
-        print(f"No node has refused or failed an order{matching} since it started.")
+        nobody = "None of the nodes that answered" if silent or unwatched else "No node"
+        print(f"{nobody} has refused or failed an order{matching} since it started.")
     if silent:
         print(f"Left out, as they do not answer: {' '.join(silent)}", file=sys.stderr)
+    if unwatched:
+        print(f"Nodes not asked, for want of their credentials: {len(unwatched)}", file=sys.stderr)
     return int(bool(silent))

@@ -41,6 +41,8 @@ class Sample(Struct, frozen=True):
 
     They are estimates, but none is above the longest real wait.
     """
+    left_out: int = 0
+    """The watched nodes that gave no rate."""
 
 
 def between(old: Report, new: Report, *, restarted: bool = False) -> Activity:
@@ -77,13 +79,14 @@ def add_up(parts: Iterable[Rates]) -> Rates:
     return dict(whole)
 
 
-def sample(time_s: float, activities: Iterable[Activity]) -> Sample:
+def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> Sample:
     activities = list(activities)
     rates = add_up(rates for activity in activities for rates in activity.by_link.values())
     waits = add_up(activity.waits for activity in activities)
     buckets = [(float(edge), waits.get(edge, 0.0)) for edge in WAIT_BUCKETS]
     reached_ms = max((activity.long_wait_ms for activity in activities), default=0)
-    p50, p90, p99 = (min(quantile(buckets, share), reached_ms) for share in (0.5, 0.9, 0.99))
+    estimates = (quantile(buckets, share, reached_ms) for share in (0.5, 0.9, 0.99))
+    p50, p90, p99 = (min(estimate, reached_ms) for estimate in estimates)
     return Sample(
         time_s,
         bool(activities),
@@ -92,20 +95,21 @@ def sample(time_s: float, activities: Iterable[Activity]) -> Sample:
         by_reason(rates, "refused"),
         by_reason(rates, "failed"),
         (p50, p90, p99) if waits else None,
+        left_out,
     )
 
 
-def quantile(buckets: list[tuple[float, float]], fraction: float) -> float:
+def quantile(buckets: list[tuple[float, float]], fraction: float, reached: float = 0) -> float:
     """From (upper edge, weight) in rising order, spread evenly within each bucket.
 
-    The last bucket has no upper edge, so what falls in it is given its lower one.
+    The last bucket has no upper edge, so what falls in it is given what is known to be `reached`.
     """
     wanted, lower = fraction * sum(weight for _, weight in buckets), 0.0
     for upper, weight in buckets[:-1]:
         if weight >= wanted and weight > 0:
             return lower + (upper - lower) * wanted / weight
         wanted, lower = wanted - weight, upper
-    return lower
+    return max(lower, reached)
 
 
 def _growth(old: Mapping[str, int], new: Mapping[str, int]) -> dict[str, int]:

@@ -5,8 +5,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from entlink.model.names import ends_of
-from entlink.model.physics import Calibration, werner_fidelity
-from entlink.model.time import MS
+from entlink.model.physics import Calibration
 from entlink.monitor.overview import VERSION, LinkView, assess
 from entlink.monitor.probe import Reading
 from entlink.runtime.config.network import Network
@@ -24,8 +23,6 @@ class LinkDetail(Struct, frozen=True):
     calibration: Calibration
     queue: list[Status]
     """The first of the open orders, oldest first."""
-    spare_fidelities: list[float]
-    """Of the stored pairs that no order has yet. Each takes a qubit at both ends."""
     ends: list[EndDetail]
     version: int = VERSION
 
@@ -43,10 +40,6 @@ def link_detail(network: Network, name: str, readings: Mapping[str, Reading]) ->
         next(link for link in assess(network, readings).links if link.name == name),
         hardware,
         best.queue if best else [],
-        [
-            werner_fidelity(hardware.fidelity, hardware.decay_ms, max(0, age_ms) * MS)
-            for age_ms in (best.spare_ages_ms if best else ())
-        ],
         [EndDetail(node, end.held_qubits if end else None) for node, end in reports.items()],
     )
 

@@ -2,6 +2,7 @@
 
 import logging
 from collections import deque
+from collections.abc import Collection
 
 from msgspec import Struct
 
@@ -10,6 +11,7 @@ from entlink.monitor.overview import SERVING, LinkView, NodeView, Overview
 from entlink.wire.client_messages import Report
 
 MAX_EVENTS = 500
+_OF_A_NODE = ("catching_up", "draining")
 _CLOCK_TOLERANCE = 0.9
 """A node's clock is taken to run at no less than this share of ours."""
 
@@ -47,13 +49,14 @@ class Events:
                 name = link_name(new.node, link.peer)
                 self._add(Event(time_s, name, "reset", f"its counters at {new.node} begin again"))
 
-    def follow(self, overview: Overview, time_s: float) -> None:
+    def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:
+        """Of the `unsettled` links, the two ends' readings may be about different times."""
         before, self._states = self._states, {}
         views: list[NodeView | LinkView] = [*overview.nodes, *overview.links]
         for view in views:
             was = before.get(view.name, "serving")
             state: str = "serving" if view.state in SERVING else view.state
-            if isinstance(view, LinkView) and (view.silent or state == "catching_up"):
+            if isinstance(view, LinkView) and (view.name in unsettled or state in _OF_A_NODE):
                 state = was  # its node's event says so, once for all its links
             self._states[view.name] = state
             if state != was:

@@ -10,10 +10,10 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from entlink.model.names import link_name
-from entlink.monitor.overview import SERVING, by_reason
+from entlink.monitor.overview import SERVING, LinkCondition, by_reason
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import Snapshot
-from entlink.wire.client_messages import WAIT_BUCKETS, LinkState, Report
+from entlink.wire.client_messages import WAIT_BUCKETS, Report
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -77,7 +77,7 @@ def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
 def _load(snapshot: Snapshot) -> Iterator[Metric]:
     links = snapshot.overview.links
     census = Counter(link.state for link in links)
-    counts = (([state], census[state]) for state in get_args(LinkState))
+    counts = (([state], census[state]) for state in get_args(LinkCondition))
     yield _family("links", "Links in each state.", "state", counts)
     states = (([link.name, link.state], 1) for link in links)
     yield _family("link_state", "1 for the link's present state.", "link state", states)

@@ -8,9 +8,16 @@ from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Measurements
-from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
+from entlink.monitor.probe import (
+    NoAnswer,
+    Probe,
+    Reading,
+    ask_each,
+    credential_trouble,
+    watched_nodes,
+)
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import LinkReport, LinkState, Report
@@ -19,6 +26,9 @@ VERSION = 1
 """Of the JSON that the monitor's commands and pages give."""
 
 NodeState = Literal["idle", "busy", "overloaded", "catching_up", "draining", "disk_trouble", "down"]
+LinkCondition = Literal[
+    "idle", "busy", "overloaded", "noisy", "dark", "catching_up", "draining", "down"
+]
 Health = Literal["ok", "degraded", "down"]
 Number = TypeVar("Number", int, float)
 
@@ -41,7 +51,7 @@ class NodeView(Struct, frozen=True):
 
 class LinkView(Struct, frozen=True):
     name: str
-    state: LinkState
+    state: LinkCondition
     why: str | None
     open_orders: int | None
     """None if neither end has said."""
@@ -76,10 +86,8 @@ async def survey(
     asked = watched_nodes(layout, network)
     for node in nodes:
         network.node(node)
-        if node not in asked:
-            raise NetworkError(
-                f"there is no {layout.credential(node, OPERATOR)} to ask {node} with"
-            )
+        if trouble := credential_trouble(layout, node):
+            raise NetworkError(f"cannot ask {node}: {trouble}")
     if nodes:
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
         asked = [node for node in asked if node in near or node in nodes]
@@ -141,7 +149,7 @@ def _link(
 
 def _link_state(
     ends: Mapping[str, LinkReport | None], readings: Mapping[str, Reading]
-) -> tuple[LinkState, str | None]:
+) -> tuple[LinkCondition, str | None]:
     """Either end can stop a link. Only the lead, which comes first, knows dark and overloaded."""
     states: dict[str, LinkState] = {}
     for node, report in ends.items():
@@ -159,6 +167,9 @@ def _link_state(
     ):
         if nodes := [node for node in states if states[node] == state]:
             return states[nodes[0]], why.format(" and ".join(nodes))
+    for node in ends:
+        if isinstance(reading := readings[node], Report) and reading.draining:
+            return "draining", f"{node} refuses new orders"
     decisive = next(iter(states.values()))
     return decisive, _WHY.get(decisive)
 

@@ -9,7 +9,8 @@ from typing import TypeVar
 from msgspec import Struct
 
 from entlink.client.aio import AsyncClient
-from entlink.client.errors import EntlinkError
+from entlink.client.credential import Credential
+from entlink.client.errors import CredentialError, EntlinkError
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
@@ -65,9 +66,17 @@ class Probe:
                 return NoAnswer("an operator has stopped it" if held else str(error))
 
 
+def credential_trouble(layout: Layout, node: str) -> str | None:
+    try:
+        Credential.load(layout.credential(node, OPERATOR))
+    except CredentialError as error:
+        return str(error)
+    return None
+
+
 def watched_nodes(layout: Layout, network: Network) -> list[str]:
-    """Those whose operator's credential is here: in a folder exported for a host, its own."""
-    nodes = [node for node in network.nodes if layout.credential(node, OPERATOR).exists()]
+    """Those whose operator's credential can be read: in a folder exported for a host, its own."""
+    nodes = [node for node in network.nodes if not credential_trouble(layout, node)]
     if not nodes:
         raise NetworkError(f"{layout.directory} holds no credential of any node's {OPERATOR}")
     return nodes
@@ -81,8 +90,12 @@ async def ask_each(
 ) -> dict[str, T]:
     """Ask all at once, so that any number of silent nodes costs one timeout."""
 
-    async def ask(node: str) -> tuple[str, T]:
-        async with aclosing(Probe(layout, node, timeout_s)) as probe:
-            return node, await question(probe)
+    asked = {node: ask(layout, node, question, timeout_s) for node in nodes}
+    return dict(zip(asked, await asyncio.gather(*asked.values()), strict=True))
 
-    return dict(await asyncio.gather(*map(ask, nodes)))
+
+async def ask(
+    layout: Layout, node: str, question: Callable[[Probe], Awaitable[T]], timeout_s: float
+) -> T:
+    async with aclosing(Probe(layout, node, timeout_s)) as probe:
+        return await question(probe)

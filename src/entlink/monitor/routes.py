@@ -69,9 +69,9 @@ class Routes:
                 return _network(snapshot)
             case ["api", "refusals", *words]:
                 groups = groups_in(snapshot.readings, "/".join(words).split())
-                return _json(
-                    {"version": VERSION, "count": len(groups), "groups": groups[:MAX_GROUPS]}
-                )
+                listed = {"count": len(groups), "groups": groups[:MAX_GROUPS]}
+                silent = [node.name for node in snapshot.overview.nodes if node.state == "down"]
+                return _json({"version": VERSION, **listed, "silent": silent})
             case ["api", "links", link]:
                 return self._link(link)
         return error(HTTPStatus.NOT_FOUND, f"there is nothing at {path}")

@@ -48,25 +48,29 @@ def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> l
 
 
 async def gather(
-    layout: Layout, words: Collection[str], timeout_s: float
-) -> tuple[list[Group], list[str]]:
-    """The matching groups, and the silent nodes. With words, a group has all its recent orders."""
+    layout: Layout, words: Collection[str], timeout_s: float, *, each: bool = False
+) -> tuple[list[Group], list[str], list[str]]:
+    """The matching groups, the silent nodes, and those that were not asked.
+
+    With words or `each`, a group has all its recent orders.
+    """
 
     async def ask(probe: Probe) -> Reading:
         report = await probe.inspect()
-        if words and isinstance(report, Report):
+        if (words or each) and isinstance(report, Report):
             for link in report.links:
                 if any(group.matches(words) for group in _groups_of(report.node, link)):
                     closer = await probe.inspect(link.peer)
                     if isinstance(closer, NoAnswer):
                         return closer
-                    same = (each.setbacks for each in closer.links if each.peer == link.peer)
+                    same = (end.setbacks for end in closer.links if end.peer == link.peer)
                     link.setbacks = next(same, [])
         return report
 
-    readings = await ask_each(layout, watched_nodes(layout, load_network(layout)), ask, timeout_s)
+    network = load_network(layout)
+    readings = await ask_each(layout, watched_nodes(layout, network), ask, timeout_s)
     silent = [node for node, reading in readings.items() if isinstance(reading, NoAnswer)]
-    return groups_in(readings, words), silent
+    return groups_in(readings, words), silent, sorted(network.nodes.keys() - readings.keys())
 
 
 def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:

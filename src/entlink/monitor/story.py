@@ -1,5 +1,6 @@
 """An order's story, pieced together from what both of its ends know."""
 
+import asyncio
 import re
 from collections.abc import Mapping
 from typing import Literal
@@ -9,7 +10,7 @@ from msgspec import Struct
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_at
 from entlink.model.orders import Cause, Reason
 from entlink.monitor.overview import VERSION
-from entlink.monitor.probe import NoAnswer, ask_each
+from entlink.monitor.probe import NoAnswer, ask
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -44,19 +45,23 @@ class Story(Struct, frozen=True):
 
 
 async def investigate(layout: Layout, order: str, timeout_s: float) -> Story:
-    """Ask the requester's node. Then ask the peer that it names, or else all of its neighbours."""
+    """Hear the requester's node, and the peer that it names or else all of its neighbours."""
     origin = _origin_of(order)
     network = load_network(layout)
     network.node(origin)
-    answers = await ask_each(layout, [origin], lambda probe: probe.look_up(order), timeout_s)
-    first = answers[origin]
-    if isinstance(first, Status) and first.peer:
-        others = [first.peer]
-    else:
-        ends = (end for link in links_at(origin, network.links) for end in ends_of(link))
-        others = [end for end in ends if end != origin]
-    answers |= await ask_each(layout, others, lambda probe: probe.look_up(order), timeout_s)
-    return piece_together(order, answers)
+
+    def look_up_at(node: str) -> asyncio.Task[Status | NoAnswer]:
+        return group.create_task(ask(layout, node, lambda probe: probe.look_up(order), timeout_s))
+
+    near = (end for link in links_at(origin, network.links) for end in ends_of(link))
+    async with asyncio.TaskGroup() as group:  # all at once, so that silence costs one time-out
+        asked = {node: look_up_at(node) for node in dict.fromkeys((origin, *near))}
+        first = await asked[origin]
+        if isinstance(first, Status) and (peer := first.peer):
+            for node in asked.keys() - {origin, peer}:
+                asked.pop(node).cancel()
+            asked[peer] = asked.get(peer) or look_up_at(peer)  # its link may have been removed
+    return piece_together(order, {node: task.result() for node, task in asked.items()})
 
 
 def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Story:
@@ -72,6 +77,8 @@ def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Stor
     if not known:
         return Story(order, "unknown", None, None, ends)
     best = min(known.values(), key=lambda status: _BY_FINALITY.index(outcome_of(status)))
+    if origin in known and known[origin].refusal and best.state != "fulfilled":
+        best = known[origin]  # which is what the client was told
     if refusal := best.refusal:
         return Story(order, "refused", refusal.reason, best, ends, refusal.cause)
     return Story(order, outcome_of(best), best.reason, best, ends)

@@ -7,10 +7,17 @@ from typing import TypeVar, get_args
 from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
 from entlink.monitor.meanings import label
-from entlink.monitor.overview import SERVING, LinkView, NodeState, NodeView, Overview, by_reason
+from entlink.monitor.overview import (
+    SERVING,
+    LinkCondition,
+    LinkView,
+    NodeState,
+    NodeView,
+    Overview,
+    by_reason,
+)
 from entlink.monitor.setbacks import Group
 from entlink.monitor.wording import percent
-from entlink.wire.client_messages import LinkState
 
 MAX_ROWS = 20
 """Of each table, unless all are asked for."""
@@ -35,11 +42,11 @@ _LINK_HEADINGS = (
 
 def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: bool = False) -> str:
     nodes = _chosen(overview.nodes, get_args(NodeState), everything)
-    links = _chosen(overview.links, get_args(LinkState), everything)
+    links = _chosen(overview.links, get_args(LinkCondition), everything)
     summary = [
         f"health  {overview.health}",
         f"nodes   {_census(overview.nodes, get_args(NodeState))}",
-        f"links   {_census(overview.links, get_args(LinkState))}",
+        f"links   {_census(overview.links, get_args(LinkCondition))}",
     ]
     if overview.unwatched:
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")

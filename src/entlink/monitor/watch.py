@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
+from collections.abc import Collection
 from contextlib import aclosing
+from dataclasses import dataclass
 
 from msgspec import Struct
 
@@ -14,7 +17,7 @@ from entlink.monitor.activity import Activity, Rates, Sample
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.events import Event, Events, has_restarted
 from entlink.monitor.overview import Overview, assess
-from entlink.monitor.probe import Probe, Reading, watched_nodes
+from entlink.monitor.probe import Probe, Reading, credential_trouble, watched_nodes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -26,6 +29,8 @@ SHORTEST_DEFAULT_INTERVAL_S = 1.0
 HISTORY_SAMPLES = 300
 DETAIL_LIFE_S = 0.5
 """Everyone who looks at a link within this time shares one poll."""
+OVERDUE_S = 0.5
+"""A node that takes longer to answer may be paused, so its last reading tells nothing of now."""
 MAX_DETAILS = 16
 """Links polled closely in that time."""
 
@@ -45,6 +50,26 @@ class Snapshot(Struct, frozen=True):
     events: tuple[Event, ...]
 
 
+@dataclass
+class Polling:
+    """When one node was asked and answered."""
+
+    asking_since_s: float = math.inf
+    asked_s: float = -math.inf
+    """For its present reading."""
+    back_s: float = -math.inf
+    """When it last answered after a silence or a restart. Infinite while it is silent."""
+
+    def is_overdue(self, now_s: float) -> bool:
+        return now_s - self.asking_since_s > OVERDUE_S
+
+
+def is_settled(ends: Collection[Polling], now_s: float) -> bool:
+    """Whether a link's ends were each asked well after both were last known to run."""
+    settled_s = max(end.back_s for end in ends) + OVERDUE_S
+    return all(end.asked_s >= settled_s and not end.is_overdue(now_s) for end in ends)
+
+
 class TooManyDetails(Exception):
     """Too many different links are being looked at."""
 
@@ -62,6 +87,7 @@ class Watcher:
         self._probes: dict[str, Probe] = {}
         self._pollers: dict[str, asyncio.Task[None]] = {}
         self._readings: dict[str, Reading] = {}
+        self._pollings: dict[str, Polling] = {}
         self._activities: dict[str, Activity] = {}
         self._history: deque[Sample] = deque(maxlen=HISTORY_SAMPLES)
         self._events = Events()
@@ -80,7 +106,7 @@ class Watcher:
                 await asyncio.sleep(self.interval_s)
                 if self.snapshot or self._readings.keys() == self._pollers.keys():
                     self._publish()
-                self._follow_network_file()
+                self._follow_folder()
 
     async def detail(self, link: str) -> LinkDetail | None:
         """None if no such link is watched."""
@@ -105,52 +131,73 @@ class Watcher:
     def _match_pollers(self, group: asyncio.TaskGroup) -> None:
         for node in self._pollers.keys() - self._watched:
             self._pollers.pop(node).cancel()
-            for table in (self._probes, self._readings, self._activities):
+            for table in (self._probes, self._readings, self._pollings, self._activities):
                 table.pop(node, None)
         for index, node in enumerate(self._watched):
             if node not in self._pollers:
                 self._probes[node] = probe = Probe(self._layout, node, self._timeout_s)
+                self._pollings[node] = Polling()
                 delay_s = 0.9 * self.interval_s * index / len(self._watched)
                 self._pollers[node] = group.create_task(self._poll(node, probe, delay_s))
 
     async def _poll(self, node: str, probe: Probe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
-            old, answered_s = None, 0.0
+            old, answered_s, polling = None, 0.0, self._pollings[node]
             while True:
-                asked_s = time.monotonic()
+                polling.asking_since_s = asked_s = time.monotonic()
                 new = self._readings[node] = await probe.inspect()
+                was_away = polling.back_s == math.inf or polling.is_overdue(time.monotonic())
+                polling.asking_since_s, polling.asked_s = math.inf, asked_s
                 self._activities.pop(node, None)
                 if isinstance(new, Report):
                     if old:
                         restarted = has_restarted(old, new, asked_s - answered_s)
                         self._events.compare_reports(old, new, restarted, time.time())
                         self._activities[node] = activity.between(old, new, restarted=restarted)
+                        was_away |= restarted
                     old, answered_s = new, time.monotonic()
+                    polling.back_s = answered_s if was_away else polling.back_s
+                else:
+                    polling.back_s = math.inf
                 await asyncio.sleep(self.interval_s)
 
     def _publish(self) -> None:
-        now_s, activities = time.time(), self._activities.values()
+        now_s, steady_s, pollings = time.time(), time.monotonic(), self._pollings
+        activities = [
+            own for node, own in self._activities.items() if not pollings[node].is_overdue(steady_s)
+        ]
         if self.snapshot:  # a rate takes two rounds
-            self._history.append(activity.sample(now_s, activities))
+            left_out = len(pollings) - len(activities)
+            self._history.append(activity.sample(now_s, activities, left_out))
         rates: dict[str, Rates] = {}
         for end in activities:
             for link, part in end.by_link.items():
                 rates[link] = activity.add_up((rates[link], part)) if link in rates else part
         working = {link for link, own in rates.items() if "acknowledged" in own or "pairs" in own}
         overview = assess(self._network, self._readings, working)
-        self._events.follow(overview, now_s)
+        unsettled = {
+            link.name
+            for link in overview.links
+            if not is_settled([pollings[e] for e in ends_of(link.name) if e in pollings], steady_s)
+        }
+        self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
         self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, *past)
 
-    def _follow_network_file(self) -> None:
+    def _follow_folder(self) -> None:
         try:
             if (stamp := self._stamp()) != self._network_stamp:
                 self._network_stamp = stamp
-                network = load_network(self._layout)
-                self._watched, self._network = watched_nodes(self._layout, network), network
+                self._network = load_network(self._layout)
         except NetworkError as error:
             logger.error("still watching the network as it was: %s", error)
+        # One that has lost its credential stays, and shows why it cannot be asked.
+        self._watched = [
+            node
+            for node in self._network.nodes
+            if node in self._probes or not credential_trouble(self._layout, node)
+        ]
 
     def _stamp(self) -> int | None:
         try:

@@ -19,6 +19,7 @@ _VERDICTS = {
     "the network keeps outcomes, or it was refused: a node remembers only each link's latest "
     "refusals, and none from before its restart.",
 }
+_PERIODIC = ("fulfilled", "failed", "running")
 
 
 def tell(story: Story) -> str:
@@ -42,7 +43,9 @@ def _request(story: Story) -> Iterable[str]:
 def _fate(story: Story) -> Iterable[str]:
     status = story.status
     because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
-    if story.outcome in _VERDICTS:
+    if status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
+        yield from _fate_of_standing(story, status, status.terms, because)
+    elif story.outcome in _VERDICTS:
         yield _VERDICTS[story.outcome]
     elif status and status.terms:
         usable = status.committed - _to_make_up(status)
@@ -56,16 +59,34 @@ def _fate(story: Story) -> Iterable[str]:
         elif usable >= status.terms.pairs:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
-            left = in_words(round(status.remaining_ms or 0, -2))
-            yield f"The link has made {made}, with {left} to go."
+            yield f"The link has made {made}, with {_left(status)} to go."
+
+
+def _fate_of_standing(story: Story, status: Status, terms: Terms, because: str) -> Iterable[str]:
+    through = min(status.acknowledged)
+    sets = (through - _lost_before(status, through)) // terms.pairs
+    served = f"a set in {sets} of its {terms.periods} periods"
+    if story.outcome == "running":
+        yield f"So far both applications got {served}, with {_left(status)} to its deadline."
+    else:
+        yield f"It failed{because}." if story.outcome == "failed" else "It ran to its end."
+        yield f"Both applications got {served}."
+
+
+def _left(status: Status) -> str:
+    return in_words(round(status.remaining_ms or 0, -2))
 
 
 def _to_make_up(status: Status) -> int:
     """The pairs of a measured order that either end has lost."""
     if status.terms is None or status.terms.mode == "keep":
         return 0
+    return _lost_before(status, status.committed)
+
+
+def _lost_before(status: Status, position: int) -> int:
     listed = union(status.lost, status.void)
-    return status.settled_lost + count_between(listed, status.settled, status.committed)
+    return status.settled_lost + count_between(listed, status.settled, position)
 
 
 def _advice(quote: Quote, terms: Terms) -> Iterable[str]:

@@ -32,16 +32,16 @@ def check_chances(
     clocks, tallies = disruptions.clocks, findings.chances
     for story in admitted:
         assert story.terms is not None and story.chance is not None
-        if not story.terms.confidence <= story.chance <= 1:
+        is_allowed = story.terms.confidence <= story.chance <= 1
+        if not is_allowed:
             detail = f"admitted at chance {story.chance}, with confidence {story.terms.confidence}"
             findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
-            continue
         if story.is_standing or story.verdict is None or disruptions.withdrawn(story):
             continue
         trial = _Trial(1 - story.chance, not story.fulfilled, story)
         start, end = clocks.earliest(story.submitted), clocks.latest(story.verdict.at)
         tallies.all.add(trial.risk, trial.failed)
-        if _was_interrupted(story, start, end, disruptions):
+        if not is_allowed or _was_interrupted(story, start, end, disruptions):
             continue
         if disruptions.unnoticed(link.name, hardware=True).touch(start, end):
             tallies.off_calibration.add(trial.risk, trial.failed)

@@ -8,15 +8,22 @@ from msgspec import Struct
 from entlink.audit.report import Chances, Report
 from entlink.bench.leftovers import Leftovers, add_leftovers
 from entlink.bench.load.generator import LATENESS_STEP_NS
-from entlink.bench.report.recovery import Recovery, recoveries
+from entlink.bench.report.recovery import LEAVES_LINKS_SERVING, Recovery, recoveries
 from entlink.bench.report.results import Result
-from entlink.bench.report.shares import Capacity, Shares, capacity, count_shares, shares_by
+from entlink.bench.report.shares import (
+    Capacity,
+    Shares,
+    capacity,
+    count_shares,
+    serving_s,
+    shares_by,
+)
 from entlink.bench.report.spread import Spread, spread
 from entlink.bench.report.timeline import Minute, timeline
 from entlink.bench.settings import Settings
 from entlink.bench.usage import SHORTEST_WINDOW_S, Usage
 from entlink.model.time import MS, SECOND
-from entlink.scenario import Scenario
+from entlink.scenario import Fault, Scenario
 
 VERSION = 1
 MAX_LISTED_VIOLATIONS = 100
@@ -49,7 +56,7 @@ class Figures(Struct, kw_only=True):
     violations: int
     pairs_delivered: int
     pairs_one_sided: int
-    heralds_per_s: float
+    heralds_per_s: float | None
     handover_p50_ms: float | None
     handover_p99_ms: float | None
     answer_p50_ms: float | None
@@ -95,6 +102,8 @@ class Figures(Struct, kw_only=True):
 
     minutes: list[Minute]
     faults: list[Recovery]
+    impairments: list[Fault] = []
+    """The other faults, under which links go on serving."""
     leftovers: Leftovers
     crashes: list[str]
     chances: Chances
@@ -120,6 +129,9 @@ def compute_figures(
         result for result in results if result.order.mode == "keep" and not result.order.periods
     ]
     fulfilled = [result for result in stored if result.outcome == "fulfilled"]
+    stored_s = max(serving_s(scenario, stored), SHORTEST_WINDOW_S)
+    first_s = min((order.at_s for order in scenario.orders), default=0)
+    has_rate = seconds - first_s >= SHORTEST_WINDOW_S
     kinds = shares_by(lambda order: order.kind, results)
     handover = spread(result.handover_ms for result in fulfilled)
     answer = spread(result.answer_ms for result in results)
@@ -132,7 +144,7 @@ def compute_figures(
         violations=len(report.violations),
         pairs_delivered=report.pairs_delivered,
         pairs_one_sided=report.pairs_one_sided,
-        heralds_per_s=round(report.heralds_for_orders / seconds, 1) if seconds else 0.0,
+        heralds_per_s=round(report.heralds_for_orders / seconds, 1) if has_rate else None,
         handover_p50_ms=handover.p50,
         handover_p99_ms=handover.p99,
         answer_p50_ms=answer.p50,
@@ -150,7 +162,7 @@ def compute_figures(
         key_orders=kinds.get(KEY_KIND) or count_shares([]),
         kinds=kinds,
         by_link=shares_by(lambda order: order.link, results),
-        stored_fulfilled_per_s=round(len(fulfilled) / max(seconds, SHORTEST_WINDOW_S), 1),
+        stored_fulfilled_per_s=round(len(fulfilled) / stored_s, 1),
         capacity=capacity(scenario, stored),
         periods=_periods([result for result in results if result.periods]),
         refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),
@@ -168,6 +180,7 @@ def compute_figures(
         clock_error_ms=round(report.clock_error_ns / MS, 3),
         minutes=timeline(results, usages, seconds),
         faults=recoveries(scenario, results, deliveries_s),
+        impairments=[f for f in scenario.faults if f.action in LEAVES_LINKS_SERVING],
         leftovers=add_leftovers([usage.leftovers for usage in usages]),
         crashes=[crash for usage in usages for crash in usage.crashes],
         chances=report.chances,

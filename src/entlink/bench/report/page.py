@@ -51,6 +51,9 @@ def page(
         (f"{f.action} {f.target}", f.at_s, f.for_s, f.links, f.served_again_ms, f.last_unserved_ms)
         for f in figures.faults
     ]
+    impairments = [
+        (f"{f.action} {f.target}", f.at_s, f.for_s, f.value) for f in figures.impairments
+    ]
     fault_columns = ("fault", "at, s", "for, s", "links", "served again, ms", "last unserved, ms")
     drawings = NO_PLOTS
     if find_spec("matplotlib"):
@@ -65,6 +68,7 @@ def page(
         _table("Orders", KIND_COLUMNS, kind_rows(figures, len(figures.kinds))),
         f'<div class="plots">{drawings}</div>',
         _table("After each fault's end", fault_columns, faults),
+        _table("Other faults", (*fault_columns[:3], "value"), impairments),
     )
     return PAGE.substitute(
         title=escape(title),

@@ -61,7 +61,7 @@ def _over_time(figures: Figures, results: Sequence[Result]) -> Iterator[Axes]:
     for result in results:
         bins[min(int(result.order.at_s / width_s), count - 1)].append(result)
 
-    note, x = " (faults are shaded)" if figures.faults else "", "time of the order, s"
+    note, x = " (outages are shaded)" if figures.faults else "", "time of the order, s"
     outcomes = _axes(f"Outcomes{note}", x, "orders/s")
     counts = [Counter[str](r.outcome for r in members if not r.cancelled) for members in bins]
     for outcome, colour in OUTCOME_COLOURS.items():
@@ -120,7 +120,7 @@ def _tails(results: Sequence[Result]) -> Axes:
 def _calibration(results: Sequence[Result], overstated: Collection[str]) -> Axes:
     """Admitted orders in groups of like chance, kept apart as the audit judged them."""
     axes = _axes("Were the stated chances true?", "stated chance of failure, %", "failed, %")
-    ended = [r for r in results if r.acknowledged and not r.cancelled]
+    ended = [r for r in results if r.acknowledged and not (r.cancelled or r.order.periods)]
     tested = [r for r in ended if r.tested]
     kinds = {
         ("tested by the audit", BLUE): [r for r in tested if r.order.link not in overstated],
@@ -144,4 +144,4 @@ def _calibration(results: Sequence[Result], overstated: Collection[str]) -> Axes
 
 def _waits_ms(results: Sequence[Result], mode: str) -> list[float]:
     fulfilled = (r for r in results if r.outcome == "fulfilled" and r.order.mode == mode)
-    return [r.outcome_ms for r in fulfilled if r.outcome_ms is not None]
+    return [r.outcome_ms for r in fulfilled if r.outcome_ms is not None and not r.order.periods]

@@ -62,6 +62,12 @@ def shares_by(key: Callable[[Order], str], results: Iterable[Result]) -> dict[st
     return {name: count_shares(group) for name, group in _grouped(key, results).items()}
 
 
+def serving_s(scenario: Scenario, stored: Iterable[Result]) -> float:
+    """Until the last order, or the last fulfilment if that is later."""
+    ends_s = (r.order.at_s + (r.outcome_ms or 0) / 1000 for r in stored if r.outcome == "fulfilled")
+    return max(scenario.last_order_s, max(ends_s, default=0))
+
+
 def capacity(scenario: Scenario, stored: Sequence[Result]) -> Capacity | None:
     """Only where all of each link's stored orders ask for the same `together` set."""
     on_link = _grouped(lambda order: order.link, stored)
@@ -75,7 +81,7 @@ def capacity(scenario: Scenario, stored: Sequence[Result]) -> Capacity | None:
         kinds[link] = hardware[link], replace(orders[0].terms, deadline_ms=0)
     if len(set(kinds.values())) > MAX_KINDS_OF_LINK:
         return None
-    seconds = scenario.last_order_s
+    seconds = serving_s(scenario, stored)
     possible = {link: physical_limit(*kind).sets_per_s * seconds for link, kind in kinds.items()}
     if (total := sum(possible.values())) < 1:
         return None

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from entlink.audit.summary import calibration_in_words, chances_in_words, fairness_in_words
-from entlink.bench.report.figures import Figures
+from entlink.bench.report.figures import HOPELESS_KIND, Figures
 from entlink.bench.report.shares import Shares
 from entlink.bench.report.spread import Spread
 
@@ -57,9 +57,11 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
     possible, left = figures.possible_stored_orders, figures.leftovers
     apart = Counter(figures.unanswered_reasons) + Counter(cancelled=figures.orders.cancelled)
     waits = _times(figures.wait_ms, "stored "), _times(figures.measured_wait_ms, "measured ")
+    but = f" (leaving out the kind {HOPELESS_KIND})" if HOPELESS_KIND in figures.kinds else ""
+    heralds = figures.heralds_per_s
     lines = {
         "Stored": possible.orders
-        and f"{percent(possible.fulfilled_share)} of possible orders fulfilled, "
+        and f"{percent(possible.fulfilled_share)} of orders fulfilled{but}, "
         f"{figures.stored_fulfilled_per_s:,.1f} a second, {percent(possible.kept_share)} kept",
         "Capacity": figures.capacity
         and f"{figures.capacity.fulfilled_share:.3f} of the physical "
@@ -70,8 +72,8 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         f"{percent(periods.stated / periods.reported)} stated; "
         f"longest gap {periods.longest_gap_ms:,.0f} ms",
         "Links": _range_of_links(figures),
-        "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided, "
-        f"{figures.heralds_per_s:,.0f} heralds a second",
+        "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided"
+        + ("" if heralds is None else f", {heralds:,.0f} heralds a second"),
         "Refused": _counts(figures.refusal_reasons),
         "Failed": _counts(Counter(figures.failure_reasons) - apart),
         "No answer": _counts(figures.unanswered_reasons),
@@ -84,6 +86,7 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         "Clocks": figures.hosts > 1
         and f"{figures.hosts} hosts, related to within {figures.clock_error_ms:.2f} ms",
         "Faults": _recovery(figures),
+        "Impaired": _counts(Counter(fault.action for fault in figures.impairments)),
         "Left over": (left.held_qubits or left.open_orders or left.silent_nodes)
         and f"{left.held_qubits} qubits and {left.open_orders} orders "
         f"({', '.join(left.links[:MAX_LISTED])}); {left.silent_nodes} nodes did not answer",

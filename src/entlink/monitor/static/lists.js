@@ -1,7 +1,7 @@
 // The foot of the page: whose orders were refused or failed, and what has happened.
 
 import { SteadyList, anchor, byId, html, patch, pill, quiet, table } from "./dom.js";
-import { clock, duration, number, percent } from "./numbers.js";
+import { clock, duration, number, percent, plural } from "./numbers.js";
 
 const MAX_ROWS = 500;
 
@@ -12,11 +12,12 @@ const events = new SteadyList(scroller("events"), (e) => [e.time_s, e.subject, e
 
 /** `answer` is null if there was none. */
 export function showSetbacks(answer, filter) {
-  const { groups = [], count = 0 } = answer ?? {};
+  const { groups = [], count = 0, silent = [] } = answer ?? {};
   const notes = [
     filter && `for ${filter}`,
     count > groups.length && `the latest ${groups.length} of ${number(count)} kinds`,
     "since each answering node started",
+    silent.length && `${plural(silent.length, "silent node")} left out`,
   ];
   byId("setbacks").querySelector("small").textContent = notes.filter(Boolean).join(" · ");
   const rows = setbacks.arrange(groups, filter, MAX_ROWS).map((group) => {
@@ -34,7 +35,7 @@ export function showSetbacks(answer, filter) {
     return [{}, cells];
   });
   const headings = ["Application", "Link", "Outcome", "Orders", "Ago", "Latest", "It asked for", "Chance"];
-  patch(setbacks.element, rows.length ? table(headings, rows) : quiet(answer ? "None" : "Unknown"));
+  patch(setbacks.element, rows.length ? table(headings, rows) : quiet(!answer ? "Unknown" : silent.length ? "None at the nodes that answer" : "None"));
 }
 
 /** All of them, or those that concern the `selected` node or link. */

@@ -2,7 +2,7 @@
 
 import { total } from "./numbers.js";
 
-export const LINK_STATES = ["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "down"];
+export const LINK_STATES = ["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "draining", "down"];
 export const RECENT_S = 300;
 const UNTROUBLED = ["idle", "busy", "overloaded", "unwatched"];
 

@@ -53,7 +53,7 @@ export function nodePanel(node) {
 /** `detail` is null until the link's ends have answered, or has only a `failure`. */
 export function linkPanel(link, detail) {
   if (!detail?.link) return [heading(link), quiet(detail?.failure ?? "Asking both ends")];
-  const { calibration, ends, queue, spare_fidelities: spare } = detail;
+  const { calibration, ends, queue } = detail;
   const { counters, open_orders, silent } = detail.link;
   const count = (value) => (silent.length ? UNKNOWN : number(value));
   const ages = [link.a, link.b].filter((end) => end.uptime_s != null);
@@ -66,7 +66,7 @@ export function linkPanel(link, detail) {
     `decay ${duration(calibration.decay_ms)}`,
   ];
   const nothing = quiet(open_orders === null ? "Neither end answers." : "Nothing is waiting at this moment.");
-  const keys = ["held", "spare", "free"].map((use) => html("span", { class: `key ${use}` }, use));
+  const keys = [["held", "held"], ["free", "not held"]].map(([use, text]) => html("span", { class: `key ${use}` }, text));
   return [
     heading(link),
     quiet(hardware.join(" · ")),
@@ -81,7 +81,7 @@ export function linkPanel(link, detail) {
     quiet(silent.length ? "" : `Counted over the last ${since}`),
     measurements(detail.link.measured ?? {}, calibration),
     html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
-    html("div", { class: "memory" }, ends.flatMap((end) => memory(end, spare, calibration))),
+    html("div", { class: "memory" }, ends.flatMap((end) => memory(end, calibration))),
     html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
     html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
   ];
@@ -105,26 +105,25 @@ function heading({ name, state, why }) {
   return html("div", {}, bar, why ? html("p", { class: `why ${state}` }, why) : null);
 }
 
-function memory({ node, held_qubits: held }, spare, { qubits, fidelity }) {
+function memory({ node, held_qubits: held }, { qubits }) {
   const name = anchor(node);
   if (held === null) return [name, html("span", { class: "quiet" }, UNKNOWN)];
   const drawn = Math.min(qubits, MAX_QUBITS_DRAWN);
   const cells = Array.from({ length: drawn }, (_, cell) => {
-    const qubit = Math.floor((cell * qubits) / drawn), left = spare[qubit - held];
-    if (qubit < held) return html("i", { class: "held", title: "Held by an application" });
-    if (left === undefined) return html("i", { class: "free", title: "Free, or attempting" });
-    const style = { opacity: Math.max(0.35, 1 - 6 * (fidelity - left)) };
-    return html("i", { class: "spare", style, title: `Spare, at fidelity ${left.toFixed(3)}` });
+    if (Math.floor((cell * qubits) / drawn) < held) return html("i", { class: "held", title: "Held by an application" });
+    return html("i", { class: "free", title: "Empty, attempting, or keeping a pair for an order to come" });
   });
   return [name, html("span", { class: "qubits" }, cells)];
 }
 
-// A measured order makes up for the pairs that either end has lost, so they do not count.
-function usable({ terms, committed = 0, settled = 0, settled_lost = 0, lost = [], void: voided = [] }) {
-  if (terms.mode !== "measure") return committed;
-  let [count, reached] = [committed - settled_lost, settled];
+// Pairs that either end has lost count for neither a measured order nor a standing one.
+function usable({ terms, committed = 0, acknowledged = [0, 0], settled = 0, settled_lost = 0, lost = [], void: voided = [] }) {
+  if (terms.mode !== "measure" && !terms.periods) return committed;
+  const through = terms.periods ? Math.min(...acknowledged) : committed;
+  let [count, reached] = [through - settled_lost, settled];
   for (const run of [...lost, ...voided].sort((one, other) => one.position - other.position)) {
-    const end = Math.max(reached, run.position + run.count);
+    if (run.position >= through) break;
+    const end = Math.max(reached, Math.min(through, run.position + run.count));
     count -= end - Math.max(reached, run.position);
     reached = end;
   }
@@ -133,14 +132,15 @@ function usable({ terms, committed = 0, settled = 0, settled_lost = 0, lost = []
 
 function order(status) {
   const { order: name, terms, chance, remaining_ms } = status;
-  const made = usable(status);
+  const made = terms.periods ? Math.floor(usable(status) / terms.pairs) : usable(status);
+  const wanted = terms.periods ?? terms.pairs;
   const kind = terms.mode === "measure" ? "measured" : terms.together ? "together" : "stored";
-  const facts = `${number(made)} of ${number(terms.pairs)} ${kind}`;
+  const facts = `${number(made)} of ${number(wanted)} ${terms.periods ? "periods served" : kind}`;
   return html(
     "div",
     { class: "order", title: `Admitted with a chance of ${percent(chance)}` },
     html("code", {}, name),
     html("span", { class: "quiet" }, `${facts} · ${duration(remaining_ms)} left`),
-    html("progress", { value: made, max: terms.pairs, class: terms.mode }),
+    html("progress", { value: made, max: wanted, class: terms.mode }),
   );
 }

@@ -55,15 +55,16 @@ function commonestReasons(history) {
   return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
 }
 
-function showFigures({ known, fulfilled, pairs, refused, failed, wait_ms }) {
+function showFigures({ known, fulfilled, pairs, refused, failed, wait_ms, left_out }) {
   const ended = fulfilled + all({ ...failed, cancelled: 0 });
-  const rate = (label, value, unit) => (known ? figure(label, number(value), unit) : figure(label, "unknown"));
+  const rate = (label, value, unit) =>
+    known ? figure(label, `${left_out ? "≥ " : ""}${number(value)}`, unit) : figure(label, "unknown");
   patch(
     byId("figures"),
     rate("Fulfilled", fulfilled, "orders/s"),
     rate("Delivered", pairs, "pairs/s"),
     rate("Refused", all(refused), "orders/s"),
-    figure("Promises kept", ended ? String(Math.floor((1000 * fulfilled) / ended) / 10) : "–", "%"),
+    figure("Promises kept", ended ? String(Math.floor(1000 * (fulfilled / ended)) / 10) : "–", "%"),
     figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),
   );
 }

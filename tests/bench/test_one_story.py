@@ -1,0 +1,62 @@
+"""A report's text, plots and JSON are about the same span and the same orders."""
+
+import json
+import re
+
+import pytest
+
+from entlink.cli import main
+from entlink.scenario import Fault, Link, Order, Scenario, write_scenario
+
+LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
+
+
+@pytest.fixture
+def bench(tmp_path, capsys):
+    def replay(orders, faults=(), *options):
+        write_scenario(Scenario([LINK], orders, faults), tmp_path / "in")
+        main(["bench", str(tmp_path / "in"), "--virtual", "--out", str(tmp_path / "out"), *options])
+        figures = json.loads((tmp_path / "out" / "report.json").read_text())
+        return capsys.readouterr().out, figures, (tmp_path / "out" / "report.html").read_text()
+
+    return replay
+
+
+def sets(count, gap_s, pairs=8, deadline_ms=10_000):
+    terms = "keep", pairs, 0.9, deadline_ms, True, 5
+    return [Order((n + 1) * gap_s, "app", "a", "b", *terms) for n in range(count)]
+
+
+def test_a_burst_fulfils_no_more_than_the_link_can(bench):
+    _, figures, _ = bench(sets(30, 0.01))
+    assert figures["orders"]["fulfilled"] > 10
+    assert 0.5 < figures["capacity"]["fulfilled_share"] < 1.3
+
+
+def test_one_order_gives_no_rate_of_heralds(bench):
+    text, figures, _ = bench([Order(0.1, "key", "a", "b", "measure", 500, 0.8, 60_000, False, 0)])
+    assert figures["heralds_per_s"] is None and "500 delivered, 0 one-sided\n" in text
+
+
+def test_impossible_orders_are_not_called_possible(bench):
+    text, _, _ = bench(sets(10, 0.2, pairs=1) + sets(10, 0.2, pairs=50))
+    assert "50.00% of orders fulfilled," in text
+
+
+def test_every_fault_is_listed(bench):
+    faults = [Fault(0.2, "loss", "*", 1, 0.2), Fault(0.5, "dim", "a:b", 1, 0.5)]
+    text, _, page = bench(sets(10, 0.2), faults)
+    assert "1 loss, 1 dim" in text and "<td>dim a:b</td>" in page
+
+
+def test_the_plots_leave_standing_orders_out_as_the_text_does(bench):
+    standing = Order(0.5, "loop", "a", "b", "keep", 2, 0.8, 8000, True, 10, None, 100, 40)
+    _, figures, page = bench([*sets(20, 0.2, pairs=1), standing])
+    assert figures["periods"]["served"] > 0
+    plotted = re.findall(r">(\d+) orders (?:tested|that a fault|on links)", page)
+    assert sum(map(int, plotted)) == figures["chances"]["all"]["orders"] == 20
+
+
+def test_orders_admitted_below_their_confidence_count_among_all(bench):
+    _, figures, _ = bench(sets(60, 0.02, deadline_ms=200), (), "--policy", "admit-all")
+    assert figures["chances"]["all"]["failed"] == figures["orders"]["failed"] > 0
