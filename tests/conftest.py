@@ -1,6 +1,7 @@
-"""Fixtures for tests on real processes."""
+"""Fixtures, most of them for tests on real processes."""
 
 import itertools
+import logging
 import socket
 from contextlib import ExitStack
 
@@ -9,6 +10,17 @@ import pytest
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.support.cluster import APPS, CHAIN, Cluster
+
+
+@pytest.fixture(autouse=True)
+def planning_faults():
+    """A node survives an exception in its policy, but the test fails."""
+    faults, handler, logger = [], logging.Handler(), logging.getLogger("entlink.policy")
+    handler.emit = faults.append
+    logger.addHandler(handler)
+    yield faults
+    logger.removeHandler(handler)
+    assert not [repr(fault.exc_info[1]) for fault in faults]
 
 
 @pytest.fixture

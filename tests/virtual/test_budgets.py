@@ -11,7 +11,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
     "one by one": (35_500, 11_000, 26, 2.1),
     "single": (29_500, 7_000, 22, 2.1),
     "measured": (49_000, 22_000, 52, 6.5),
-    "refused": (3_400, 100, 2, 0),
+    "refused": (3_700, 100, 2, 0),
 }
 
 

@@ -15,7 +15,8 @@ DOOMED = [
 
 @pytest.mark.parametrize("doomed", DOOMED, ids=["set", "singly", "measured"])
 @pytest.mark.parametrize("mode", ["keep", "measure"])
-def test_an_order_that_gives_up_waiting_does_not_bring_the_qubits_back(doomed, mode):
+def test_an_order_that_gives_up_waiting_does_not_bring_the_qubits_back(doomed, mode, monkeypatch):
+    monkeypatch.setattr("entlink.policy.limits.LEAST_CHANCE", 0)  # to be sure that it gives up
     cluster = Cluster([link(qubits=4, emitters=4, success_prob=5e-4, decay_ms=20_000)])
     app = cluster.app("a")
     run_to_end(cluster, app.order("b", Terms("keep", 4, 0.5, 3000, together=True, hold_ms=500)))

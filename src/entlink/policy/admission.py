@@ -9,7 +9,7 @@
 import math
 from typing import NamedTuple
 
-from entlink.model.orders import Cause, Quote, Terms
+from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import explanations, standing_admission
@@ -63,9 +63,6 @@ class Admission(Schedule):
             flow.queued = 0
         self._flows.clear()
         self.waiting.clear()
-
-    def is_too_noisy_for(self, terms: Terms) -> bool:
-        return explanations.is_too_noisy(self, terms)
 
     def quote(self, job: Job, now: int) -> Quote:
         if job.terms.periods:

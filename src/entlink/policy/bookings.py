@@ -79,7 +79,7 @@ class Bookings:
         booking.pace = pace if attended else 0.0
         booking.booked = min(booking.booked, pace / self.unit_rate / job.setting)
         if not job.stream_weight or not 0.75 < pace / (booking.weighed or math.inf) < 1.1:
-            booking.weighed, job.stream_weight = pace, int(pace * _WEIGHT_PER_RATE) + 1
+            booking.weighed, job.stream_weight = pace, int(min(pace, 1) * _WEIGHT_PER_RATE) + 1
         self._add_up(most)
 
     def remove(self, job: Job, most: float) -> None:

@@ -47,7 +47,7 @@ def impossible(link: Calibration, terms: Terms) -> Quote | None:
 
 
 @lru_cache(maxsize=256)
-def _objection(link: Calibration, terms: Terms) -> Quote | None:
+def objection(link: Calibration, terms: Terms) -> Quote | None:
     """What no state of the link could change: this takes it to be idle, warm and instant."""
     if quote := impossible(link, terms):
         return quote
@@ -59,17 +59,17 @@ def _objection(link: Calibration, terms: Terms) -> Quote | None:
 
 
 def is_beyond_the_hardware(link: Calibration, terms: Terms) -> bool:
-    return _objection(link, terms) is not None
+    return objection(link, terms) is not None
 
 
-def is_too_noisy(schedule: Schedule, terms: Terms) -> bool:
-    return bool(_objection(schedule.link, terms) and not _objection(schedule.calibrated, terms))
+def is_too_noisy(calibrated: Calibration, link: Calibration, terms: Terms) -> bool:
+    return bool(objection(link, terms) and not objection(calibrated, terms))
 
 
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
-    if (quote := _objection(link := schedule.link, job.terms)) is None:
+    if (quote := objection(link := schedule.link, job.terms)) is None:
         return None
-    if link is not schedule.calibrated and is_too_noisy(schedule, job.terms):
+    if link is not schedule.calibrated and is_too_noisy(schedule.calibrated, link, job.terms):
         quote = Quote(quote.chance, Reason.LINK_NOISY, RETRY_WHEN_NOISY_MS)
     return replace(quote, counter_offers=_final_offers(link, reserve, job))
 

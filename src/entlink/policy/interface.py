@@ -94,9 +94,6 @@ class Policy(Protocol):
     def set_link(self, link: Calibration) -> None:
         """Before an epoch starts: the calibration, lowered by what test pairs have shown."""
 
-    def is_too_noisy_for(self, terms: Terms) -> bool:
-        """Whether that alone puts the terms beyond the link."""
-
     def quote(self, job: Job, now: int) -> Quote:
         """What `admit` would answer, changing nothing."""
 

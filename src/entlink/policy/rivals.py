@@ -1,6 +1,7 @@
 """Simple policies, to compare ours with. They state a chance of 0, as they work none out."""
 
-from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.time import NEVER
 from entlink.policy import explanations, standing_admission
 from entlink.policy.admission import PLACES
 from entlink.policy.interface import Job
@@ -14,9 +15,6 @@ class FirstComeFirstServed(Schedule):
     places = PLACES
     discards = True
     waiting = ()
-
-    def is_too_noisy_for(self, terms: Terms) -> bool:
-        return explanations.is_too_noisy(self, terms)
 
     def quote(self, job: Job, now: int) -> Quote:
         if explanations.is_beyond_the_hardware(self.link, job.terms):
@@ -62,4 +60,4 @@ class WeightedFairQueueing(FirstComeFirstServed):
 
     def _rank(self, job: Job, mean_ns: float, now: int) -> int:
         own = [entry.rank for entry in self.queue.entries if entry.job.flow == job.flow]
-        return max([now, *own]) + int(mean_ns / job.weight)
+        return min(max([now, *own]) + int(mean_ns / job.weight), NEVER)

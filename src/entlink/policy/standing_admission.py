@@ -14,7 +14,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Cause, CounterOffer, Quote, Reason, Terms, least_deadline_ms
+from entlink.model.orders import (
+    MAX_DEADLINE_MS,
+    Cause,
+    CounterOffer,
+    Quote,
+    Reason,
+    Terms,
+    least_deadline_ms,
+)
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
 from entlink.policy import explanations
@@ -41,9 +49,9 @@ class Ruling(NamedTuple):
 
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
     """The refusal, if no state of the link's queue could change it."""
-    if (quote := _objection(link := schedule.link, reserve, job.terms)) is None:
+    if (quote := objection(link := schedule.link, reserve, job.terms)) is None:
         return None
-    if not _objection(schedule.calibrated, reserve, job.terms):
+    if not objection(schedule.calibrated, reserve, job.terms):
         quote = Quote(quote.chance, Reason.LINK_NOISY, explanations.RETRY_WHEN_NOISY_MS)
     return replace(quote, counter_offers=_offers(link, 1.0, job.terms, job.delays, 1 - reserve))
 
@@ -109,7 +117,7 @@ def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) 
 
 
 @lru_cache(maxsize=256)
-def _objection(link: Calibration, reserve: float, terms: Terms) -> Quote | None:
+def objection(link: Calibration, reserve: float, terms: Terms) -> Quote | None:
     if quote := explanations.impossible(link, terms):
         return quote
     if _share(link, 1.0, terms, Delays(), 1 - reserve):
@@ -148,7 +156,11 @@ def _offers(
         return offers
     slower = (_slower(possible, factor) for factor in _LONGER)
     fewer = (replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1))
-    return *first(slower), *first(fewer)
+    if offers := (*first(slower), *first(fewer)):
+        return offers
+    counts = explanations.counting_down(possible.pairs - 1)
+    both = (_slower(replace(possible, pairs=n), factor) for n in counts for factor in _LONGER[-4:])
+    return tuple(first(both))
 
 
 def _slower(terms: Terms, factor: float) -> Terms:
@@ -156,5 +168,6 @@ def _slower(terms: Terms, factor: float) -> Terms:
     assert terms.period_ms and terms.periods
     spare_ms = terms.deadline_ms - least_deadline_ms(terms.period_ms, terms.periods)
     period_ms, periods = terms.period_ms * factor, max(int(terms.periods / factor), 1)
-    deadline_ms = least_deadline_ms(period_ms, periods) + spare_ms
+    periods -= periods > 1 and least_deadline_ms(period_ms, periods) > MAX_DEADLINE_MS
+    deadline_ms = min(least_deadline_ms(period_ms, periods) + spare_ms, MAX_DEADLINE_MS)
     return replace(terms, period_ms=period_ms, periods=periods, deadline_ms=deadline_ms)

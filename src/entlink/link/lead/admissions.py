@@ -1,6 +1,8 @@
 """The lead's dealings with its policy: new orders' answers, and the jobs of admitted ones."""
 
+import logging
 from collections.abc import Callable
+from typing import Any, TypeVar
 
 from entlink.link.end import End
 from entlink.link.history import rules
@@ -13,7 +15,7 @@ from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import refusal, too_busy
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, SECOND
-from entlink.policy import policies
+from entlink.policy import limits, policies
 from entlink.policy.interface import Job, Policy
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
@@ -21,6 +23,8 @@ from entlink.wire.records import Epoch, Known, Record, Ticket
 
 _SLOW_NS = 20 * MS
 _UNUSED_NS = 5 * SECOND
+_log = logging.getLogger("entlink.policy")
+_Result = TypeVar("_Result")
 
 
 class Admissions:
@@ -87,21 +91,48 @@ class Admissions:
                 job.not_before = self._end.clock.at_most(now)
             self._judge(request, job, now)
 
-    def job_of(self, order: Order, now: int) -> Job:
-        """After a restart, or while its applications were away, an order has none."""
-        if (job := self.jobs.get(order.name)) is None:
+    def may_serve(self, order: Order, now: int) -> bool:
+        """On the link as it is now. If not, the order fails, or waits for the link to recover.
+
+        A change of the link opens an epoch, which leaves no order with a job.
+        """
+        if order.name in self.jobs:
+            return True
+        end, terms = self._end, limits.to_judge(order.record.ticket.terms)
+        links = end.config.calibration, end.calibration
+        reason = self.guarded(order, now, limits.obstacle, *links, terms)
+        if reason in (None, Reason.LINK_NOISY) and now >= end.clock.local_after(order.due):
+            reason = Reason.DEADLINE
+        if reason and reason is not Reason.LINK_NOISY:
+            self._fail(order, reason, now)
+        return not (reason or order.failing)
+
+    def guarded(
+        self, order: Order, now: int, step: Callable[..., _Result], *args: Any
+    ) -> _Result | None:
+        """A fault in planning one order fails that order, and must not end the node."""
+        try:
+            return step(*args)
+        except Exception:
+            _log.exception("order %s fails, as it could not be planned", order.name)
+            self._fail(order, Reason.LINK_DOWN, now)
+            return None
+
+    def job_of(self, order: Order, now: int) -> Job | None:
+        """After a restart, or while its applications were away, an order has to get a new one."""
+        if (job := self.jobs.get(order.name)) is None and self.may_serve(order, now):
             job = self.jobs[order.name] = self._job(order.record.ticket, order.due, now)
             if order.standing:
                 job.starts, job.share = order.record.starts, order.record.chance
                 job.first_delays = order.first_delays
             else:
                 job.remaining = max(rules.missing(order.record), 0)
-            self.policy.restore(job, self._end.clock.at_least(now))
-        return job
+            self.guarded(order, now, self.policy.restore, job, self._end.clock.at_least(now))
+        return None if order.failing else job
 
     def remove(self, order: Order, now: int) -> None:
         if job := self.jobs.pop(order.name, None):
-            self.policy.remove(job, self._end.clock.at_least(now))
+            self.guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
             if self._waiting:
                 self._end.alarms[self._judge_again, True] = now
 
@@ -110,6 +141,10 @@ class Admissions:
         warmth = self.policy.warmth
         self.policy.stop_warming(_UNUSED_NS, self._end.clock.at_least(now))
         self._follow_warmth(warmth)
+
+    def _fail(self, order: Order, reason: Reason, now: int) -> None:
+        order.failing = order.failing or reason
+        self._end.alarms[self._expire, order] = now
 
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""
@@ -135,16 +170,19 @@ class Admissions:
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
-        if request.holder is None:
-            self._pass_on(ticket, job, self.policy.quote(job, link_now), now)
-            return
         warmth = self.policy.warmth
-        quote = self.policy.admit(job, link_now)
+        try:
+            judge = self.policy.quote if request.holder is None else self.policy.admit
+            quote = judge(job, link_now)
+        except Exception:
+            _log.exception("order %s is refused, as it could not be planned", ticket.name)
+            self.policy.remove(job, link_now)
+            quote = refusal(Reason.LINK_DOWN)
         self._follow_warmth(warmth)
         if quote is None:
             self._waiting[job] = request
             self._watch_the_waiting()
-        elif quote.reason:
+        elif quote.reason or request.holder is None:
             self._pass_on(ticket, job, quote, now)
         else:
             self._admit(request, request.holder, job, quote.chance, link_now, now)
@@ -208,7 +246,7 @@ class Admissions:
         """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
         if quote.cause and (quote.cause is Cause.DELAY or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
-        self._answer(ticket, quote, now)
+        self._answer(ticket, limits.bounded(quote), now)
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
@@ -217,7 +255,7 @@ class Admissions:
         end.applications.answered(ticket.name, quote, now)
 
     def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
-        delays, terms = self.timings.delays(ticket, now), ticket.terms
+        delays, terms = self.timings.delays(ticket, now), limits.to_judge(ticket.terms)
         is_late = deadline - self._end.clock.at_least(now) < 0.7 * terms.deadline_ns - 3 * MS
         flow = flow_of(ticket.name)
         return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, is_late)

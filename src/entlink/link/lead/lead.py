@@ -88,7 +88,8 @@ class Lead:
             herald = hold.herald
             if herald.turn:
                 self._standing.heralded(order, job, now)
-            self._policy.bound(job, herald.halves, herald.spare, herald.bound_at)
+            bound = herald.halves, herald.spare, herald.bound_at
+            self._admissions.guarded(order, now, self._policy.bound, job, *bound)
             if not job.remaining:
                 self._admissions.remove(order, now)
 
@@ -182,28 +183,25 @@ class Lead:
 
     def _serve(self, order: Order, attended: bool, now: int) -> None:
         """An order that has no open grant, or is measured."""
-        end, record = self._end, order.record
-        link = end.config.calibration
-        if not link.reaches(record.ticket.terms.min_at_delivery(link.decay_ms)):
-            order.failing = Reason.FIDELITY_UNREACHABLE  # the link has been calibrated anew
-            self._run(order, now)
-            return
+        end, record, admissions = self._end, order.record, self._admissions
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
-        if end.fidelity_loss and self._policy.is_too_noisy_for(record.ticket.terms):
-            return  # It waits for the link to recover, which opens an epoch.
+        is_ready = not order.stored or (attended and rules.acknowledged(record) == record.committed)
+        if not (admissions.may_serve(order, now) and is_ready):
+            return
+        if (job := admissions.job_of(order, now)) is None:
+            return
+        link_now = end.clock.at_least(now)
         if not order.stored:
-            job = self._admissions.job_of(order, now)
             job.remaining = max(rules.missing(record), 0)
-            self._policy.pace(job, attended, end.clock.at_least(now))
+            admissions.guarded(order, now, self._policy.pace, job, attended, link_now)
             if record.opened <= end.replica.safe_stamp and record.receiver_bases:
                 self._streams.update(order, job, now, attended=attended)
-        elif attended and rules.acknowledged(record) == record.committed:
-            job = self._admissions.job_of(order, now)
-            if order.standing:
-                self._standing.regranting(order, job, now)
-            count, slot = self._policy.grant(job, end.clock.at_least(now))
-            if not count:
-                return
+            return
+        if order.standing:
+            self._standing.regranting(order, job, now)
+        planned = admissions.guarded(order, now, self._policy.grant, job, link_now)
+        if planned and planned[0]:
+            count, slot = planned
             granted = records.Granted(order.name, self._epochs.grant(record.committed, count))
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
             end.opened(order, slot, now)
@@ -254,6 +252,8 @@ class Lead:
             if (order := end.book.open.get(name)) and deadlines.is_outdated(order, end.clock):
                 self._decide(records.Rebased(name, self._epochs.stamp(), deadline, end.clock.name))
                 deadlines.note(order, end.clock, now)
+                if job := self._jobs.get(name):
+                    job.deadline = order.due
                 end.alarms[self._expire, order] = end.clock.local_after(order.due)
 
     # The follower, or its own end

@@ -38,7 +38,16 @@ class StandingOrders:
             return True
         if not self._epochs.is_equipped():
             return False
-        job = self._admissions.job_of(order, now)
+        ends = record.starts + terms.periods * terms.period_ns + terms.period_grace_ns
+        if now < (over_at := end.clock.local_after(ends)):
+            end.alarms[self._advance, order] = over_at
+        if job := self._admissions.job_of(order, now):
+            self._watch(order, job, now)
+        return attended and now >= over_at
+
+    def _watch(self, order: Order, job: Job, now: int) -> None:
+        """A grant that misses its periods is planned anew."""
+        end, record, terms = self._end, order.record, order.record.ticket.terms
         order.first_delays = job.first_delays = order.first_delays or job.delays
         if (grant := record.grant) and grant.stamp != order.watched_grant:
             order.watched_grant, sets = grant.stamp, len(grant.bells) // terms.pairs
@@ -46,10 +55,6 @@ class StandingOrders:
             order.planned_for_ns = _hand_over_ns(job.delays)
         elif grant and self._is_too_hasty(order, grant, now):
             order.planned_for_ns, end.alarms[self._plan_anew, order] = NEVER, now + MS
-        ends = record.starts + terms.periods * terms.period_ns + terms.period_grace_ns
-        if now < (over_at := end.clock.local_after(ends)):
-            end.alarms[self._advance, order] = over_at
-        return attended and now >= over_at
 
     def regranting(self, order: Order, job: Job, now: int) -> None:
         """No period that has had a set, or that an application has given up, is served again."""

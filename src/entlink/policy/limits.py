@@ -1,0 +1,55 @@
+"""What may go into a policy, and what may come out of one."""
+
+from msgspec import ValidationError, convert, to_builtins
+from msgspec.structs import replace
+
+from entlink.model.orders import MAX_DEADLINE_MS, Quote, Reason, Terms
+from entlink.model.physics import Calibration
+from entlink.policy import explanations, standing_admission
+
+LEAST_CHANCE = 0.01
+"""Whatever its confidence, no order is admitted below this chance."""
+
+
+def to_judge(terms: Terms) -> Terms:
+    return terms if terms.confidence >= LEAST_CHANCE else replace(terms, confidence=LEAST_CHANCE)
+
+
+def obstacle(calibrated: Calibration, link: Calibration, terms: Terms) -> Reason | None:
+    """Why an admitted order cannot be served. Only `link_noisy` can pass."""
+    if reason := _dead_end(calibrated, terms):
+        return reason
+    if link == calibrated:
+        return None
+    is_too_noisy = _dead_end(link, terms) or explanations.is_too_noisy(calibrated, link, terms)
+    return Reason.LINK_NOISY if is_too_noisy else None
+
+
+def _dead_end(link: Calibration, terms: Terms) -> Reason | None:
+    """Pairs that come one by one are of use even if they are too few. Sets must have a chance."""
+    if quote := explanations.impossible(link, terms):
+        return quote.reason
+    if not (terms.mode == "keep" and terms.together):
+        return None
+    terms = replace(terms, confidence=LEAST_CHANCE)
+    if terms.periods:
+        quote = standing_admission.objection(link, 0.0, terms)
+    else:
+        quote = explanations.objection(link, terms)
+    return Reason.HOPELESS if quote and quote.reason is Reason.HOPELESS else None
+
+
+def bounded(quote: Quote) -> Quote:
+    """With a retry time that fits in a message, and only offers that can be ordered."""
+    if not quote.counter_offers and (quote.retry_after_ms or 0) <= MAX_DEADLINE_MS:
+        return quote
+    retry_ms = quote.retry_after_ms and min(quote.retry_after_ms, MAX_DEADLINE_MS)
+    offers = tuple(offer for offer in quote.counter_offers if _can_be_ordered(offer.terms))
+    return replace(quote, retry_after_ms=retry_ms, counter_offers=offers)
+
+
+def _can_be_ordered(terms: Terms) -> bool:
+    try:
+        return not convert(to_builtins(terms), Terms).objection
+    except ValidationError:
+        return False
