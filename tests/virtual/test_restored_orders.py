@@ -1,4 +1,4 @@
-"""Nothing that a node has stored stops it, however long it was down and however its link changed."""
+"""Nothing that a node has stored stops it, however long it was down or its link has changed."""
 
 from random import Random
 

@@ -33,6 +33,7 @@ PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
 _DRY_ODDS = 10
+_SELDOM = 0.1
 
 
 class Judgement(NamedTuple):
@@ -295,17 +296,19 @@ class Admission(Schedule):
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.
 
-        An idle link takes a short order whatever it leaves, unless it is idle only between turns.
+        No room is kept for an order that an idle link would refuse. And an idle link takes an order
+        that is soon over, or that the others are unlikely to meet.
         """
         queue = self.queue
-        examples = [
-            f for f in room.examples if not (f.job.terms.periods or self._is_booking(f.job, now))
-        ]
+        examples = [flow for flow in room.examples if self._needs_room(flow, now)]
         if entry.toll and any(map(self._shares.is_modest, examples)):
             return False  # A gap serves the bookings as well, and keeps nobody waiting.
         is_idle = not queue.entries and self.standing.part < self.reserve
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
+        if not queue.entries:
+            busy_ns = entry.time[0] + entry.plan.kept_ns
+            examples = [flow for flow in examples if busy_ns > _SELDOM * flow.interval_ns(now)]
         with queue.supposing(entry, now):
             if (
                 room.part and entry.job.terms.deadline_ns > self._shares.shortest_ns
@@ -317,6 +320,13 @@ class Admission(Schedule):
                     return False
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
             return all(self._fits(flow, holds, now) for flow in examples)
+
+    def _needs_room(self, flow: Flow, now: int) -> bool:
+        job = flow.job
+        if job.terms.periods or self._is_booking(job, now):
+            return False
+        chance = explanations.alone(self.plan(job, TIGHT), job.terms, is_warm=False)
+        return chance >= job.terms.confidence
 
     def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
         """Whether the flow's order would get in now, and also later, beside these `holds`.

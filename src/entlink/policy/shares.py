@@ -16,7 +16,7 @@ from entlink.policy.plans import Plan
 MEMORY_NS = 3 * SECOND
 """Demand and use are averaged over about this long."""
 EXPECTED_NS = 90 * SECOND
-"""A flow is expected back for this long after its first order; later, for three times its pause."""
+"""A flow is expected back so long after its first order, and three times its pause after any."""
 _LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
 _SURVEY_NS, _SURVEY_NS_PER_FLOW = 100 * MS, 200 * US
 _SIGMAS = 3
@@ -53,6 +53,11 @@ class Flow:
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
+
+    def interval_ns(self, now: int) -> int:
+        """About how long it may be until its next order."""
+        quiet_ns = now - self.job.deadline + self.job.terms.deadline_ns
+        return max(self.pause_ns or MEMORY_NS, quiet_ns)
 
     def fade(self, now: int) -> None:
         if now > self.at:
@@ -102,7 +107,8 @@ class Shares:
             )
             flow.pause_ns = max(pause_ns, flow.pause_ns * 7 // 8)
             expected_ns = min(max(3 * flow.pause_ns, _LEAST_EXPECTED_NS), _MOST_EXPECTED_NS)
-            flow.job, flow.plan, flow.expected_until = job, plan, now + expected_ns
+            flow.job, flow.plan = job, plan
+            flow.expected_until = max(flow.expected_until, now + expected_ns)
             flow.fade(now)
         flow.grain = cost_ns / MEMORY_NS / job.weight
         flow.asked += min(flow.grain, 1 / job.weight)
