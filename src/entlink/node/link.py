@@ -128,6 +128,8 @@ class Link:
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
+        for order in end.readout.keep_house(end.hardware.device, now):
+            end.changed(order, now)
         self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)

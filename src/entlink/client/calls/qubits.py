@@ -68,11 +68,15 @@ def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Ste
 
 
 def correct(client: BaseClient, /, pairs: Pairs) -> Steps[bool]:
-    """Turn each pair into Φ+, before any other rotation. At the receiver it does nothing."""
+    """Turn each pair into Φ+, before any other rotation. False if any was gone.
+
+    A qubit that needs no turn, as at the receiver, gets one by 0, which shows that it is there.
+    """
     turns = [
         wire.Rotation(pair.id, CORRECTION[pair.bell], math.pi)
-        for pair in _held(pairs)
         if pair.at_requester and pair.bell in CORRECTION
+        else wire.Rotation(pair.id, "z", 0.0)
+        for pair in _held(pairs)
     ]
     return None not in (yield from operate(client, turns))
 

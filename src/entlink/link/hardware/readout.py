@@ -1,11 +1,13 @@
 """Measured streams' outcomes at one end, on their way from the device to the log.
 
-A batch's outcomes and its commit come by different paths, and either can be first.
+A batch's outcomes and its commit come by different paths, and either can be first. Outcomes that
+wait for too many others are dropped, here or at the device, and their pairs are then lost.
 """
 
 from entlink.hardware import device
 from entlink.link.history.replica import Replica
 from entlink.link.order import Order
+from entlink.wire.channel import Channel
 from entlink.wire.records import Commit, Known, Outcomes
 
 _MAX_UNCLAIMED_BATCHES = 4096
@@ -17,6 +19,7 @@ class Readout:
         self._nonce: int | None = None
         self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
         self._awaited: dict[int, tuple[Order, Commit]] = {}
+        self._overdue: set[int] = set()  # those that were awaited when the device was last probed
 
     def begin(self, nonce: int | None) -> list[Order]:
         """The device starts an epoch, or with None, has lost its session.
@@ -54,6 +57,18 @@ class Readout:
         for order in replica.book.open.values():
             shared = max(replica.safe_stamp, revisions.get(order.name, 0))
             order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
+
+    def keep_house(self, channel: Channel, now: int) -> list[Order]:
+        """Returns the orders whose outcomes have not come in a round, though the device answers."""
+        if channel.is_silent(now):
+            self._overdue.clear()
+            return []
+        dropped = sorted(self._overdue & self._awaited.keys())
+        bereft = [*dict.fromkeys([self._awaited.pop(first)[0] for first in dropped])]
+        self._overdue = set(self._awaited)
+        if self._overdue:
+            channel.probe()
+        return bereft
 
     def awaits(self, commit: Commit) -> bool:
         return commit.attempts[0] in self._awaited
