@@ -198,8 +198,10 @@ class End:
         if self._silent or to_station.silent_since < now or to_device.silent_since < now:
             self._follow_silence(now)
         replica = self.replica
-        if replica.state is not SERVING and replica.catch_up:
+        if replica.state is not SERVING and replica.catch_up and not replica.catch_up.done:
             replica.catch_up.send_more()
+            if replica.catch_up.done:
+                self.role.new_condition(now)
         if replica.awaits_peer:
             self.watch.expect_sync(self.host.load.syncs.delay.slow_ns, now)
         if self.grants.needs_the_time:
@@ -353,9 +355,9 @@ class End:
         replica, before = self.replica, list(self.book.open.values())
         catch_up = replica.catch_up
         assert catch_up is not None
-        if isinstance(message, peer.Backlog) and message.open is not None and replica.caught_up:
-            self.readout.forgo_unshared(message.open)
         catch_up.receive(message)
+        if isinstance(message, peer.Backlog) and catch_up.awaits_sync and replica.caught_up:
+            self.readout.forgo_unshared(catch_up.their_revisions)
         if isinstance(message, peer.Summary) and not replica.caught_up:
             replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
         catch_up.send_more()

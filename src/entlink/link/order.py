@@ -77,6 +77,8 @@ class Order(Struct, eq=False):
     """When housekeeping first found that it had ended."""
 
     # At the lead
+    waited_ns: int = 0
+    """For how long the link has served since it ended, while an application had pairs to save."""
     attended_there: bool = False
     asked_to_fence: int = 0
     """The stamp of the last grant that the follower was asked to fence."""
@@ -137,7 +139,20 @@ class Order(Struct, eq=False):
             sent[:] = [run for run in sent if run.end > self.cursor.through]
         insort(sent, Lost(start, end - start, "", ""))
 
+    def keep_outcomes(self, outcomes: Outcomes) -> None:
+        self.outcomes[outcomes.stamp] = outcomes
+        for commit in reversed(self.record.commits):
+            if commit.stamp == outcomes.stamp and commit.position >= self.cursor.through:
+                return
+        self.erase_acknowledged_outcomes()
+
     def erase_acknowledged_outcomes(self) -> None:
+        """The acknowledged part of a batch becomes zeros, as it is never sent again."""
         through = self.cursor.through
-        wanted = {commit.stamp for commit in self.record.commits if commit.end > through}
-        self.outcomes = {stamp: kept for stamp, kept in self.outcomes.items() if stamp in wanted}
+        outcomes, self.outcomes = self.outcomes, {}
+        for commit in self.record.commits:
+            if commit.end > through and (kept := outcomes.get(commit.stamp)):
+                if (done := through - commit.position) > 0:
+                    bases, bits = (bytes(done) + each[done:] for each in (kept.bases, kept.bits))
+                    kept = Outcomes(kept.name, kept.stamp, bases, bits)
+                self.outcomes[commit.stamp] = kept

@@ -2,14 +2,13 @@
 
 from collections.abc import Iterator
 
-from entlink.link.history.book import Book
+from entlink.link.history.book import Book, link_of_filed
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import Link
-from entlink.storage.interface import Damaged
 from entlink.wire.channel import Channel
 from entlink.wire.records import Entry, Filed, Forgotten
 
@@ -37,11 +36,7 @@ class Links:
 
     def of_order(self, name: str) -> Link | None:
         if (link := self._host.link_of_order.get(name)) is None:
-            try:
-                filed = self._host.log.ledger.find(name)
-                link = filed.link if filed else ""
-            except Damaged as damage:
-                link = damage.link
+            link = link_of_filed(self._host.log.ledger, name)
         return self.use(link)
 
     def asked_on(self, name: str) -> Link | None:

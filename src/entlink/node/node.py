@@ -164,6 +164,8 @@ class Node:
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         if self._heralded:
             self._note_herald(self._heralded, now)
+        # The ledger has its retention time from the start, and no client may be told another.
+        config = msgspec.structs.replace(config, retention_s=self._clients.config.retention_s)
         self._clients.reconfigure(config)
         self._links.configure(config, now)
 

@@ -1,23 +1,26 @@
 """Finished orders: a stream of entries on the disk, indexes in memory, and what they have lost.
 
 A start checks every entry, and each later read checks it again. Damage costs only the entries that
-it touches, and their links are `lacking` until their peers have sent them again.
+it touches, and their links are `lacking` until their peers have sent them again. An entry
+that cannot be read is treated so too, but may yet be whole, and is tried again.
 """
 
 import logging
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from itertools import islice
 from zlib import crc32
 
 from msgspec import Struct
 
+from entlink.model.time import NEVER
 from entlink.storage.disk import Disk
 from entlink.storage.index import Batch, LinkIndex, Listed, Listing, NameIndex, Row
-from entlink.storage.interface import Damaged, DiskError, Filed
+from entlink.storage.interface import DiskError, Filed
 from entlink.storage.segments import Segments, scan
 
 _USUAL_ENTRY_BYTES = 200
+_RECHECKED_AT_ONCE = 1024
 
 _log = logging.getLogger("entlink.storage")
 
@@ -46,6 +49,9 @@ class Archive:
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
         self._batches: deque[Batch] = deque()
         self._damaged: dict[int, str] = {}  # the link of each place that has failed since the start
+        self._left_out: defaultdict[str, dict[int, int]] = defaultdict(dict)
+        """By link and place, the position of each entry that `filed_after` could not read."""
+        self._last_found: tuple[str, dict[str, Filed | None]] | None = None
         self._holes: list[tuple[int, int]] = []
         self._tail = Listing()  # of the file that is being written
         self._check_and_index(extent.holes)
@@ -56,29 +62,60 @@ class Archive:
         span = self._floor, self._segments.end
         return Extent(self._secret, *span, forgotten, self.lacking, self._holes)
 
-    def find(self, name: str) -> Filed | None:
+    def namesakes(self, name: str) -> dict[str, Filed | None]:
+        """Asking again at once reads nothing, so all that one request is told agrees."""
+        if self._last_found and self._last_found[0] == name:
+            return self._last_found[1]
+        found: dict[str, Filed | None] = {}
         for place in self._names.places(self._names.key(name)):
             if place < self._floor:
                 break
-            entry = None
-            with suppress(DiskError):
-                entry = self._segments.entry_at(place)
-            if entry is None:
-                if place not in self._damaged:
-                    self._note_damage(*self._owner_of(place), place)
-                raise Damaged(self._damaged[place])
-            if entry.name == name:
-                return entry
-        return None
+            if (entry := self._entry_at(place)) is None:
+                link, position = self._owner_of(place)
+                if found.setdefault(link, None) is None:
+                    self._note_damage(link, position, place)
+            elif entry.name == name:
+                found.setdefault(entry.link, entry)
+        self._last_found = name, found
+        return found
 
     def filed_after(self, link: str, position: int) -> Iterator[Filed]:
-        for at, place in self._links[link].after(position):
+        index, left_out = self._links[link], self._left_out[link]
+        for at, place in index.after(position):
+            left_out.pop(place, None)
             if place < self._floor:
                 continue
-            if (entry := self._segments.entry_at(place)) is None:
+            try:
+                entry, is_unreadable = self._segments.entry_at(place), False
+            except DiskError:
+                entry, is_unreadable = None, True
+            if entry is None and not index.is_filed_again(at, place):
                 self._note_damage(link, at, place)
-            elif not self._is_replaced(entry.name, place):
+                if is_unreadable:
+                    left_out[place] = at
+            elif entry and not self._is_replaced(entry, place):
                 yield entry
+
+    def gap_after(self, link: str, position: int) -> int:
+        later = (at - 1 for at in self._left_out[link].values() if at > position)
+        return min(later, default=NEVER)
+
+    def recheck(self) -> None:
+        """Once a link has nothing left out, it is `lacking`, so that its ends catch up again."""
+        self._last_found = None
+        for link, left_out in self._left_out.items():
+            for place, position in list(islice(left_out.items(), _RECHECKED_AT_ONCE)):
+                if self._is_still_unreadable(link, position, place):
+                    break
+                del left_out[place]
+                if not left_out:
+                    self.lacking.setdefault(link, NEVER)
+
+    def last_position(self, link: str) -> int:
+        return self._links[link].highest if link in self._links else 0
+
+    def has_entries_before(self, filed_ns: int) -> bool:
+        return bool(self._batches) and self._batches[0].filed_ns < filed_ns
 
     def forgotten_through(self, link: str) -> int:
         return self._forgotten.get(link, 0)
@@ -87,6 +124,7 @@ class Archive:
         """They are durable at once, but a start finds them only if given the new `extent`."""
         placed = zip(self._segments.append(rows), rows, strict=True)
         listing = Listing.of(placed, self._names.key)
+        self._last_found = None
         self._index(listing)
         self._tail.extend(listing)
         if self._segments.is_file_full:
@@ -100,6 +138,7 @@ class Archive:
                 forgotten[link] = max(opened, forgotten.get(link, 0))
                 links.append(link)
             self._floor = batches[0].place if batches else self._segments.end
+        self._last_found = None
         self._names.sweep(self._floor)
         for link in set(links):
             self._links[link].forget(self._floor)
@@ -107,14 +146,17 @@ class Archive:
         self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
     def free_space(self) -> None:
-        """Only once no start could be given an earlier `extent`."""
+        """A start that is given an earlier `extent` takes the missing files for damage."""
+        if self._floor == self._segments.end:
+            self._end_file()
         self._segments.drop_before(self._floor)
 
     def _check_and_index(self, known_holes: list[tuple[int, int]]) -> None:
         spans = self._segments.spans(self._floor)
         for key, link, position, place in [each for span in spans for each in self._load(*span)]:
-            if place >= self._floor and self._names.places(key)[0] == place:  # not filed again
-                self._note_damage(link, position, place)
+            later = [at for at in self._names.places(key) if at > place]
+            if place >= self._floor and all(self._owner_of(at)[0] != link for at in later):
+                self._note_damage(link, position, place)  # as it has not been filed again
         new = [hole for hole in self._holes if hole[1] > self._floor and hole not in known_holes]
         if lost := sum(end - start for start, end in new):
             self._report(f"{lost} bytes of the archive are damaged")
@@ -122,7 +164,11 @@ class Archive:
 
     def _load(self, start: int, end: int) -> list[Listed]:
         """Index one file. Returns those of its listed entries that are damaged."""
-        data = self._segments.read(start, end - start)
+        try:
+            data = self._segments.read(start, end - start)
+        except DiskError as error:
+            _log.error("%s", error)
+            data = b""
         if (saved := self._segments.listing(start, end)) is None:
             self._index(self._list_afresh(data, start, end))
             return []
@@ -154,10 +200,25 @@ class Archive:
         self._segments.end_file(self._tail)
         self._tail = Listing()
 
-    def _is_replaced(self, name: str, place: int) -> bool:
-        places = self._names.places(self._names.key(name))
-        later = (self._segments.entry_at(at) for at in places if at > place)
-        return any(entry and entry.name == name for entry in later)
+    def _entry_at(self, place: int) -> Filed | None:
+        """None if it is damaged, or cannot be read."""
+        try:
+            return self._segments.entry_at(place)
+        except DiskError:
+            return None
+
+    def _is_replaced(self, entry: Filed, place: int) -> bool:
+        places = self._names.places(self._names.key(entry.name))
+        later = (self._entry_at(at) for at in places if at > place)
+        return any(each and (each.name, each.link) == (entry.name, entry.link) for each in later)
+
+    def _is_still_unreadable(self, link: str, position: int, place: int) -> bool:
+        if place >= self._floor and not self._links[link].is_filed_again(position, place):
+            try:
+                self._segments.entry_at(place)
+            except DiskError:
+                return True
+        return False
 
     def _owner_of(self, place: int) -> tuple[str, int]:
         """The link and position of the entry that should be there. It searches every link."""

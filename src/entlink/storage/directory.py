@@ -4,11 +4,19 @@ import errno
 import fcntl
 import os
 import shutil
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 
 from entlink.storage import format_1
-from entlink.storage.disk import FORMAT_VERSION, LOGS, SEGMENT_PREFIX, File, NewerFormat, OldArchive
+from entlink.storage.disk import (
+    FORMAT_VERSION,
+    LOGS,
+    SEGMENT_PREFIX,
+    File,
+    NewerFormat,
+    OldArchive,
+    read_patiently,
+)
 from entlink.storage.interface import DiskError
 
 DATABASE = "archive.db"
@@ -32,6 +40,15 @@ def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:
 
 def _open_private(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+
+
+def _read_fully(fd: int, offset: int, size: int) -> bytes:
+    """One call may return less than the file has, and never returns over 2 GiB."""
+    parts = []
+    while size > 0 and (part := os.pread(fd, size, offset)):
+        parts.append(part)
+        offset, size = offset + len(part), size - len(part)
+    return b"".join(parts)
 
 
 def flush_path(path: Path) -> None:
@@ -84,8 +101,13 @@ class Directory:
         self._lock: int | None = None
         try:
             if not path.is_dir():
+                new = [folder for folder in (path, *path.parents) if not folder.exists()]
                 path.mkdir(0o700, parents=True, exist_ok=True)
-                flush_path(path.parent)
+                for folder in new:
+                    flush_path(folder.parent)
+            elif path.stat().st_mode & 0o077:
+                with suppress(OSError):  # A volume may be another user's. The files are private.
+                    path.chmod(0o700)
             self._lock = _open_private(path / LOCK)
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
@@ -119,13 +141,28 @@ class Directory:
         try:
             fd = os.open(path, os.O_RDONLY)
             try:
-                return os.pread(fd, os.fstat(fd).st_size if size is None else size, offset)
+                return _read_fully(fd, offset, os.fstat(fd).st_size if size is None else size)
             finally:
                 os.close(fd)
+        except FileNotFoundError:
+            return b""
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
-                return b""
             raise _failure("read", path, error) from error
+
+    def size(self, name: str) -> int:
+        try:
+            return (self._path / name).stat().st_size
+        except FileNotFoundError:
+            return 0
+        except OSError as error:
+            raise _failure("read", self._path / name, error) from error
+
+    def reserve(self, name: str, size: int) -> None:
+        try:
+            with open(_open_private(self._path / name), "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, size)
+        except OSError as error:
+            raise _failure("write", self._path / name, error) from error
 
     def cache(self, name: str, data: bytes) -> None:
         try:
@@ -147,10 +184,11 @@ class Directory:
     def old_archive(self) -> AbstractContextManager[OldArchive]:
         return format_1.read_archive(self._path / DATABASE)
 
-    def check_format(self) -> None:
-        version = format_1.declared_version(self.read(DATABASE, 0, len(format_1.STUB)))
-        if version > FORMAT_VERSION:
+    def check_format(self) -> bool:
+        declaration = read_patiently(self, DATABASE, 0, len(format_1.STUB))
+        if (version := format_1.declared_version(declaration)) > FORMAT_VERSION:
             raise NewerFormat(self._path / DATABASE, version)
+        return bool(declaration)
 
     def declare_format(self) -> None:
         if self.read(DATABASE, 0, len(format_1.STUB) + 1) != format_1.STUB:

@@ -1,7 +1,7 @@
 """What the ledger needs from a disk, real or simulated. Every call may raise `DiskError`."""
 
 from collections.abc import Iterator
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from typing import NamedTuple, Protocol
 
 from entlink.storage.interface import DiskError, Filed
@@ -9,6 +9,7 @@ from entlink.storage.interface import DiskError, Filed
 FORMAT_VERSION = 3
 LOGS = ("log.0", "log.1")
 SEGMENT_PREFIX = "archive-"
+READ_ATTEMPTS = 3
 
 
 class Corrupt(DiskError):
@@ -23,6 +24,10 @@ class NewerFormat(DiskError):
             f"{what} has format {version}, and this release reads only up to {FORMAT_VERSION}: "
             "upgrade entlink, or use another data directory"
         )
+
+
+class ForeignDisk(DiskError):
+    """The files are another node's, or another network's. They are left untouched."""
 
 
 class OldArchive(NamedTuple):
@@ -54,7 +59,12 @@ class Disk(Protocol):
         """For writing. A missing file is created, durably."""
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
-        """The result is short if the file is, or is missing, or the medium has lost the data."""
+        """The result is short only if the file is, or is missing."""
+
+    def size(self, name: str) -> int: ...
+
+    def reserve(self, name: str, size: int) -> None:
+        """Lengthen an open file with zeros, for which the space is set aside."""
 
     def cache(self, name: str, data: bytes) -> None:
         """Write a whole file without flushing it, so that a crash may keep any part."""
@@ -67,8 +77,8 @@ class Disk(Protocol):
     def old_archive(self) -> AbstractContextManager[OldArchive]:
         """Raises `Corrupt` if it is missing or damaged."""
 
-    def check_format(self) -> None:
-        """Raise `NewerFormat` if a later release has declared the disk its own."""
+    def check_format(self) -> bool:
+        """Whether any release has declared the disk its own. A later one raises `NewerFormat`."""
 
     def declare_format(self) -> None:
         """Have earlier releases refuse the disk. This replaces the archive of format 1."""
@@ -78,3 +88,11 @@ class Disk(Protocol):
 
     def close(self) -> None:
         """Close its files too."""
+
+
+def read_patiently(disk: Disk, name: str, offset: int = 0, size: int | None = None) -> bytes:
+    """Raises `DiskError` only if every attempt fails."""
+    for _ in range(READ_ATTEMPTS - 1):
+        with suppress(DiskError):
+            return disk.read(name, offset, size)
+    return disk.read(name, offset, size)

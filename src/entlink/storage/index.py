@@ -9,6 +9,7 @@ import struct
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import starmap
 from typing import NamedTuple
 
 from msgspec import Struct, msgpack
@@ -103,8 +104,11 @@ class LinkIndex(Struct, array_like=True):
             self.items += other.items
             self.highest = other.highest
         else:
-            for position, place in _POSITIONED.iter_unpack(other.items):
-                self.add(position, place)
+            start = self._offset_after(other._position_at(0))
+            stop = self._offset_after(other.highest)
+            both = _POSITIONED.iter_unpack(self.items[start:stop] + other.items)
+            self.items[start:stop] = b"".join(starmap(_POSITIONED.pack, sorted(both)))
+            self.highest = max(self.highest, other.highest)
 
     def after(self, position: int) -> Iterator[tuple[int, int]]:
         """Each later position, with its place."""
@@ -115,6 +119,11 @@ class LinkIndex(Struct, array_like=True):
         size = _POSITIONED.size
         found = _aligned(self.items, _PLACE.pack(place), size, size - _PLACE.size)
         return next(map(self._position_at, found), None)
+
+    def is_filed_again(self, position: int, place: int) -> bool:
+        """Whether a later place has the entry of this position."""
+        last = self._offset_after(position) - _POSITIONED.size
+        return _POSITIONED.unpack_from(self.items, last) != (position, place)
 
     def forget(self, floor: int) -> None:
         """Places before `floor` that are behind a later one stay until that goes."""

@@ -22,7 +22,7 @@ class Filed(NamedTuple):
     name: str
     link: str
     position: int
-    """Its place in the link's archive. Filing the same name again replaces the entry."""
+    """Its place in the link's archive. Filing the name again on that link replaces the entry."""
     opened: int
     body: bytes
 
@@ -54,21 +54,38 @@ class Ledger(Protocol):
     def wants_checkpoint(self) -> bool:
         """Whether the log has grown enough to be replaced, or enough entries wait."""
 
+    @property
+    def has_expired_entries(self) -> bool:
+        """Whether a checkpoint would forget any."""
+
+    def keep_house(self, now: int) -> None:
+        """Count the time, and try again what could not be read."""
+
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
         """Atomically replace the log with `records`, and erase the old one, or raise `DiskError`.
 
         Everything filed so far becomes durable first. Entries filed more than the retention time
-        ago, counting only time that the node has run, are forgotten.
+        ago, counting only time that the node has run, are forgotten. If it fails, it still frees
+        what space it can.
         """
 
     def file(self, entry: Filed) -> None:
         """Add to the archive. It is visible at once, and durable at the next checkpoint."""
 
-    def find(self, name: str) -> Filed | None:
-        """Raises `Damaged`, and no other error."""
+    def namesakes(self, name: str) -> Mapping[str, Filed | None]:
+        """The entry of each link that has one, last filed first. None is a damaged one."""
+
+    def find(self, name: str, link: str | None = None) -> Filed | None:
+        """That link's, or else the last filed. Raises `Damaged`, and no other error."""
 
     def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
-        """The link's next entries, by position, without damaged ones. Raises `DiskError`."""
+        """The link's next entries, by position, without damaged ones."""
+
+    def gap_after(self, link: str, position: int) -> int:
+        """The position after which `filed_after` has left out unreadable entries, or `NEVER`."""
+
+    def last_position(self, link: str) -> int:
+        """The highest that the link has in the archive's files, or 0."""
 
     def mended(self, link: str, position: int) -> None:
         """All that the peer has after this position has been filed again."""

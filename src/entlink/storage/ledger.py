@@ -2,23 +2,33 @@
 
 A checkpoint adds to the archive, writes the idle log, and erases the other. The new log says how
 far the archive reaches, and writing it is the one atomic step, so the two always agree.
+
+The idle log is kept as long as the other, so that a checkpoint can free a disk that the log fills.
 """
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.storage.archive import Archive, Extent
 from entlink.storage.directory import Directory
-from entlink.storage.disk import FORMAT_VERSION, LOGS, SEGMENT_PREFIX, Corrupt, Disk
-from entlink.storage.interface import DiskError, Filed
-from entlink.storage.log import LENGTH, Log
+from entlink.storage.disk import (
+    FORMAT_VERSION,
+    LOGS,
+    SEGMENT_PREFIX,
+    Corrupt,
+    Disk,
+    ForeignDisk,
+    NewerFormat,
+)
+from entlink.storage.interface import Damaged, DiskError, Filed
+from entlink.storage.log import LENGTH, MAX_IDLE_BYTES, Log
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -28,15 +38,23 @@ MAX_EXTRA_FORGOTTEN = 256
 """A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
 _MIGRATED_AT_ONCE = 4096
 
-_Head = tuple[int, Extent]
-"""A checkpoint's first record: how long the node has run on this disk, and the archive."""
-
 _log = logging.getLogger("entlink.storage")
 
 
-def open_ledger(directory: Path | str, retention_s: float) -> "DiskLedger":
+class _Head(Struct, array_like=True):
+    """A checkpoint's first record."""
+
+    running_ns: int
+    """How long the node has run on this disk."""
+    extent: Extent
+    owner: str = ""
+    unarchived: list[Filed] = []
+    """Those for which the archive had no room."""
+
+
+def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -> "DiskLedger":
     """The ledger in `directory`, which is created if need be. Raises `DiskError`."""
-    return DiskLedger(Directory(Path(directory)), retention_s)
+    return DiskLedger(Directory(Path(directory)), retention_s, owner=owner)
 
 
 class DiskLedger:
@@ -46,17 +64,24 @@ class DiskLedger:
     _idle_log: Log
 
     def __init__(
-        self, disk: Disk, retention_s: float, *, checkpoint_bytes: int = CHECKPOINT_BYTES
+        self,
+        disk: Disk,
+        retention_s: float,
+        *,
+        checkpoint_bytes: int = CHECKPOINT_BYTES,
+        owner: str = "",
     ) -> None:
+        """A disk that names another `owner` raises `ForeignDisk`. With none, any will do."""
+        self.owner = owner
         self._disk = disk
         self._retention_ns = int(retention_s * SECOND)
         self._checkpoint_bytes = checkpoint_bytes
         self._unsynced = bytearray()
         self._syncing: int | None = None  # how many of those bytes
-        self._unarchived: dict[str, Filed] = {}
-        self._running_ns = 0
+        self._unarchived: dict[str, dict[str, Filed]] = {}  # by name and link
+        self._running_ns = self._reserved_for = 0
         self._counted_until: int | None = None
-        self._idle_in_doubt = False
+        self._idle_in_doubt = self._has_more_to_forget = False
         try:
             self._recovered = self._open_or_start_empty()
         except BaseException:
@@ -82,7 +107,8 @@ class DiskLedger:
         if not self._syncing:
             return _nothing
         work = self._current_log.begin_append(self._unsynced)
-        return partial(self._settle_before, work) if self._idle_in_doubt else work
+        is_growing = self._current_log.reach > self._reserved_for
+        return partial(self._prepare_for, work) if is_growing or self._idle_in_doubt else work
 
     def end_sync(self, succeeded: bool) -> None:
         if succeeded and self._syncing:
@@ -96,34 +122,68 @@ class DiskLedger:
         return (
             log.end - log.checkpoint_end > max(self._checkpoint_bytes, log.checkpoint_end)
             or len(self._unarchived) >= CHECKPOINT_ENTRIES
+            or self._has_more_to_forget
         )
+
+    @property
+    def has_expired_entries(self) -> bool:
+        return self._archive.has_entries_before(self._running_ns - self._retention_ns)
+
+    def keep_house(self, now: int) -> None:
+        self._count_time(now)
+        self._archive.recheck()
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
         assert self._syncing is None
-        if self._counted_until is not None:
-            self._running_ns += now - self._counted_until
-        self._counted_until = now
-        archive, entries = self._archive, self._unarchived
-        archive.forget(self._running_ns - self._retention_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
-        if entries:
-            archive.add([(self._running_ns, entry) for entry in entries.values()])
-            entries.clear()
-        self._advance(records)
-        self._idle_log.erase()
+        self._count_time(now)
+        archive, entries = self._archive, self._waiting()
+        expiry_ns = self._running_ns - self._retention_ns
+        archive.forget(expiry_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
+        self._has_more_to_forget = self.has_expired_entries
+        try:
+            if entries:
+                archive.add([(self._running_ns, entry) for entry in entries])
+                self._unarchived.clear()
+            self._replace_log(records)
+        except DiskError:
+            archive.forget(expiry_ns, NEVER)
+            if self._unarchived:  # The idle log has space of its own, and the other may be large.
+                with suppress(DiskError):
+                    self._replace_log(records)
+            archive.free_space()
+            with suppress(DiskError):
+                self._erase_idle_log(spare_bytes=0)
+            raise
         archive.free_space()
 
     def file(self, entry: Filed) -> None:
-        self._unarchived[entry.name] = entry
+        self._unarchived.setdefault(entry.name, {})[entry.link] = entry
 
-    def find(self, name: str) -> Filed | None:
-        return self._unarchived.get(name) or self._archive.find(name)
+    def namesakes(self, name: str) -> Mapping[str, Filed | None]:
+        archived = self._archive.namesakes(name)
+        if recent := self._unarchived.get(name):
+            return {**recent, **archived, **recent}
+        return archived
+
+    def find(self, name: str, link: str | None = None) -> Filed | None:
+        for on_link, entry in self.namesakes(name).items():
+            if link in (None, on_link):
+                if entry is None:
+                    raise Damaged(on_link)
+                return entry
+        return None
 
     def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
-        recent = self._unarchived
-        archived = (e for e in self._archive.filed_after(link, position) if e.name not in recent)
-        entries = [e for e in recent.values() if e.link == link and e.position > position]
-        entries += islice(archived, limit)
+        recent, archived = self._unarchived, self._archive.filed_after(link, position)
+        entries = [e for e in self._waiting() if e.link == link and e.position > position]
+        entries += islice((e for e in archived if link not in recent.get(e.name, ())), limit)
         return sorted(entries, key=lambda entry: (entry.position, entry.name))[:limit]
+
+    def gap_after(self, link: str, position: int) -> int:
+        return self._archive.gap_after(link, position)
+
+    def last_position(self, link: str) -> int:
+        return self._archive.last_position(link)
 
     def mended(self, link: str, position: int) -> None:
         if link in self.lacking and self.lacking[link] >= position:
@@ -132,19 +192,43 @@ class DiskLedger:
     def forgotten_through(self, link: str) -> int:
         return self._archive.forgotten_through(link)
 
+    def _count_time(self, now: int) -> None:
+        if self._counted_until is not None:
+            self._running_ns += now - self._counted_until
+        self._counted_until = now
+
+    def _waiting(self) -> list[Filed]:
+        return [entry for by_link in self._unarchived.values() for entry in by_link.values()]
+
+    def _replace_log(self, records: Iterable[bytes]) -> None:
+        self._advance(records)
+        self._erase_idle_log()
+
     def _advance(self, records: Iterable[bytes]) -> None:
         """Move to the next generation, which starts with `records`."""
-        head = msgpack.encode((self._running_ns, self._archive.extent))
+        extent = self._archive.extent
+        head = msgpack.encode(_Head(self._running_ns, extent, self.owner, self._waiting()))
         self._idle_in_doubt = True
         self._idle_log.begin(self._current_log.generation + 1, chain([head], records))
         self._idle_in_doubt = False
         self._current_log, self._idle_log = self._idle_log, self._current_log
         self._unsynced.clear()
 
-    def _settle_before(self, work: Callable[[], None]) -> None:
-        """A checkpoint that failed may yet have reached the disk, and would hide later records."""
-        self._idle_log.spoil()
-        self._idle_in_doubt = False
+    def _erase_idle_log(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
+        self._idle_log.erase()
+        self._current_log.shrink(spare_bytes)
+        self._reserved_for = self._current_log.reach
+        self._idle_log.shrink(max(spare_bytes, self._reserved_for))
+        with suppress(DiskError):
+            self._idle_log.reserve(self._reserved_for)
+
+    def _prepare_for(self, work: Callable[[], None]) -> None:
+        if self._idle_in_doubt:  # A failed checkpoint may be whole, and would hide later records.
+            self._idle_log.spoil()
+            self._idle_in_doubt = False
+        if (reach := self._current_log.reach) > self._reserved_for:
+            self._idle_log.reserve(reach)
+            self._reserved_for = reach
         work()
 
     def _open_or_start_empty(self) -> list[bytes]:
@@ -164,19 +248,39 @@ class DiskLedger:
         logs = [Log(self._disk, name) for name in reversed(LOGS)]
         logs.sort(key=lambda log: (log.version, log.generation))
         self._idle_log, self._current_log = logs
-        version = self._current_log.version
+        version, last_owner = self._current_log.version, ""
         if version > 1:
-            head, *records = self._replay()
-            self._running_ns, extent = msgpack.decode(head, type=_Head)
-            self._archive = Archive(self._disk, extent)
+            records, last_owner = self._resume()
         else:
             records = self._migrate() if version else self._start_empty()
         if version < FORMAT_VERSION:  # earlier releases must refuse the records that follow
             self._advance(records)
-        self._idle_log.erase()
+        elif self.owner != last_owner:
+            with suppress(DiskError):
+                self._advance(records)
+        self._erase_idle_log()
         with suppress(DiskError):  # a node can start on a full disk
             self._disk.declare_format()
         return records
+
+    def _resume(self) -> tuple[list[bytes], str]:
+        """Returns the records, and the owner that the disk names."""
+        try:
+            self._disk.check_format()
+        except NewerFormat:
+            raise
+        except DiskError as error:  # The log says the format too.
+            _log.error("%s", error)
+        first, *records = self._replay()
+        head = msgpack.decode(first, type=_Head)
+        self.owner = self.owner or head.owner
+        if head.owner not in ("", self.owner):
+            raise ForeignDisk(f"{self._disk} is the disk of {head.owner}, and not of {self.owner}")
+        self._running_ns = head.running_ns
+        self._archive = Archive(self._disk, head.extent)
+        for entry in head.unarchived:
+            self.file(entry)
+        return records, head.owner
 
     def _replay(self) -> list[bytes]:
         records, damaged_at = self._current_log.recover()
@@ -189,9 +293,9 @@ class DiskLedger:
         return records
 
     def _start_empty(self) -> list[bytes]:
-        self._disk.check_format()
+        was_used = self._disk.check_format()
         has_archive = any(name.startswith(SEGMENT_PREFIX) for name in self._disk.names())
-        if has_archive or not (self._current_log.is_blank and self._idle_log.is_blank):
+        if was_used or has_archive or not (self._current_log.is_blank and self._idle_log.is_blank):
             raise Corrupt("the log's checkpoint is damaged or missing")
         self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
         return []

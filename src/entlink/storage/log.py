@@ -10,11 +10,11 @@ from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
-from entlink.storage.disk import FORMAT_VERSION, Disk, NewerFormat
+from entlink.storage.disk import FORMAT_VERSION, Disk, NewerFormat, read_patiently
 
 GROWTH_BYTES = 64 << 10
 MAX_IDLE_BYTES = 512 << 10
-"""An erased file keeps this much of its space for the next generation."""
+"""A checkpoint leaves each file this much of its space, if the disk has room."""
 LENGTH = struct.Struct("!I")
 """It comes before each record."""
 
@@ -35,7 +35,8 @@ class Recovered(NamedTuple):
 
 class Log:
     def __init__(self, disk: Disk, name: str) -> None:
-        self._found = disk.read(name)
+        self._disk, self._name = disk, name
+        self._found = read_patiently(disk, name)
         self._size = len(self._found)
         self._dirty_end = len(self._found.rstrip(b"\0"))
         """The file is all zeros from here on."""
@@ -57,6 +58,11 @@ class Log:
     @property
     def is_blank(self) -> bool:
         return self._dirty_end == 0
+
+    @property
+    def reach(self) -> int:
+        """The length of the file once the write that has been begun is done."""
+        return max(self._size, self._put_ends[1])
 
     def recover(self) -> Recovered:
         """Read the intact prefix, and erase what follows."""
@@ -92,12 +98,24 @@ class Log:
         """Have no start accept this log. It needs less of a full disk than `erase` does."""
         self._file.put(0, _ZEROS[: _FRAME.size])
 
+    def reserve(self, size: int) -> None:
+        if size > self._size:
+            self._disk.reserve(self._name, size)
+            self._size = size
+
+    def shrink(self, size: int) -> None:
+        """To this size, or to what is in use."""
+        size = max(size, self._dirty_end + -self._dirty_end % GROWTH_BYTES)
+        if self._size > size:
+            self._size, self._put_ends = size, (0, 0)
+            self._file.truncate(size)
+
     def erase(self) -> None:
-        self.end = 0
+        """This needs no new space."""
+        self.end, self._put_ends = 0, (0, 0)
+        self._size = self._disk.size(self._name)  # which a failed write may have changed
+        self._dirty_end = min(self._dirty_end, self._size)
         self._erase_tail()
-        if self._size > MAX_IDLE_BYTES:
-            self._size = MAX_IDLE_BYTES
-            self._file.truncate(MAX_IDLE_BYTES)
 
     def _erase_tail(self) -> None:
         """Zero all that follows the last frame, so that none of it can revive, and flush.

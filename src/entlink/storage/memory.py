@@ -22,6 +22,11 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.full = False
         """While set, every write raises `DiskError`."""
+        self.capacity: int | None = None
+        """A write that takes the files past this many bytes is cut short there, and raises."""
+        self.reads = 0
+        self.failing_reads = range(0)
+        """Those that raise `DiskError`, as `reads` numbers them."""
         self._steps_to_fault: int | None = None
         self._fault: Exception = PowerCut()
         self._files: dict[str, _MemoryFile] = {}
@@ -36,11 +41,29 @@ class MemoryDisk:
         return self._files.setdefault(name, _MemoryFile(self, b""))
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        self.reads += 1
+        if self.reads in self.failing_reads:
+            raise DiskError(f"the disk is unusable: cannot read {name}")
         contents = self._files[name].contents() if name in self._files else b""
         return bytes(contents[offset : None if size is None else offset + size])
 
+    def size(self, name: str) -> int:
+        return len(self._files[name].contents()) if name in self._files else 0
+
+    def reserve(self, name: str, size: int) -> None:
+        growth = max(0, size - len(self._files[name].durable))
+        if self.full or self.room_for(growth) < growth:
+            raise DiskError("the disk is full")
+        self._files[name].durable.extend(bytes(growth))
+
+    def room_for(self, size: int) -> int:
+        """How many of so many more bytes fit."""
+        if self.capacity is None:
+            return size
+        return min(size, max(0, self.capacity - sum(map(self.size, self._files))))
+
     def cache(self, name: str, data: bytes) -> None:
-        if not self.full:
+        if not self.full and self.room_for(len(data)) == len(data):
             self._files[name] = _MemoryFile(self, b"", unflushed=data)
 
     def new_secret(self) -> int:
@@ -52,8 +75,8 @@ class MemoryDisk:
     def old_archive(self) -> AbstractContextManager[OldArchive]:
         raise Corrupt("a simulated disk has no archive of format 1")
 
-    def check_format(self) -> None:
-        pass
+    def check_format(self) -> bool:
+        return False
 
     def declare_format(self) -> None:
         pass
@@ -123,8 +146,12 @@ class _MemoryFile:
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
         self._disk.step()
-        self._unflushed.append((offset, bytes(data)))
+        growth = offset + len(data) - len(self.durable)
+        excess = growth - self._disk.room_for(growth)
+        self._unflushed.append((offset, bytes(data[: len(data) - excess])))
         self.flush()
+        if excess:
+            raise DiskError("the disk is full")
 
     def flush(self) -> None:
         if self._unflushed:

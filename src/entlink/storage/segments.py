@@ -14,7 +14,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from entlink.storage.disk import SEGMENT_PREFIX, Disk, File
+from entlink.storage.disk import SEGMENT_PREFIX, Disk, File, read_patiently
 from entlink.storage.index import Listing, Row
 from entlink.storage.interface import DiskError, Filed
 
@@ -62,10 +62,10 @@ class Segments:
             return b""
         start = self._starts[following - 1]
         end = self._starts[following] if following < len(self._starts) else self.end
-        return self._disk.read(_name(start), place - start, min(size, end - place))
+        return read_patiently(self._disk, _name(start), place - start, min(size, end - place))
 
     def entry_at(self, place: int) -> Filed | None:
-        """None if it is damaged."""
+        """None if it is damaged. Raises `DiskError` if it cannot be read."""
         data = self.read(place, _USUAL_ROW_BYTES)
         size = _HEADER.size + int.from_bytes(data[4:8])
         data = data[:size] if size <= len(data) else self.read(place, size)
@@ -101,14 +101,20 @@ class Segments:
 
     def listing(self, start: int, end: int) -> tuple[Listing, int] | None:
         """As it was saved."""
-        data = self._disk.read(_name(start) + _LISTING)
+        try:
+            data = read_patiently(self._disk, _name(start) + _LISTING)
+        except DiskError:
+            return None
         if len(data) <= 4 or crc32(data[4:]).to_bytes(4) != data[:4]:
             return None
         *span, listing, checksum = _decode_listing(data[4:])
         return (listing, checksum) if span == [start, end] else None
 
     def drop_before(self, floor: int) -> None:
+        """The last file goes too, once it has been ended."""
         while len(self._starts) > 1 and self._starts[1] <= floor:
+            self._remove(0)
+        if self._starts and floor == self.end and self._tail is None:
             self._remove(0)
 
     def _remove(self, number: int) -> None:

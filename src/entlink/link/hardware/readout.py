@@ -8,7 +8,7 @@ from entlink.hardware import device
 from entlink.link.history.replica import Replica
 from entlink.link.order import Order
 from entlink.wire.channel import Channel
-from entlink.wire.records import Commit, Known, Outcomes
+from entlink.wire.records import Commit, Outcomes
 
 _MAX_UNCLAIMED_BATCHES = 4096
 
@@ -50,10 +50,9 @@ class Readout:
             del self._unclaimed[next(iter(self._unclaimed))]
         return None
 
-    def forgo_unshared(self, theirs: list[Known]) -> None:
+    def forgo_unshared(self, revisions: dict[str, int]) -> None:
         """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
         replica = self._replica
-        revisions = {known.record.ticket.name: known.record.revision for known in theirs}
         for order in replica.book.open.values():
             shared = max(replica.safe_stamp, revisions.get(order.name, 0))
             order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}

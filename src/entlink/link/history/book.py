@@ -1,4 +1,8 @@
-"""One link's orders at one end: the open ones in memory, the finished ones in the archive."""
+"""One link's orders at one end: the open ones in memory, the finished ones in the archive.
+
+An order is its link, its name and its `opened`. A name can be used again once its order has
+expired, and the two ends drop that at different times, so namesakes meet. They are never merged.
+"""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -8,6 +12,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.order import Order
+from entlink.model.time import NEVER
 from entlink.storage import interface as storage
 from entlink.wire.records import (
     STAMP_BITS,
@@ -18,6 +23,7 @@ from entlink.wire.records import (
     Filed,
     Forgotten,
     Known,
+    Lacks,
     Marks,
     Outcomes,
     Record,
@@ -27,6 +33,20 @@ _MAX_ANCESTRY = 32
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Record).decode
+
+
+def link_of_filed(ledger: storage.Ledger, name: str) -> str:
+    """Empty if there is none. Of namesakes on several links, it is that of the last submitted."""
+    found = ledger.namesakes(name)
+    if len(found) < 2:
+        return next(iter(found), "")
+    times = {link: submitted(_decode(e.body)) if e else NEVER for link, e in found.items()}
+    return max(times, key=times.__getitem__)
+
+
+def submitted(record: Record) -> int:
+    """On its link's clock, which was set from a wall clock."""
+    return record.deadline - record.ticket.terms.deadline_ns
 
 
 class Book:
@@ -42,6 +62,7 @@ class Book:
         self.noisy: Epoch | None = None
         """The latest epoch, if it has a fidelity loss."""
         self.lacking = ledger.lacking
+        self.lacks = Lacks()
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
@@ -53,15 +74,22 @@ class Book:
     @property
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
+        forgotten = min(forgotten, self.lacks.opened_after)
         return Marks(
             self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry, self.noisy
         )
 
     @property
+    def is_whole(self) -> bool:
+        """Whether it knows of nothing that its peer has yet to send."""
+        return self.lacks == Lacks()
+
+    @property
     def next_epoch(self) -> int:
         """Past every stamp in the archive too, which outlives the log of a link that is removed."""
-        marks = self.marks
-        return max(self.epoch, max(marks.filed_through, marks.forgotten_through) >> STAMP_BITS) + 1
+        marks, archived = self.marks, self._ledger.last_position(self.link)
+        last_stamp = max(marks.filed_through, marks.forgotten_through, archived)
+        return max(self.epoch, last_stamp >> STAMP_BITS) + 1
 
     def is_ahead_of(self, other: Marks) -> bool:
         """If so, it has every order of the other's that ever reached both disks.
@@ -71,7 +99,8 @@ class Book:
         return other.epoch < self.epoch and other.lineage in self._ancestry
 
     def has(self, name: str) -> bool:
-        return name in self.open or self.filed(name) is not None
+        """True of a damaged one too."""
+        return name in self.open or self.link in self._ledger.namesakes(name)
 
     def find(self, name: str) -> Order | None:
         """An open order, or a copy of a filed one."""
@@ -82,22 +111,12 @@ class Book:
 
     def filed(self, name: str) -> Filed | None:
         """None for a damaged one too, which so gives way to the peer's copy."""
-        try:
-            entry = self._ledger.find(name)
-        except storage.Damaged:
-            return None
-        if entry is None or entry.link != self.link:
-            return None
-        return Filed(entry.position, _decode(entry.body))
+        entry = self._ledger.namesakes(name).get(self.link)
+        return entry and Filed(entry.position, _decode(entry.body))
 
     def is_damaged(self, name: str) -> bool:
         """If so, no client may be answered as if there were no such order."""
-        try:
-            if name not in self.open:
-                self._ledger.find(name)
-        except storage.Damaged as damage:
-            return damage.link == self.link
-        return False
+        return name not in self.open and self._ledger.namesakes(name).get(self.link, ()) is None
 
     def mended(self, position: int) -> None:
         self._ledger.mended(self.link, position)
@@ -106,8 +125,14 @@ class Book:
         entries = self._ledger.filed_after(self.link, position, limit)
         return [Filed(entry.position, _decode(entry.body)) for entry in entries]
 
+    def gap_after(self, position: int) -> int:
+        return self._ledger.gap_after(self.link, position)
+
     def apply(self, entry: Entry) -> Order | None:
-        """Returns the order that the entry concerns, if this end has it."""
+        """Returns the order that the entry concerns, if this end has it.
+
+        A record replaces any namesake, so the caller must know that it is the later order.
+        """
         if isinstance(entry, Change):
             return self._change(entry)
         match entry:
@@ -115,12 +140,14 @@ class Book:
                 return self._learn(record)
             case Filed(position, record):
                 return self._file(position, record)
-            case Outcomes(name, stamp):
+            case Outcomes(name):
                 if order := self.open.get(name):
-                    order.outcomes[stamp] = entry
+                    order.keep_outcomes(entry)
                 return order
             case Forgotten(name):
                 return self._close(name)
+            case Lacks():
+                self.lacks = entry
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 self.noisy = entry if entry.fidelity_loss else None
@@ -142,6 +169,8 @@ class Book:
 
     def snapshot(self) -> Iterator[Entry]:
         yield self.marks
+        if not self.is_whole:
+            yield self.lacks
         for order in self.open.values():
             yield Known(order.record)
             yield from order.outcomes.values()
@@ -165,9 +194,12 @@ class Book:
         """Anything new about a filed order opens it again, and the lead files it again."""
         name = record.ticket.name
         if order := self.open.get(name):
-            order.record = rules.merge(order.record, record)
-            return order
-        if filed := self.filed(name):
+            if order.record.opened == record.opened:
+                order.record = rules.merge(order.record, record)
+                order.erase_acknowledged_outcomes()
+                return order
+            self._close(name)
+        elif (filed := self.filed(name)) and filed.record.opened == record.opened:
             record = rules.merge(filed.record, record)
             if record == filed.record:
                 return None
@@ -185,8 +217,8 @@ class Book:
         mine = self.find(name)
         self._ledger.file(storage.Filed(name, self.link, position, record.opened, _encode(record)))
         self._filed_through = max(self._filed_through, position)
-        if mine is None:
-            return None
+        if mine is None or mine.record.opened != record.opened:
+            return self._close(name)
         if mine.record != record:
             mine.record = rules.merge(mine.record, record)
         return self._close(name) if mine.record == record else self._learn(mine.record)
@@ -194,7 +226,8 @@ class Book:
     def _close(self, name: str) -> Order | None:
         if order := self.open.pop(name, None):
             order.outcomes.clear()
-            self._link_of_order.pop(name, None)
+            if self._link_of_order.get(name) == self.link:
+                del self._link_of_order[name]
             self.open_by_flow[order.flow] -= 1
             if not self.open_by_flow[order.flow]:
                 del self.open_by_flow[order.flow]

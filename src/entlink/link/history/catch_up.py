@@ -1,25 +1,34 @@
 """The start of a session: both ends merge what they have, as neither can trust its own disk.
 
     Summary   how far my history reaches
-    Backlog   the archive entries that you lack, then all my open orders
+    Backlog   the archive entries that you lack, by position, then all my open orders
     Merged    my disk has all of yours, and these of them are finished
 
-Each end runs the same steps, and answers even while it is catching up itself.
+Each end runs the same steps, and answers even while it is catching up itself. The session can end
+after any message, so each must leave a disk that claims no more than it has.
 """
 
+from collections import deque
 from collections.abc import Callable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from entlink.link.history.book import Book
+from entlink.link.history import rules
+from entlink.link.history.book import Book, submitted
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Backlog, Merged, Summary
-from entlink.wire.records import Entry, Filed, Forgotten, Known, Marks
+from entlink.wire.records import Entry, Filed, Forgotten, Known, Lacks, Marks, Record
 
 _ENTRIES_A_MESSAGE = 32
+_PAIRS_A_MESSAGE = 16_384
+_PAIRS_AN_ENTRY = 32
+"""A record with no pairs is as large as this many."""
 _MAX_BYTES_IN_FLIGHT = 64 << 10
 """Enough to keep the channel full. Reading more at once holds up the node's other links."""
+
+_E = TypeVar("_E", bound=Known | Filed | Forgotten)
 
 
 class CatchUp:
@@ -36,18 +45,25 @@ class CatchUp:
         """From here on, facts go to the peer as they happen."""
         self.cold = restarted
         """Whether both ends have restarted, so that both disks may be old."""
+        self.their_revisions: dict[str, int] = {}
+        """Of the orders that the peer had open."""
         self._book = book
         self._channel = channel
         self._save = save
-        self._theirs: Marks | None = None
-        self._they_restarted = self._they_are_behind = False
-        self._sent_through = 0
-        self._corrections: list[Filed | Forgotten] | None = None  # until the merge is on disk
-        self._merged_here = self._merged_there = False
+        self._theirs: Summary | None = None
+        self._they_are_behind = False
+        self._stale: set[str] = set()  # open orders of a past that the link has left
+        self._sent_from = self._sent_through = 0
+        self._unsent_filed: deque[Filed] = deque()
+        self._has_read_all = False
+        self._sent_open: dict[str, Record] = {}
+        self._corrections: deque[Filed | Forgotten] = deque()
+        self.awaits_sync = False
+        self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
-        self._asked_after = min(marks.filed_through, book.lacking.get(book.link, NEVER))
-        asking = replace(marks, filed_through=self._asked_after)
-        channel.send(Summary(asking, restarted, since_cold_ns))
+        after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
+        self._mine = Summary(replace(marks, filed_through=after), restarted, since_cold_ns)
+        channel.send(self._mine)
 
     @property
     def done(self) -> bool:
@@ -55,75 +71,173 @@ class CatchUp:
 
     def receive(self, message: Summary | Backlog | Merged) -> None:
         match message:
-            case Summary(marks, restarted):
-                self._theirs = marks
-                if _descends(marks, self._book.marks):
-                    self._sent_through = marks.filed_through
-                self._they_restarted = restarted
-                self._they_are_behind = restarted and self._book.is_ahead_of(marks)
-                if self.cold and not restarted:
-                    self._drop_orders_unless_descended(marks.lineage)
-                elif not self.cold and marks.epoch > self._book.epoch:
-                    # Or their disk could later seem ahead.
-                    self._save(Marks(marks.epoch, 0, 0, noisy=self._book.noisy))
-                self.cold &= restarted
-            case Backlog(filed, known):
-                for entry in filed:
-                    self._save(entry)
-                if known is not None:
-                    self._merge(known)
-            case Merged(corrections):
+            case Summary():
+                self._begin(message)
+            case Backlog(filed, known, more, gap_after):
+                self._take_archive(filed, gap_after)
+                if known:
+                    self._take_open(known)
+                if known is not None and not more:
+                    self._finish(gap_after)
+            case Merged(corrections, more):
                 for correction in corrections:
-                    self._save(correction)
-                self._merged_there = True
+                    if isinstance(correction, Forgotten) or self._gives_way_to(correction.record):
+                        self._save(correction)
+                self._merged_there = not more
 
     def send_more(self) -> None:
-        while self._theirs and not self.sent_all and self._channel.backlog < _MAX_BYTES_IN_FLIGHT:
-            filed = self._book.filed_after(self._sent_through, _ENTRIES_A_MESSAGE)
-            if len(filed) == _ENTRIES_A_MESSAGE:
-                self._sent_through = filed[-1].position
-                self._channel.send(Backlog(filed))
+        """Corrections come last, as one that overtook the archive would move the peer's mark."""
+        while self._theirs and self._channel.backlog < _MAX_BYTES_IN_FLIGHT:
+            if not self.sent_all:
+                self._send_backlog()
+            elif self._is_synced and not self._merged_here:
+                part = _part_of(self._corrections)
+                self._merged_here = not self._corrections
+                self._channel.send(Merged(part, more=not self._merged_here))
             else:
-                known = [Known(order.record) for order in self._book.open.values()]
-                self._channel.send(Backlog(filed, known))
-                self.sent_all = True
-
-    @property
-    def awaits_sync(self) -> bool:
-        return self._corrections is not None
+                return
 
     def synced(self) -> None:
-        if self._corrections is not None:
-            self._channel.send(Merged(self._corrections))
-            self._corrections, self._merged_here = None, True
+        if self.awaits_sync:
+            self.awaits_sync, self._is_synced = False, True
+            self.send_more()
 
-    def _drop_orders_unless_descended(self, lineage: int) -> None:
-        """A disk from before both ends last restarted may have a past that they have left."""
-        if lineage and self._book.marks.lineage not in (0, lineage):
-            for name in list(self._book.open):
-                self._save(Forgotten(name))
+    def _begin(self, theirs: Summary) -> None:
+        book, marks, self._theirs = self._book, theirs.marks, theirs
+        if _descends(marks, book.marks):
+            self._sent_from = self._sent_through = marks.filed_through
+        self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
+        if _has_been_left(self._mine, theirs):
+            self._stale = set(book.open)
+        elif not self.cold and marks.epoch > book.epoch:
+            # Or their disk could later seem ahead.
+            self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))
+        self.cold &= theirs.restarted
 
-    def _merge(self, known: list[Known]) -> None:
-        assert self._theirs is not None
-        book, corrections = self._book, list[Filed | Forgotten]()
-        # A running peer that has seen every filing is right: this end has lost a long order.
-        theirs, mine = self._theirs, book.marks
-        missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
-        forgotten_through = mine.forgotten_through if self._they_restarted or missed_some else 0
+    # Sending
+
+    def _send_backlog(self) -> None:
+        book, unsent = self._book, self._unsent_filed
+        if not (unsent or self._has_read_all):
+            unsent += book.filed_after(self._sent_through, _ENTRIES_A_MESSAGE)
+            self._has_read_all = len(unsent) < _ENTRIES_A_MESSAGE
+            self._sent_through = unsent[-1].position if unsent else self._sent_through
+        filed, gap_after = _part_of(unsent), book.gap_after(self._sent_from)
+        if unsent or not self._has_read_all:
+            self._channel.send(Backlog(filed, gap_after=gap_after))
+            return
+        # One that has changed since it was sent goes again, as facts are not yet sent.
+        changed = deque(
+            Known(order.record)
+            for name, order in book.open.items()
+            if name not in self._stale and order.record != self._sent_open.get(name)
+        )
+        known = _part_of(changed)
+        self._channel.send(Backlog(filed, known, bool(changed), gap_after))
+        if changed:
+            self._sent_open |= {entry.name: replace(entry.record) for entry in known}
+        else:
+            self.sent_all, self._sent_open = True, {}
+
+    # Receiving
+
+    def _take_archive(self, filed: list[Filed], gap_after: int) -> None:
+        """Entries may expire here before the rest arrives, and then prove nothing about it."""
+        book, lacks = self._book, self._book.lacks
+        if not filed:
+            return
+        self._note(Lacks(min(lacks.filed_after, gap_after), book.marks.forgotten_through))
+        for entry in filed:
+            if self._gives_way_to(entry.record) and (
+                entry.name in book.open or book.filed(entry.name) != entry
+            ):
+                self._save(entry)
+        if book.marks.filed_through < filed[-1].position:
+            self._save(Marks(0, filed[-1].position, 0))
+
+    def _take_open(self, known: list[Known]) -> None:
+        book, over_through = self._book, self._over_through()
         for entry in known:
-            name = entry.record.ticket.name
-            # It has been pruned from the archive, or the link went on without its only copy.
-            is_over = entry.record.opened <= forgotten_through or self._they_are_behind
-            if is_over and book.find(name) is None:
-                corrections.append(Forgotten(name))
+            name, record = entry.name, entry.record
+            self.their_revisions.setdefault(name, record.revision)
+            is_wanted, mine = self._gives_way_to(record), book.find(name)
+            if mine is None and book.is_damaged(name):  # It had finished.
+                is_over = not record.ended
+            else:
+                is_over = mine is None and record.opened <= over_through
+            if is_over:
+                self._corrections.append(Forgotten(name))
                 continue
-            if name not in book.open and (filed := book.filed(name)):
-                corrections.append(filed)  # whatever its position, they may lack it
-            self._save(entry)
-        # Their archive is all here now, or else forgotten. Only a running end's lineage is sure.
-        self._save(replace(theirs, lineage=0) if self._they_restarted else theirs)
-        book.mended(self._asked_after)
-        self._corrections = corrections
+            is_lacking = mine and (mine.record.opened == record.opened or not is_wanted)
+            if is_lacking and name not in book.open and (filed := book.filed(name)):
+                self._corrections.append(filed)  # whatever its position
+            if is_wanted and not (mine and _adds_nothing(record, mine.record)):
+                self._save(entry)
+
+    def _over_through(self) -> int:
+        """An open order of the peer's that this end lacks is over, if opened up to this stamp."""
+        assert self._theirs is not None
+        if self._they_are_behind:  # The link went on without its only copy.
+            return NEVER
+        # A running peer that has seen every filing is right: this end has lost a long order.
+        theirs, mine = self._theirs.marks, self._book.marks
+        missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
+        return mine.forgotten_through if self._theirs.restarted or missed_some else 0
+
+    def _finish(self, gap_after: int) -> None:
+        """Their archive is all here now, or forgotten. Only a running end's lineage is sure."""
+        assert self._theirs is not None
+        for name in [name for name in self._book.open if name in self._stale]:
+            self._save(Forgotten(name))
+        self._stale.clear()
+        self._note(Lacks(gap_after))
+        theirs = self._theirs.marks
+        self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
+        self._book.mended(self._mine.marks.filed_through)
+        self.awaits_sync = True
+
+    def _gives_way_to(self, theirs: Record) -> bool:
+        """False if this end has a later order of that name. A stale copy is dropped for it."""
+        assert self._theirs is not None
+        name = theirs.ticket.name
+        if name in self._stale:
+            self._stale.remove(name)
+            self._save(Forgotten(name))
+        if (order := self._book.find(name)) is None or order.record.opened == theirs.opened:
+            return True
+        mine, here, there = order.record, self._mine, self._theirs
+        if _has_been_left(here, there) or _has_been_left(there, here):
+            return here.restarted
+        if mine.clock == theirs.clock and not _is_one_history(here.marks, there.marks):
+            return (submitted(mine), mine.opened) < (submitted(theirs), theirs.opened)
+        return mine.opened < theirs.opened
+
+    def _note(self, lacks: Lacks) -> None:
+        if lacks != self._book.lacks:
+            self._save(lacks)
+
+
+def _part_of(entries: "deque[_E]") -> list[_E]:
+    """Takes as many as suit one message."""
+    part, pairs = list[_E](), 0
+    while entries and pairs < _PAIRS_A_MESSAGE:
+        part.append(entry := entries.popleft())
+        commits = () if isinstance(entry, Forgotten) else entry.record.commits
+        pairs += _PAIRS_AN_ENTRY + sum(len(commit.seqs) for commit in commits)
+    return part
+
+
+def _adds_nothing(theirs: Record, mine: Record) -> bool:
+    return theirs.opened == mine.opened and rules.merge(mine, theirs) == mine
+
+
+def _has_been_left(end: Summary, other: Summary) -> bool:
+    """A disk from before both ends last restarted may have a past that they have left."""
+    return end.restarted and not other.restarted and not _is_one_history(end.marks, other.marks)
+
+
+def _is_one_history(marks: Marks, other: Marks) -> bool:
+    return not (marks.lineage and other.lineage) or marks.lineage == other.lineage
 
 
 def _descends(marks: Marks, other: Marks) -> bool:

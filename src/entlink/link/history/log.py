@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec import msgpack
 
 from entlink.model.delays import Samples
-from entlink.model.limits import CHECKPOINT_NS, DISK_RETRY_NS, LAZY_SYNC_NS
+from entlink.model.limits import CHECKPOINT_NS, DISK_RETRY_NS, HOUSEKEEPING_NS, LAZY_SYNC_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.records import Entry, Filed, Marks
@@ -43,6 +43,10 @@ class Log:
         self._unarchived = 0
         self._checkpointed_at = now
         self._changed_since_checkpoint = False
+        self._has_unsynced = False
+        self._counted_at = now
+        self._paused_ns = 0
+        """The ledger's time leaves this out, so that nothing expires while the node is paused."""
 
     def recover(self) -> Iterator[tuple[str, Entry]]:
         for record in self.ledger.recover():
@@ -75,17 +79,19 @@ class Log:
     def is_checkpoint_next(self, now: int) -> bool:
         """Call when due. Whoever waits for a sync goes first, but not for ever."""
         is_its_turn = now < self._sync_at or now >= self._checkpoint_by
-        return now >= self._checkpoint_at and is_its_turn and not self.trouble
+        return now >= self._checkpoint_at and is_its_turn
 
     def put_off_checkpoint(self, now: int) -> bool:
         """Returns whether it could be."""
+        if self.trouble:
+            return False
         self._checkpoint_at = min(now + _LOOK_AGAIN_NS, self._checkpoint_by)
         return now < self._checkpoint_at
 
     def begin_sync(self, now: int) -> Callable[[], None]:
         if self.links:
             self._changed_since_checkpoint = True
-        else:
+        elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links = self.links, {}
         self._began_at, self._sync_at = now, NEVER
@@ -96,6 +102,7 @@ class Log:
         assert self._began_at is not None
         took_ns, self._began_at = now - self._began_at, None
         self.ledger.end_sync(error is None)
+        self._has_unsynced = error is not None
         if error:
             self.links |= self._taken
             self.report(error, now)
@@ -115,13 +122,19 @@ class Log:
         return True
 
     def keep_house(self, now: int) -> None:
-        is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
-        if self._checkpoint_at == NEVER and (is_stale or self.ledger.wants_checkpoint):
+        ledger = self.ledger
+        ledger.keep_house(self._running_ns(now))
+        has_work = self._changed_since_checkpoint or ledger.has_expired_entries
+        is_stale = has_work and now - self._checkpointed_at >= CHECKPOINT_NS
+        if self.trouble:  # It may free the space that a sync needs.
+            self._checkpoint_at = self._checkpoint_by = now
+        elif self._checkpoint_at == NEVER and (is_stale or ledger.wants_checkpoint):
             self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
 
     def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
         self._unarchived, self._checkpoint_at = 0, NEVER
-        self.ledger.checkpoint(map(_encode, entries), now)
+        self._has_unsynced = False
+        self.ledger.checkpoint(map(_encode, entries), self._running_ns(now))
         self._checkpointed_at, self._changed_since_checkpoint = now, False
 
     def report(self, error: DiskError, now: int) -> None:
@@ -130,3 +143,8 @@ class Log:
             _logger.error("refusing orders: %s", error)
         self.trouble = str(error)
         self.retry_at = now + DISK_RETRY_NS
+
+    def _running_ns(self, now: int) -> int:
+        self._paused_ns += max(0, now - self._counted_at - 2 * HOUSEKEEPING_NS)
+        self._counted_at = now
+        return now - self._paused_ns

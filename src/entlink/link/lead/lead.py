@@ -11,7 +11,7 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import Streams
 from entlink.link.order import Order
-from entlink.model.limits import LINGER_NS, MAX_REPLACED_HOLDERS
+from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS, MAX_REPLACED_HOLDERS
 from entlink.model.names import measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration, Measurements
@@ -21,6 +21,8 @@ from entlink.wire import station_messages as station
 from entlink.wire.channel import Pace
 
 _LATER = Pace.LATER
+_MAX_BYTES_FILED = 1 << 20
+"""At once. Many large orders that expire together could overflow the channel."""
 
 
 class Lead:
@@ -34,6 +36,7 @@ class Lead:
         self._standing = StandingOrders(end, self._epochs, self._admissions, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
+        self._last_look: tuple[int, records.Epoch | None] = 0, None  # at lingering orders
         self._leftovers_clock = 0
         self._notices: dict[type, Handler] = {
             peer.Request: self._admissions.take,
@@ -136,23 +139,29 @@ class Lead:
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
 
-        The follower's cannot while it is away itself, so that time does not count.
+        They cannot while either end is away, so only time in which the link served counts.
         """
-        to_peer = self._end.peer
+        end, to_peer = self._end, self._end.peer
         is_away = not self._epochs.active or to_peer.is_silent(now)
+        (last_at, last_epoch), self._last_look = self._last_look, (now, self._epochs.current)
+        has_served = not is_away and last_epoch is self._epochs.current
+        served_ns = min(now - last_at, HOUSEKEEPING_NS) * (
+            has_served and to_peer.heard_at > last_at
+        )
         short_ns, long_ns = sorted((LINGER_NS, retention_ns))
-        for order in list(self._end.book.open.values()):
+        for order in list(end.book.open.values()):
             record, since = order.record, order.quiet_since
             if since is None or not (record.verdict or (record.failure and not record.doubted)):
                 continue
             if rules.acknowledged(record) >= record.committed:
                 lingered = now - since >= short_ns
-            elif not order.stored and self._end.trouble(now) is Reason.LINK_DOWN:
-                lingered, order.quiet_since = False, now  # An end may still await its outcomes.
+            elif not order.stored and end.trouble(now) is Reason.LINK_DOWN:
+                lingered = False  # An end may still await its outcomes.
             else:
-                lingered = to_peer.heard_at - since >= long_ns
-                order.quiet_since = now if is_away and record.verdict else since
-            if lingered and not is_away:
+                order.waited_ns += served_ns if since < now else 0
+                lingered = order.waited_ns >= long_ns
+                to_peer.probe()  # An idle follower is seldom heard.
+            if lingered and not is_away and to_peer.backlog < _MAX_BYTES_FILED:
                 self._file(order, now)
 
     # An order's steps

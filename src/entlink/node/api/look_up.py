@@ -32,7 +32,8 @@ def look_up(
             if (refused := link.tally.refusals.get(name)) and name not in link.placing.asked:
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
-    return Status(name, "unknown" if caught_up == possible else "catching_up", ref)
+    is_sure = caught_up == possible and all(link.end.book.is_whole for link in possible)
+    return Status(name, "unknown" if is_sure else "catching_up", ref)
 
 
 def open_orders(
