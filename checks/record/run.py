@@ -36,7 +36,8 @@ FAULTS = {
     "kill_node": 3, "stop_node": 1, "pause_node": 3, "kill_two": 1, "power_cut": 0.5, "wipe": 0.7,
     "kill_station": 1, "pause_station": 1, "cut": 3, "loss": 1, "slow_disk": 1, "dark": 0.5,
     "kill_app": 3, "close_app": 1, "pause_app": 2, "cut_client": 2, "break_client": 4,
-    "hold_client": 1, "delay": 1, "second_receiver": 2, "old_disk": 1, "two_old_disks": 0.4, "restore": 0.4,
+    "hold_client": 1, "delay": 1, "duplicate": 0.5, "reorder": 0.5,
+    "second_receiver": 2, "old_disk": 1, "two_old_disks": 0.4, "restore": 0.4,
     "reload": 1, "recalibrate": 0.7, "rotate": 1.5,
 }  # fmt: skip
 GROUPS = {
@@ -246,7 +247,7 @@ class Load:
             targets = [node]
         elif action.endswith("_station"):
             targets = ["station"]
-        elif action in ("cut", "loss", "dark", "delay", "recalibrate"):
+        elif action in ("cut", "loss", "dark", "delay", "duplicate", "reorder", "recalibrate"):
             targets = [direction if action == "cut" else link]
         else:
             targets = [app]
@@ -285,8 +286,8 @@ class Load:
             self.paused.remove(target)
         elif action in ("cut", "dark"):
             self.inject(action, target, seconds)
-        elif action == "loss":
-            self.inject("loss", target, 2 * seconds, 0.3 if detail else 0.01)
+        elif action in ("loss", "duplicate", "reorder"):
+            self.inject(action, target, 2 * seconds, 0.3 if detail else 0.01)
         elif action == "slow_disk":
             self.inject("disk_slow", target, seconds, 150 if detail else 20)
         elif action in ("kill_app", "close_app"):
