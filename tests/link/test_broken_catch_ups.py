@@ -228,3 +228,19 @@ def test_a_new_order_inherits_nothing_from_an_archived_namesake():
     follower.save(r.Filed(51, record("a/app/job", 50, FULFILLED)))
     follower.save(r.Known(new))
     assert follower.book.open["a/app/job"].record == new
+
+
+@pytest.mark.parametrize("restarts", [2, 31, 32, 33, 100])
+@pytest.mark.parametrize("is_same_history", [True, False])
+def test_an_order_that_was_never_safe_stays_forgotten_however_old_its_disk(
+    restarts, is_same_history
+):
+    """But the orders of a link that has begun anew are not judged by a disk from before that."""
+    current, other = Writer(), Writer()
+    other.save(r.Epoch(1, 1 if is_same_history else 999, cold=True))
+    other.save(r.Known(record(LONG, 5)))
+    for number in range(1, restarts + 2):
+        current.save(r.Epoch(number, number, cold=True))
+    current.checkpoint()
+    catch_up(current.restarted(), other)
+    assert (LONG in other.book.open) != is_same_history

@@ -26,7 +26,7 @@ def test_no_finished_order_is_lost(cluster, stopped):
         Client(cluster.credential("b", "bob")) as bob,
     ):
         bob.accept("*/alice")
-        while len(names) < 40 or not any(disk.glob("archive-*")):
+        while len(names) < 40 or not any(path.stat().st_size for path in disk.glob("archive-*")):
             order = eventually(place)
             for client, side in ((bob, bob.receive()), (alice, order)):
                 if not (block := next(side)).lost:

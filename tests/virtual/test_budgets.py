@@ -10,7 +10,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
     "set": (31_000, 8_000, 22, 2.1),
     "one by one": (35_500, 11_000, 26, 2.1),
     "single": (29_500, 7_000, 22, 2.1),
-    "measured": (49_000, 22_000, 52, 6.5),
+    "measured": (50_000, 22_000, 52, 6.5),
     "refused": (3_700, 100, 2, 0),
 }
 

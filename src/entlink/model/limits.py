@@ -43,6 +43,10 @@ WINDOW = 65_536
 MAX_OPEN_PER_LINK = 4096
 MAX_OPEN_PER_APPLICATION = 1024
 """On one link."""
+MAX_UNSAVED_PAIRS = 4 * WINDOW
+"""An application with so many unacknowledged on a link gets no new measured order there."""
+MAX_UNSAVED_ORDERS = 256
+"""A receiver that has yet to acknowledge so many finished orders there gets none at all."""
 MAX_REPLACED_HOLDERS = 8
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""

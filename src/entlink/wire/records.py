@@ -304,6 +304,8 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The last few lineages that this end has had, or has merged."""
     noisy: Epoch | None = None
     """The latest epoch, if it has a fidelity loss."""
+    origins: tuple[int, ...] = ()
+    """The first lineage of each history that it has merged, which outlasts `ancestry`."""
 
 
 class Lacks(Struct, frozen=True, array_like=True, tag=22):

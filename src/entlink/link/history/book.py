@@ -70,14 +70,14 @@ class Book:
         self._forgotten_through = 0
         self._lineage = 0
         self._ancestry: tuple[int, ...] = ()
+        self._origins: tuple[int, ...] = ()
 
     @property
     def marks(self) -> Marks:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         forgotten = min(forgotten, self.lacks.opened_after)
-        return Marks(
-            self.epoch, self._filed_through, forgotten, self._lineage, self._ancestry, self.noisy
-        )
+        past = self._lineage, self._ancestry, self.noisy, self._origins
+        return Marks(self.epoch, self._filed_through, forgotten, *past)
 
     @property
     def is_whole(self) -> bool:
@@ -96,7 +96,12 @@ class Book:
 
         Epochs' numbers alone do not tell, as they repeat once both ends have lost their disks.
         """
-        return other.epoch < self.epoch and other.lineage in self._ancestry
+        if other.lineage in self._ancestry:
+            return other.epoch < self.epoch
+        # It may be one of those that the list has dropped, each of which was an epoch.
+        is_same_line = bool(other.origins) and set(other.origins) <= set(self._origins)
+        has_dropped = is_same_line and len(self._ancestry) == _MAX_ANCESTRY
+        return has_dropped and other.epoch <= self.epoch - _MAX_ANCESTRY
 
     def has(self, name: str) -> bool:
         """True of a damaged one too."""
@@ -157,6 +162,7 @@ class Book:
                         record = order.record
                         record.doubted |= not (record.failure and record.verdict)
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
+                self._origins = tuple(sorted({*self._origins, *entry.origins}))[:_MAX_ANCESTRY]
                 mine = self._ancestry
                 newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry
                 self._descend(lineage, newest_first)
@@ -178,6 +184,7 @@ class Book:
     def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
         known = dict.fromkeys(filter(None, (lineage, *ancestry)))
         self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]
+        self._origins = self._origins or self._ancestry[-1:]
 
     def _change(self, change: Change) -> Order | None:
         if order := self.open.get(change.name):

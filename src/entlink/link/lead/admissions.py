@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from entlink.link.end import End
 from entlink.link.history import rules
+from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.timing import Timings
 from entlink.link.order import Order
@@ -34,6 +35,7 @@ class Admissions:
         self.jobs: dict[str, Job] = {}
         self._end = end
         self._epochs = epochs
+        self._backlogs = Backlogs(end.book)
         self._calibration = end.config.calibration  # the policy's
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
@@ -161,6 +163,8 @@ class Admissions:
                 or book.open_by_flow[flow] >= MAX_OPEN_PER_APPLICATION
             ):
                 reason = Reason.TOO_MANY_ORDERS
+            elif reason is None:
+                reason = self._backlogs.objection(ticket, now)
         if reason:
             return refusal(reason)
         elsewhere_ns = self.timings.follower_gap_ns(now)
@@ -238,6 +242,8 @@ class Admissions:
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
+        if not order.stored:
+            self._backlogs.admitted(order)
         order.attended_there = True  # A follower says so if it finds no reader.
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)

@@ -1,0 +1,15 @@
+# One slow receiver filled a link's places
+
+**Found by.** Model-run testing of the disks.
+
+**How it showed.** A receiver acknowledged nothing of 4,096 small orders, and every other application was refused on an
+idle link.
+
+**Cause.** Failed orders stay open for their readers, and were counted only by link and by sender.
+
+**Fix.** They are charged to the receiver. With 256 of them on a link, orders to it are refused as `over_receiver_limit`
+until it acknowledges some.
+
+**Cost.** Sixteen such receivers together can still fill a link.
+
+**Test.** `test_a_receivers_failed_orders_do_not_fill_the_link` in tests/virtual/test_slow_readers.py.

@@ -1,0 +1,62 @@
+"""An application that acknowledges nothing is refused new orders, and nobody else is."""
+
+import pytest
+
+from entlink.link.lead import admissions
+from entlink.model.limits import MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
+from entlink.virtual.cluster import Cluster
+from tests.support.backlogs import idle_reader
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import key, link, run_to_end
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link(success_prob=5e-2)], ("app", "other"))
+
+
+def others_order(cluster):
+    return run_to_end(cluster, cluster.app("a", "other").order("b", key(10)))
+
+
+def leave_unsaved(cluster, pairs):
+    """Returns the order, which has failed unless it was refused."""
+    order = cluster.app("a").order("b", key(pairs))
+    cluster.run_until(lambda: order.is_over or order.stream.seen == pairs)
+    if not order.is_over:
+        cluster.app("a").cancel(order)
+        run_to_end(cluster, order)
+    return order
+
+
+def test_a_receivers_failed_orders_do_not_fill_the_link(cluster, monkeypatch):
+    monkeypatch.setattr(admissions, "MAX_OPEN_PER_LINK", MAX_UNSAVED_ORDERS + 20)
+    idle_reader(cluster)
+    orders = [leave_unsaved(cluster, 1) for _ in range(MAX_UNSAVED_ORDERS + 30)]
+    assert others_order(cluster) == ["fulfilled"]
+    assert not orders[MAX_UNSAVED_ORDERS - 1].declined
+    assert orders[-1].declined.reason == "over_receiver_limit"
+
+
+def test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them(cluster):
+    reader = idle_reader(cluster)
+    *admitted, last = [
+        leave_unsaved(cluster, WINDOW) for _ in range(MAX_UNSAVED_PAIRS // WINDOW + 1)
+    ]
+    assert not any(order.declined for order in admitted)
+    assert last.declined.reason == "over_receiver_limit"
+    assert others_order(cluster) == ["fulfilled"]
+    reader.send("ack", order=admitted[0].name, through=WINDOW)
+    cluster.run(3)
+    assert not leave_unsaved(cluster, 1).declined
+
+
+def test_so_are_a_requesters(cluster):
+    requester = RawClient(cluster, "a", "app")
+    for number in range(MAX_UNSAVED_PAIRS // WINDOW + 1):
+        placing = {"id": str(number), "receiver": "app", "submitted": cluster.loop.now}
+        requester.send("order", peer="b", terms=terms(pairs=WINDOW), **placing)
+        cluster.run(2)
+    (refused,) = requester.of_type("refused")
+    assert refused["quote"]["reason"] == "too_many_orders"
+    assert others_order(cluster) == ["fulfilled"]
