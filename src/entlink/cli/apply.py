@@ -46,10 +46,10 @@ def run(args: argparse.Namespace) -> int:
 
 def _approve(args: argparse.Namespace, before: Network, after: Network) -> bool:
     lines = list(_differences(before, after))
-    print(*lines or [f"{args.dir} already matches {args.links}."], sep="\n")
-    if args.dry_run or not lines:
+    print(*lines or [f"{args.dir / 'network.json'} already matches {args.links}."], sep="\n")
+    if args.dry_run:
         return False
-    if args.yes:
+    if args.yes or not lines:  # An earlier run may have been interrupted before it had reloaded.
         return True
     if not sys.stdin.isatty():
         raise CommandError("there is no terminal to ask on: add --yes to make these changes")

@@ -5,6 +5,7 @@ It logs to standard error. SIGTERM stops it, and SIGHUP reloads those files. Aft
 """
 
 import argparse
+import signal
 import sys
 import time
 
@@ -25,6 +26,7 @@ def run(args: argparse.Namespace) -> int:
     check_name("node", args.name)
     layout = layout_of(args)
     if (hold := layout.hold(args.name, "stopped")).exists():
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)  # it reads the files when it starts
         print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)
         while hold.exists():
             time.sleep(HOLD_POLL_S)

@@ -1,61 +1,118 @@
-"""Check the network's files, and make its processes on this machine read them again.
+"""Make the network's processes on this machine read its files again.
 
-Parts that were removed stop. Under `entlink up`, those that were added start.
+Parts that were removed stop. Under `entlink up`, those that were added start. It succeeds only
+once every part has taken the files on.
 """
 
 import argparse
-import contextlib
-import os
-import signal
+import sys
+import time
+from contextlib import ExitStack
 
+from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.config.keyring import (
-    device_configs,
-    load_keyring,
-    node_config,
-    station_configs,
-)
+from entlink.runtime import linux
+from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.parts import control, locks
+from entlink.runtime.errors import listed
+from entlink.runtime.parts import desk, locks
+from entlink.runtime.parts.desk import Answer, Question
 
 MAX_NAMED = 8
+TIMEOUT_S = 30
+POLL_S = 0.02
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory(parser)
+    parser.add_argument(
+        "--timeout",
+        type=numbers.seconds,
+        default=TIMEOUT_S,
+        metavar="SECONDS",
+        help="how long a part may take to answer (default: %(default)g)",
+    )
 
 
 def run(args: argparse.Namespace) -> int:
-    if not reload_here(layout_of(args)):
+    if not reload_here(layout_of(args), args.timeout):
         raise CommandError(f"no process of {args.dir} runs on this machine")
     return 0
 
 
-def reload_here(layout: Layout) -> bool:
-    """Whether any process runs here."""
-    network = load_network(layout)
-    running = locks.running(layout)
-    if not running:
+def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
+    """Whether any process runs here. One part's trouble keeps no other from reloading."""
+    linux.raise_open_file_limit()
+    network, problems = load_network(layout), []
+    if moved := changes.follow_addresses(layout):
+        print(f"The credentials of {', '.join(moved)} now have the new address: hand them out.")
+    if not (running := locks.running(layout)):
         return False
-    for node in running.keys() & network.nodes.keys():
-        node_config(network, node, load_keyring(layout, node))
-    for station in running.keys() & network.stations.keys():
-        station_configs(network, station, load_keyring(layout, station))
-    for device in running.keys() & network.devices.keys():
-        device_configs(network, device, load_keyring(layout, device))
-    supervised = {
-        part
-        for part, at in network.parts.items()
-        if running.keys() & {locks.supervisor_name(None), locks.supervisor_name(at.host)}
+    supervisors = [*filter(locks.is_supervisor, running)]
+    answers = _ask_all(layout, dict.fromkeys(supervisors, Question("reload")), timeout_s)
+    started = [part for answer in answers.values() for part in answer.started]
+    questions = {
+        part: Question("reload" if part in network.parts else "stop")
+        for part in running
+        if part not in supervisors
     }
-    for name in running.keys() - supervised:
-        stays = name in network.parts or any(map(locks.is_supervisor, running))
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(running[name], control.RELOAD if stays else signal.SIGTERM)
-    print(f"Told {len(running)} processes to reload.")
+    answers |= _ask_all(layout, questions, timeout_s)
+    answers |= _await_starts(layout, started, supervisors, timeout_s)
+    for part, answer in answers.items():
+        problems += [f"{part}: {answer.error}"] if answer.error else []
+        for note in answer.notes:
+            print(f"{part}: {note}.", file=sys.stderr)
+    if problems:
+        raise CommandError(f"not every part has taken the files on. {listed(problems)}")
+    print(f"Reloaded {len(answers)} processes.")
     return True
+
+
+def _ask_all(layout: Layout, questions: dict[str, Question], timeout_s: float) -> dict[str, Answer]:
+    """One that has ended gives no answer, as it reads the files when it starts."""
+    deadline_s, answers = time.monotonic() + timeout_s, {}
+    while questions:
+        with ExitStack() as stack:
+            calls = {name: desk.call(layout, name, asked) for name, asked in questions.items()}
+            for name, caller in calls.items():
+                if caller:
+                    stack.callback(caller.close)
+                    if answer := caller.answer(deadline_s - time.monotonic()):
+                        answers[name] = answer
+        questions = {
+            name: asked
+            for name, asked in questions.items()
+            if name not in answers and locks.is_running(layout, name)
+        }
+        if time.monotonic() > deadline_s:
+            return answers | dict.fromkeys(questions, _silence(timeout_s))
+        time.sleep(POLL_S if questions else 0)
+    return answers
+
+
+def _await_starts(
+    layout: Layout, parts: list[str], supervisors: list[str], timeout_s: float
+) -> dict[str, Answer]:
+    deadline_s, answers = time.monotonic() + timeout_s, {}
+    while parts and (left_s := deadline_s - time.monotonic()) > 0:
+        reports = _ask_all(
+            layout, dict.fromkeys([*parts, *supervisors], Question("report")), left_s
+        )
+        failing = {part: why for each in reports.values() for part, why in each.failing.items()}
+        for part in parts:
+            if part in reports:
+                answers[part] = reports[part]
+            elif part in failing:
+                answers[part] = Answer(f"{failing[part]}. It will be tried again")
+        parts = [part for part in parts if part not in answers]
+        time.sleep(POLL_S if parts else 0)
+    return answers | dict.fromkeys(parts, _silence(timeout_s))
+
+
+def _silence(timeout_s: float) -> Answer:
+    return Answer(f"no answer in {timeout_s:.3g} s")
 
 
 def announce(changed: list[str]) -> None:

@@ -41,6 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, no status can be read
     started_s = time.monotonic()
     layout = _find_or_create(args)
     print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
@@ -107,6 +108,6 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
             f"{args.dir} is already set up otherwise: drop {' and '.join(unmet)}, "
             "or use another --dir"
         )
-    if pid := locks.holder(layout, locks.supervisor_name(args.host)):
-        raise CommandError(f"{args.dir} is already running, under process {pid}")
+    if (pid := locks.holder(layout, locks.supervisor_name(args.host))) is not None:
+        raise CommandError(f"{args.dir} is already running, under {locks.process(pid)}")
     return layout

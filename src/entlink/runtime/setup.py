@@ -54,8 +54,6 @@ def create_network(
     process to itself. TLS is always on beyond loopback.
     """
     layout = Layout(directory.absolute())
-    if layout.network_file.exists():
-        raise NetworkError(f"{directory} already holds a network")
     network = plan_network(
         links,
         applications,
@@ -70,11 +68,20 @@ def create_network(
     _move_ports(network, base_port)
     directory.mkdir(parents=True, exist_ok=True)
     files.flush([layout.directory.parent])
-    vault = issue_secrets(network, os.urandom)
-    save_keyrings(layout, vault.keyrings, old={})
-    save_credentials(layout, network, vault)
-    save_network(layout, network)
+    with files.locked(layout.directory):
+        if layout.network_file.exists():
+            raise NetworkError(f"{directory} already holds a network")
+        network.id = new_id()
+        vault = issue_secrets(network, os.urandom)
+        files.remove([layout.rotation_file])  # a former network's
+        save_keyrings(layout, vault.keyrings, old={})
+        save_credentials(layout, network, vault)
+        save_network(layout, network)
     return layout
+
+
+def new_id() -> str:
+    return os.urandom(8).hex()
 
 
 def plan_network(
@@ -96,7 +103,8 @@ def plan_network(
     if not 0 < retention_s < math.inf or (links_per_station is not None and links_per_station < 1):
         raise NetworkError("the retention time and the links per station must be positive")
     hosts = hosts or [addresses.LOOPBACK]
-    ports = {host: itertools.count(1) for host in hosts}
+    counters = {addresses.machine(host): itertools.count(1) for host in hosts}
+    ports = {host: counters[addresses.machine(host)] for host in hosts}
     network = Network(policy=policy, retention_s=retention_s, stations={}, nodes={}, links={})
 
     names = sorted({end for ends in links for end in ends})
@@ -141,7 +149,7 @@ def default_links_per_station(links: int) -> int:
 def _station_groups(links: list[str], size: int, alone: Collection[str]) -> list[list[str]]:
     """Links are dealt out in turn, so that a burst at one hub spreads over many processes."""
     shared = [link for link in links if link not in alone]
-    count = math.ceil(len(shared) / size)
+    count = -(-len(shared) // size)
     return [shared[i::count] for i in range(count)] + [[link] for link in links if link in alone]
 
 

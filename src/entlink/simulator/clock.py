@@ -8,8 +8,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from entlink.clock import clock_name, former_clock_ahead_ns
+from entlink.model.time import NEVER
 
 _BILLION = 1_000_000_000
+LATEST_START_NS = NEVER * 9 // 10
+"""The year 2101, which leaves a clock 14 years to run. A later date is a wrong one."""
 
 
 class Host(Struct, frozen=True):
@@ -44,7 +47,8 @@ class LinkClock(Struct, frozen=True, array_like=True):
         if previous and (ahead_ns := former_clock_ahead_ns(previous.boot_id)) is not None:
             offset_ns = previous.read(now + ahead_ns) - unset.read(now)
             return replace(unset, offset_ns=offset_ns, kept_name=previous.name)
-        return cls(unset.boot_id, unset.drift_ppb, max(host.wall_ns, not_before) - unset.read(now))
+        wall_ns = host.wall_ns if host.wall_ns < LATEST_START_NS else 0
+        return cls(unset.boot_id, unset.drift_ppb, max(wall_ns, not_before) - unset.read(now))
 
     @property
     def name(self) -> int:

@@ -49,6 +49,8 @@ class Midpoint:
         self._config = config
         self._store = store
         past = store.load()
+        if past and past.saved_at >= NEVER:  # Its clock was started from a wrong date.
+            past = None
         self._clock = LinkClock.start(
             host, now, past.clock if past else None, past.saved_at + MAX_UNSAVED_NS if past else 0
         )
@@ -166,8 +168,7 @@ class Midpoint:
         self._config = config
         for end, device in enumerate(self._devices):
             for channel in (device.channel, self._station.channels[end]):
-                channel.secrets = config.secrets[end]
-                channel.route = channel.route._replace(address=config.addresses[end])
+                channel.readdress(config.addresses[end], config.secrets[end])
 
     def close(self, now: int) -> None:
         self._truth.closed(self._catch_up(self._clock.read(now)))

@@ -38,6 +38,11 @@ def is_loopback(host: str) -> bool:
     return ipaddress.ip_address(host).is_loopback if _is_numeric(host) else host == "localhost"
 
 
+def machine(host: str) -> str:
+    """The same for two hosts that are known to share their ports."""
+    return LOOPBACK if host == "localhost" else host.lower()
+
+
 def _is_numeric(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
@@ -55,6 +60,13 @@ def listening_address(endpoint: Endpoint) -> Address:
     if _is_numeric(endpoint.host):
         return endpoint.host, endpoint.port
     return LOOPBACK if is_loopback(endpoint.host) else "0.0.0.0", endpoint.port
+
+
+def fixed_address(host: str) -> str | None:
+    """Its numeric address, unless a name server must be asked."""
+    if _is_numeric(host):
+        return host.partition("%")[0]
+    return LOOPBACK if is_loopback(host) else None
 
 
 class Resolver:

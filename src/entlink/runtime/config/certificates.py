@@ -12,13 +12,16 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from entlink.runtime.errors import NetworkError
+
 # Wall clocks may be wrong, so a certificate ends by rotation and not by date (RFC 5280, 4.1.2.5).
 VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 
 
-def self_signed(node: str, host: str) -> tuple[str, str]:
-    """A new certificate and its key, as PEM."""
+def self_signed(node: str, host: str, former: str | None = None) -> tuple[str, str]:
+    """A new certificate and its key, as PEM. It also names the hosts of a `former` one."""
+    hosts = [_general_name(host), *(_hosts(former) if former else ())]
     key = ec.generate_private_key(ec.SECP256R1())
     serial = x509.random_serial_number()
     # During a rotation clients trust two certificates, which OpenSSL tells apart by subject.
@@ -30,7 +33,7 @@ def self_signed(node: str, host: str) -> tuple[str, str]:
     )
     certificate = (
         x509.CertificateBuilder(subject, subject, key.public_key(), serial, VALID_FROM, VALID_UNTIL)
-        .add_extension(x509.SubjectAlternativeName([_general_name(host)]), critical=False)
+        .add_extension(x509.SubjectAlternativeName(hosts), critical=False)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         .sign(key, hashes.SHA256())
@@ -40,6 +43,18 @@ def self_signed(node: str, host: str) -> tuple[str, str]:
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
     return certificate.public_bytes(pem).decode(), key_pem.decode()
+
+
+def names_host(certificate: str, host: str) -> bool:
+    return _general_name(host) in _hosts(certificate)
+
+
+def _hosts(certificate: str) -> list[x509.GeneralName]:
+    try:
+        extensions = x509.load_pem_x509_certificate(certificate.encode()).extensions
+        return list(extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
+    except (ValueError, x509.ExtensionNotFound) as error:
+        raise NetworkError(f"a node's certificate cannot be read: {error}") from error
 
 
 def _general_name(host: str) -> x509.GeneralName:

@@ -2,23 +2,22 @@
 
 Each edit returns the parts whose secrets changed. A part ignores secrets that it has no use for.
 They are added before the network file is written, and removed after it, so a part may start or
-reload at any point of an edit, and the power may fail.
+reload at any point of an edit, and the power may fail. Each edit first removes what an interrupted
+one has left, so a secret that was revoked is never taken up again.
 """
 
 import contextlib
-import fcntl
 import itertools
 import os
 import statistics
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime import setup
-from entlink.runtime.config import addresses, files
+from entlink.runtime.config import addresses, files, upkeep
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -54,10 +53,10 @@ class Drivers(NamedTuple):
 
 def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
     """A node that is new goes on `host`, or else on that of the link's other end."""
-    with editing(layout) as network:
+    with _editing(layout) as (network, left):
         for ends, calibration in links.items():
             _add_link(network, ends, calibration, host)
-        return _save(layout, network)
+        return _save(layout, network, left)
 
 
 def match_links(
@@ -67,8 +66,8 @@ def match_links(
 
     A new node gets the applications that all others have.
     """
-    with editing(layout) as network:
-        before = load_network(layout)
+    with files.locked(layout.directory):
+        before, network = load_network(layout), load_network(layout)
         for ends, calibration in links.items():
             if known := network.links.get(link_name(*ends)):
                 known.calibration = calibration
@@ -82,19 +81,22 @@ def match_links(
         for app in sorted(common - {OPERATOR}):
             _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
         check_network(network)
-        return _save(layout, network) if approve(before, network) else None
+        if not approve(before, network):
+            return None
+        return _save(layout, network, _tidy(layout, before))
 
 
 def remove_link(layout: Layout, link: str) -> list[str]:
     """Its nodes stay, and so does its station if that has other links."""
-    with editing(layout) as network:
-        _remove_link(network, network.link_named(link))
-        return _save(layout, network)
+    with _editing(layout) as (network, left):
+        if link_name(*ends_of(link)) not in left.links:
+            _remove_link(network, network.link_named(link))
+        return _save(layout, network, left)
 
 
 def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
     """Give a link a new station, and perhaps a device beside each of its nodes."""
-    with editing(layout) as network:
+    with _editing(layout) as (network, left):
         link = network.link_named(link)
         old = network.links[link]
         host, driver, options = network.stations[old.station].host, drivers.devices, drivers.options
@@ -106,52 +108,71 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
         }
         network.links[link] = LinkEntry(station, old.calibration, devices)
         _remove_unused(network, old)
-        return _save(layout, network)
+        return _save(layout, network, left)
 
 
 def remove_node(layout: Layout, node: str) -> list[str]:
     """With its links, secrets and credentials. Its disk stays."""
-    with editing(layout) as network:
+    with _editing(layout) as (network, left):
+        if node in left.parts:
+            return left.changed
         network.node(node)
         if len(network.nodes) == 1:
             raise NetworkError(f"{node} is the network's last node")
         for link in links_at(node, network.links):
             _remove_link(network, link)
         del network.nodes[node]
-        return _save(layout, network)
+        return _save(layout, network, left)
 
 
 def add_application(
     layout: Layout, app: str, nodes: Iterable[str] = (), weight: float | None = None
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
-    with editing(layout) as network:
+    with _editing(layout) as (network, left):
         _add_application(network, app, nodes or network.nodes, weight)
-        return _save(layout, network)
+        return _save(layout, network, left)
 
 
 def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
     if app == OPERATOR:
         raise NetworkError(f"every node needs its {OPERATOR!r}")
-    with editing(layout) as network:
+    with _editing(layout) as (network, left):
         nodes = nodes or [name for name, node in network.nodes.items() if app in node.applications]
-        if not nodes:
+        if not nodes and all(app != each for _, each in left.applications):
             raise NetworkError(f"no node has the application {app!r}")
         for node in nodes:
-            if network.node(node).applications.pop(app, None) is None:
+            had = network.node(node).applications.pop(app, None)
+            if had is None and (node, app) not in left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
-        return _save(layout, network)
+        return _save(layout, network, left)
+
+
+def follow_addresses(layout: Layout) -> list[str]:
+    """After an edit by hand. Returns the nodes whose credentials were rewritten."""
+    with files.locked(layout.directory):
+        return upkeep.follow_addresses(layout, load_network(layout))
 
 
 @contextlib.contextmanager
 def editing(layout: Layout) -> Iterator[Network]:
     """The network, with other edits held off."""
-    fd = os.open(layout.directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(fd, fcntl.LOCK_EX)
-        yield load_network(layout)
-    finally:
-        os.close(fd)
+    with _editing(layout) as (network, _):
+        yield network
+
+
+@contextlib.contextmanager
+def _editing(layout: Layout) -> Iterator[tuple[Network, upkeep.Purged]]:
+    """The network, and what an interrupted edit had left of it."""
+    with files.locked(layout.directory):
+        network = load_network(layout)
+        yield network, _tidy(layout, network)
+
+
+def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
+    left = upkeep.purge(layout, network)
+    upkeep.follow_addresses(layout, network)
+    return left
 
 
 def _add_link(
@@ -197,30 +218,22 @@ def _add_application(
         setup.add_application(network, node, app, chosen)
 
 
-def _save(layout: Layout, network: Network) -> list[str]:
+def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     check_network(network)
     before = load_network(layout)
     old = load_keyrings(layout, before)
     vault = issue_secrets(network, os.urandom, old)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
-    changed = save_keyrings(layout, both, old)
-    save_network(layout, network)
-    changed += save_keyrings(layout, vault.keyrings, both)
-    files.remove(_own_files(layout, before) - _own_files(layout, network))
-    return list(dict.fromkeys(changed))
+    changed = left.changed + save_keyrings(layout, both, old)
+    if network != before:
+        network.id = network.id or setup.new_id()
+        save_network(layout, network)
+    return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 
 def _joined(old: Keyring, new: Keyring) -> Keyring:
     return Keyring(old.shared | new.shared, old.token_digests | new.token_digests, new.identities)
-
-
-def _own_files(layout: Layout, network: Network) -> set[Path]:
-    paths = {layout.secrets(part) for part in network.parts}
-    for name, node in network.nodes.items():
-        paths.update(layout.credential(name, app) for app in node.applications)
-        paths.update((layout.hold(name, "drained"), layout.hold(name, "stopped")))
-    return paths
 
 
 def _station_with_room(network: Network, host: str) -> str:
@@ -247,8 +260,8 @@ def _new_hardware(
 
 
 def _new_endpoint(network: Network, host: str) -> Endpoint:
-    endpoints = network.parts.values()
-    taken = {endpoint.port for endpoint in endpoints if endpoint.host == host}
+    endpoints, machine = network.parts.values(), addresses.machine(host)
+    taken = {endpoint.port for endpoint in endpoints if addresses.machine(endpoint.host) == machine}
     ports: Iterable[int] = range(min(endpoint.port for endpoint in endpoints), 65536)
     if addresses.is_loopback(host):
         ports = addresses.free_ports(host)

@@ -2,21 +2,29 @@
 
 from pathlib import Path
 
-from entlink.runtime.config import files
+from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 
 
 def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     """Copy the network file, and the secrets and credentials of the parts on `host`."""
-    network = load_network(layout)
+    with files.locked(layout.directory):
+        return _export(layout, load_network(layout), host, directory)
+
+
+def _export(layout: Layout, network: Network, host: str, directory: Path) -> Layout:
     parts = network.placed_on(host)
+    upkeep.follow_addresses(layout, network)
     target = Layout(directory)
     private = [layout.secrets(part) for part in parts]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(Path.exists, credentials)
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
+    directory.mkdir(0o700, parents=True, exist_ok=True)
+    files.flush([directory.absolute().parent])
     files.write_all(copies, files.PRIVATE)
     files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
     return target

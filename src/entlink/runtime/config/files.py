@@ -1,8 +1,10 @@
 """Versioned JSON files, replaced atomically and durably."""
 
+import fcntl
 import os
 import stat
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -59,17 +61,21 @@ def write(path: Path, data: bytes, mode: int) -> None:
     write_all({path: data}, mode)
 
 
-def write_all(contents: Mapping[Path, bytes], mode: int) -> None:
+def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = True) -> None:
     """A reader, or a start after a power cut, finds each file's old content or its new.
 
-    All are durable on return. Written together, they share the disk's commits.
+    All are durable on return. Written together, they share the disk's commits. With
+    `for_owner`, each belongs to its folder's owner.
     """
     drafts = {path: path.with_name(f".{path.name}.draft") for path in contents}
     folders = {path.parent for path in contents}
     for path, draft in drafts.items():
         folders.update(folder.parent for folder in path.parents if not folder.is_dir())
         make_private_directory(path.parent)
-        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, mode), "wb") as file:
+        draft.unlink(missing_ok=True)
+        with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            if for_owner:
+                give_to_folders_owner(draft)
             file.write(contents[path])
     flush(drafts.values())
     for path, draft in drafts.items():
@@ -101,3 +107,22 @@ def make_private_directory(path: Path) -> None:
     if not path.is_dir():
         make_private_directory(path.parent)
         path.mkdir(mode=0o700, exist_ok=True)
+        give_to_folders_owner(path)
+
+
+def give_to_folders_owner(path: Path) -> None:
+    """What root makes in a service's folder must be of use to that service."""
+    if os.geteuid() == 0 and (folder := path.parent.stat()).st_uid:
+        with suppress(OSError):  # some file systems have no owners
+            os.chown(path, folder.st_uid, folder.st_gid, follow_symlinks=False)
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Whoever writes a network's files, or copies them, holds this lock."""
+    fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(fd, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(fd)

@@ -21,6 +21,9 @@ from entlink.runtime.errors import NetworkError
 
 Locate = Callable[[Endpoint], Address]
 
+MAX_RETENTION_S = 10**9
+"""Over 30 years. Any longer time means the same, and would not fit a node's nanoseconds."""
+
 
 class Identity(Struct, frozen=True, forbid_unknown_fields=True):
     """A TLS certificate and its key, as PEM."""
@@ -62,6 +65,16 @@ def as_written(endpoint: Endpoint) -> Address:
     return endpoint.host, endpoint.port
 
 
+def hosts_of_links(network: Network) -> set[str]:
+    """Where the parts of its links are."""
+    parts = network.parts
+    return {
+        parts[part].host
+        for name, link in network.links.items()
+        for part in (*ends_of(name), link.station, *link.devices.values())
+    }
+
+
 def node_config(
     network: Network, name: str, keyring: Keyring, locate: Locate = as_written
 ) -> NodeConfig:
@@ -89,7 +102,7 @@ def node_config(
         app: Application(_required(name, keyring.token_digests, app), entry.weight, entry.operator)
         for app, entry in network.node(name).applications.items()
     }
-    settings = network.policy, network.retention_s, network.reserve
+    settings = network.policy, min(network.retention_s, MAX_RETENTION_S), network.reserve
     return NodeConfig(name, tuple(links), applications, *settings)
 
 

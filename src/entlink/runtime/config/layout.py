@@ -26,6 +26,12 @@ class Layout:
     def credential(self, node: str, app: str) -> Path:
         return self.directory / "credentials" / node / f"{app}.json"
 
+    def credential_files(self) -> list[Path]:
+        return sorted(self.directory.glob("credentials/*/*.json"))
+
+    def parts_with_secrets(self) -> set[str]:
+        return {path.stem for path in self.directory.glob("secrets/*.json")}
+
     @property
     def dashboard_token(self) -> Path:
         return self.directory / "dashboard.token"

@@ -60,6 +60,11 @@ class NetworkSettings(files.Versioned, kw_only=True):
     stations: dict[str, HardwareEntry]
     devices: dict[str, HardwareEntry] = {}  # noqa: RUF012
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
+    id: str = ""
+    """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
+
+    def owner_of_disk(self, node: str) -> str:
+        return f"{self.id}/{node}" if self.id else ""
 
 
 class Network(NetworkSettings, kw_only=True):

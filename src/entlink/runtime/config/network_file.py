@@ -4,9 +4,10 @@ from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
-from msgspec import Raw
+from msgspec import Raw, Struct
 
 from entlink.model.names import ends_of, links_at
+from entlink.model.physics import Calibration
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
@@ -27,8 +28,17 @@ class _Unparsed(NetworkSettings, kw_only=True):
     links: dict[str, Raw]
 
 
+class _StrictCalibration(Calibration, frozen=True, forbid_unknown_fields=True):
+    """Clients ignore a field that they do not know, but in this file it is a mistake."""
+
+
+class _StrictLink(Struct):
+    calibration: _StrictCalibration
+
+
 def load_network(layout: Layout) -> Network:
-    return _checked(layout, files.read(layout.network_file, Network))
+    whole = files.read(layout.network_file, _Unparsed)
+    return _checked(layout, whole, whole.nodes, _parse(layout, whole.links, whole.links, LinkEntry))
 
 
 def load_neighbourhood(layout: Layout, part: str) -> Network:
@@ -44,16 +54,7 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
     near = [part, *(end for name in links for end in ends_of(name))]
-    network = Network(
-        policy=whole.policy,
-        retention_s=whole.retention_s,
-        reserve=whole.reserve,
-        stations=whole.stations,
-        devices=whole.devices,
-        nodes=_parse(layout, whole.nodes, (n for n in near if n in whole.nodes), NodeEntry),
-        links=links,
-    )
-    return _checked(layout, network)
+    return _checked(layout, whole, (name for name in near if name in whole.nodes), links)
 
 
 def _parse(
@@ -68,7 +69,12 @@ def _parse(
     return parsed
 
 
-def _checked(layout: Layout, network: Network) -> Network:
+def _checked(
+    layout: Layout, whole: _Unparsed, nodes: Iterable[str], links: dict[str, LinkEntry]
+) -> Network:
+    _parse(layout, whole.links, links, _StrictLink)
+    settings = {field: getattr(whole, field) for field in NetworkSettings.__struct_fields__}
+    network = Network(**settings, nodes=_parse(layout, whole.nodes, nodes, NodeEntry), links=links)
     try:
         check_network(network)
     except NetworkError as error:
@@ -81,7 +87,7 @@ def save_network(layout: Layout, network: Network) -> None:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if field == "devices" and not value:
+        if field in ("devices", "id") and not value:
             continue  # An earlier release can then read the file.
         if isinstance(value, dict):
             entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())

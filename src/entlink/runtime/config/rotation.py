@@ -12,8 +12,9 @@ A phase is a pure function of the secrets that `prepare` stored, so it is safe t
 """
 
 import os
-from enum import StrEnum
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
@@ -22,10 +23,13 @@ from entlink.runtime.config.changes import editing
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.config.vault import Phase as Phase
 from entlink.runtime.config.vault import (
+    Rotation,
     Vault,
     issue_secrets,
     load_keyrings,
+    load_rotation,
     save_credentials,
     save_keyrings,
 )
@@ -34,26 +38,16 @@ from entlink.runtime.errors import NetworkError
 T = TypeVar("T")
 
 
-class Phase(StrEnum):
-    PREPARE = "prepare"
-    SWITCH = "switch"
-    RETIRE = "retire"
-
-
-class Rotation(files.Versioned):
-    fresh: Vault
-    phase: Phase
-    """The last that was begun."""
-
-
 def rotate(layout: Layout, phase: Phase) -> list[str]:
     """Returns the parts whose secrets changed."""
     with editing(layout) as network:
         old = load_keyrings(layout, network)
         fresh = _begin(layout, network, phase)
+        # By key, as a link may have changed its station since.
+        shared = {key: new for each in fresh.keyrings.values() for key, new in each.shared.items()}
         keyrings = {
-            part: _merged(keyring, fresh.keyrings.get(part, Keyring()), phase)
-            for part, keyring in old.items()
+            part: _merged(each, replace(fresh.keyrings.get(part, Keyring()), shared=shared), phase)
+            for part, each in old.items()
         }
         tokens = _current_tokens(layout, network)
         if phase != Phase.PREPARE:
@@ -68,12 +62,10 @@ def rotate(layout: Layout, phase: Phase) -> list[str]:
 
 
 def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
-    if layout.rotation_file.exists():
-        rotation = files.read(layout.rotation_file, Rotation, private=True)
-    elif phase == Phase.PREPARE:
+    if (rotation := load_rotation(layout)) is None:
+        if phase != Phase.PREPARE:
+            raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
         rotation = Rotation(issue_secrets(network, os.urandom), phase)
-    else:
-        raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
         raise NetworkError(

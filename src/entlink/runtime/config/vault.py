@@ -4,10 +4,13 @@ import base64
 import hashlib
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
+from enum import StrEnum
 
 from msgspec import Struct
 
 from entlink.client.credential import Credential
+from entlink.client.errors import CredentialError
 from entlink.model.names import ends_of
 from entlink.runtime.config import files
 from entlink.runtime.config.certificates import self_signed
@@ -32,6 +35,33 @@ class Vault(Struct):
     """Newly issued tokens, by node and application. Only credential files keep them."""
 
 
+class Phase(StrEnum):
+    PREPARE = "prepare"
+    SWITCH = "switch"
+    RETIRE = "retire"
+
+
+class Rotation(files.Versioned):
+    fresh: Vault
+    phase: Phase
+    """The last that was begun."""
+
+
+def load_rotation(layout: Layout) -> Rotation | None:
+    path = layout.rotation_file
+    return files.read(path, Rotation, private=True) if path.exists() else None
+
+
+def shared_keys(network: Network) -> list[tuple[str, str, str]]:
+    """Each shared secret's key, with the node and the other part that have it."""
+    keys = []
+    for link, entry in network.links.items():
+        keys.append((peer_key(link), *ends_of(link)))
+        keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
+        keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
+    return keys
+
+
 def issue_secrets(
     network: Network, random_bytes: Callable[[int], bytes], old: dict[str, Keyring] | None = None
 ) -> Vault:
@@ -42,16 +72,9 @@ def issue_secrets(
     had = defaultdict(Keyring, old or {})
     vault = Vault({part: Keyring() for part in network.parts}, {node: {} for node in network.nodes})
 
-    def share(key: str, node: str, other: str) -> None:
-        secrets = had[node].shared.get(key) or (random_bytes(SECRET_BYTES),)
-        vault.keyrings[node].shared[key] = vault.keyrings[other].shared[key] = secrets
-
-    for link, entry in network.links.items():
-        share(peer_key(link), *ends_of(link))
-        for end in ends_of(link):
-            share(station_key(link, end), end, entry.station)
-        for end, device in entry.devices.items():
-            share(device_key(link, end), end, device)
+    for key, end, other in shared_keys(network):
+        secrets = had[end].shared.get(key) or (random_bytes(SECRET_BYTES),)
+        vault.keyrings[end].shared[key] = vault.keyrings[other].shared[key] = secrets
 
     for name, node in network.nodes.items():
         keyring = vault.keyrings[name]
@@ -89,3 +112,14 @@ def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
             credential = Credential(app, node, entry.host, entry.port, token, trusted or None)
             credentials[layout.credential(node, app)] = credential
     files.write_private(credentials)
+
+
+def load_credentials(layout: Layout) -> list[Credential]:
+    """The files in the network's folder that are credentials, and lie where they were issued."""
+    credentials = []
+    for path in layout.credential_files():
+        with suppress(CredentialError):
+            credential = Credential.load(path)
+            if path == layout.credential(credential.node, credential.app):
+                credentials.append(credential)
+    return credentials

@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from entlink.hardware.device import ToDevice
 from entlink.hardware.driver import DeviceDriver, Instrument, StationDriver
-from entlink.model.config import Address, DeviceConfig, StationConfig
+from entlink.model.config import DeviceConfig, StationConfig
 from entlink.model.time import NEVER
 from entlink.runtime.errors import NetworkError
 from entlink.simulator.midpoint import Conditions
@@ -101,8 +101,8 @@ class DrivenStation(_Driven):
         super().__init__(config.link, driver, self._station.channels)
 
     def reconfigure(self, config: StationConfig) -> None:
-        for each in zip(self._station.channels, config.addresses, config.secrets, strict=True):
-            _readdress(*each)
+        for end, channel in enumerate(self._station.channels):
+            channel.readdress(config.addresses[end], config.secrets[end])
 
     def _receive(self, data: bytes, now: int) -> None:
         if now >= self._station.serve_at:  # A sample must have ended here before its results come.
@@ -130,7 +130,7 @@ class DrivenDevice(_Driven):
         super().__init__(config.link, driver, [self._channel])
 
     def reconfigure(self, config: DeviceConfig) -> None:
-        _readdress(self._channel, config.address, config.secrets)
+        self._channel.readdress(config.address, config.secrets)
 
     def _receive(self, data: bytes, now: int) -> None:
         for command in self._channel.receive(data, now):
@@ -141,7 +141,3 @@ class DrivenDevice(_Driven):
             self._channel.send(reply)
         self._channel.transmit(now, out)
         return self._channel.wake_at
-
-
-def _readdress(channel: Channel, address: Address, secrets: tuple[bytes, ...]) -> None:
-    channel.route, channel.secrets = channel.route._replace(address=address), secrets

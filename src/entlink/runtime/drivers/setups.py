@@ -4,8 +4,7 @@ from typing import NamedTuple
 
 from entlink.hardware.driver import DeviceDriver, Site, StationDriver
 from entlink.model.config import DeviceConfig, StationConfig
-from entlink.runtime.config.addresses import Resolver
-from entlink.runtime.config.keyring import device_configs, load_keyring, station_configs
+from entlink.runtime.config.keyring import Keyring, Locate, device_configs, station_configs
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import DEFAULT_DRIVER, Network
 from entlink.runtime.drivers.loading import Driver
@@ -36,12 +35,24 @@ class Setup(NamedTuple):
         rig: Rig = driver.open(kind, site.link, object, site, config, seed, now, write_truth)
         return rig
 
+    def with_driver_of(self, other: "Setup") -> "Setup | None":
+        """The same with the other's driver and options, if the mounts differ in those alone."""
+        ours, theirs = self.mount, other.mount
+        fits = (ours.kind, ours.site.end, self.config.calibration) == (
+            theirs.kind,
+            theirs.site.end,
+            other.config.calibration,
+        )
+        return Setup(theirs, self.config) if fits and ours != theirs else None
 
-def setups_of(layout: Layout, network: Network, part: str) -> dict[str, Setup]:
+
+def setups_of(
+    layout: Layout, network: Network, part: str, keyring: Keyring, locate: Locate
+) -> dict[str, Setup]:
     """By link."""
     entry = network.hardware[part]
     folder = layout.nature if entry.driver == DEFAULT_DRIVER else layout.driver_files(entry.driver)
-    sources = network, part, load_keyring(layout, part), Resolver(entry.host)
+    sources = network, part, keyring, locate
 
     def setup(config: StationConfig | DeviceConfig, kind: str, end: int | None = None) -> Setup:
         site = Site(config.link, config.calibration, end, entry.options, folder)

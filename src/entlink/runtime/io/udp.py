@@ -38,6 +38,10 @@ class UdpPort(BatchPort):
             self.wake_at = impairment.wake_at
         self._send_all(datagrams)
 
+    def close(self, loop: Loop) -> None:
+        loop.forget(self._socket.fileno())
+        self._socket.close()
+
 
 class StampedUdpPort(UdpPort):
     """Read only when its owner says, and with each datagram's time of arrival."""

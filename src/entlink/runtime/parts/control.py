@@ -44,4 +44,4 @@ class Status(Struct):
 
     unready_links: list[str]
     error: str | None = None
-    """Why it stops, or why its last reload changed nothing."""
+    """Why it stops, what its last reload refused, or why a link cannot open."""

@@ -31,23 +31,33 @@ def claim(layout: Layout, name: str) -> None:
     except (BlockingIOError, PermissionError):
         os.close(fd)
         raise NetworkError(
-            f"{name} is already running, as process {holder(layout, name)}"
+            f"{name} is already running, as {process(holder(layout, name))}"
         ) from None
 
 
+def process(pid: int | None) -> str:
+    return f"process {pid}" if pid else "a process of another container"
+
+
+def is_running(layout: Layout, name: str) -> bool:
+    return holder(layout, name) is not None
+
+
 def holder(layout: Layout, name: str) -> int | None:
-    """The process ID. The holder itself must not ask: closing the file would end its claim."""
+    """The process ID, which is 0 in another PID namespace and must then not be signalled.
+
+    The holder itself must not ask: closing the file would end its claim.
+    """
     try:
         with open(layout.run / f"{name}.lock", "rb") as file:
             asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             kind, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, asked))
     except FileNotFoundError:
         return None
-    # The kernel gives 0 for a holder in another PID namespace.
-    return int(pid) if kind != fcntl.F_UNLCK and pid > 0 else None
+    return max(int(pid), 0) if kind != fcntl.F_UNLCK else None
 
 
 def running(layout: Layout) -> dict[str, int]:
     """Process IDs by name, supervisors included."""
     holders = {path.stem: holder(layout, path.stem) for path in sorted(layout.run.glob("*.lock"))}
-    return {name: pid for name, pid in holders.items() if pid}
+    return {name: pid for name, pid in holders.items() if pid is not None}

@@ -1,11 +1,13 @@
 """A node process: the protocol core with real sockets, a real disk and a real clock."""
 
 import os
-from pathlib import Path
 
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.node.node import Node
+from entlink.runtime.config.addresses import listening_address
+from entlink.runtime.config.keyring import hosts_of_links
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
@@ -14,19 +16,21 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.desk import Answer
 from entlink.runtime.parts.merged_ledger import merge_ledgers
-from entlink.runtime.parts.node_settings import NodeSettings
+from entlink.runtime.parts.name_book import NameBook
+from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 
 
 class NodeHost:
-    def __init__(
-        self, loop: Loop, settings: NodeSettings, folder: Path, machine: Machine | None = None
-    ) -> None:
-        self._settings = settings
-        config = settings.config
+    def __init__(self, loop: Loop, layout: Layout, name: str, machine: Machine | None) -> None:
+        self._layout = layout
+        self._settings = settings = read_node_settings(layout, name)
+        self._names = NameBook(loop, settings.address.host, self._configure)
+        config, folder = settings.config(self._names), layout.node_disk(name)
         try:
             links = [link_name(config.name, end.peer) for end in config.links]
             merge_ledgers(folder, links, config.retention_s)
@@ -38,10 +42,12 @@ class NodeHost:
         if machine:
             self._node.load.machine = machine
         self._syncer = Syncer(loop, self._node.synced)
-        self.udp = UdpPort(loop, settings.address, self._node.datagram_received)
+        address = listening_address(settings.address)
+        self.udp = UdpPort(loop, address, self._node.datagram_received)
         self._listener = Listener(
-            loop, settings.address, self._node, settings.tls, self._node.application_of
+            loop, address, self._node, settings.tls, self._node.application_of
         )
+        self._names.look_up(hosts_of_links(settings.network))
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener
@@ -68,15 +74,29 @@ class NodeHost:
                 return min(out.wake_at, udp.wake_at, listener.wake_at)
 
     def reload(self) -> None:
-        settings = self._settings.read_again()
-        self._node.reconfigure(settings.config, now_ns())
+        old = self._settings
+        self._settings = settings = read_node_settings(self._layout, old.name, old.address)
         self._listener.tls = settings.tls
+        self._configure()
+        self._names.look_up(hosts_of_links(settings.network))
+
+    def report(self) -> Answer:
+        name, address = self._settings.name, self._settings.address
+        moved = f"it stays at {address.host} port {address.port} until `entlink restart {name}`"
+        return Answer(notes=[moved] if self._settings.has_moved else [], address=address)
+
+    def new_trouble(self) -> str | None:
+        return None
+
+    def rest(self) -> None:
+        while self._syncer.is_busy:
+            self._syncer.finish()
 
     def follow(self, timeline: Timeline) -> None:
         self._disk.timeline = timeline
 
     def unready_links(self) -> list[str]:
-        name, states = self._settings.config.name, self._node.link_states(now_ns()).items()
+        name, states = self._settings.name, self._node.link_states(now_ns()).items()
         return [link_name(name, peer) for peer, state in states if state in UNREADY_STATES]
 
     def stop(self) -> None:
@@ -86,3 +106,9 @@ class NodeHost:
             self._syncer.finish()
             self.turn()
         self._ledger.close()
+
+    def abandon(self) -> None:
+        """Its disk is left as a kill would leave it."""
+
+    def _configure(self) -> None:
+        self._node.reconfigure(self._settings.config(self._names), now_ns())

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.model.config import Address, NodeConfig
-from entlink.runtime.config.addresses import Resolver, is_loopback, listening_address
-from entlink.runtime.config.keyring import load_keyring, node_config
+from entlink.model.config import NodeConfig
+from entlink.runtime.config.addresses import Endpoint, is_loopback
+from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
@@ -16,32 +17,35 @@ from entlink.runtime.io.tls import server_context
 
 
 class NodeSettings(NamedTuple):
-    layout: Layout
-    config: NodeConfig
-    address: Address
+    name: str
+    network: Network
+    keyring: Keyring
+    address: Endpoint
+    """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
+    starts_drained: bool
 
-    def read_again(self) -> "NodeSettings":
-        settings = read_node_settings(self.layout, self.config.name)
-        if settings.address != self.address:
-            raise NetworkError("a node's address changes only with a restart")
-        return settings
+    def config(self, locate: Locate) -> NodeConfig:
+        config = node_config(self.network, self.name, self.keyring, locate)
+        return replace(config, max_clients=max_clients(), starts_drained=self.starts_drained)
+
+    @property
+    def has_moved(self) -> bool:
+        entry = self.network.nodes[self.name]
+        return self.address != Endpoint(entry.host, entry.port)
 
 
-def read_node_settings(layout: Layout, name: str) -> NodeSettings:
+def read_node_settings(layout: Layout, name: str, address: Endpoint | None = None) -> NodeSettings:
+    """`address` is where it listens already."""
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
     keyring = load_keyring(layout, name)
-    if not entry.tls and not is_loopback(entry.host):
-        raise NetworkError(f"a node listens beyond loopback, on {entry.host}, only with TLS")
+    address = address or Endpoint(entry.host, entry.port)
+    if not entry.tls and not is_loopback(address.host):
+        raise NetworkError(f"a node listens beyond loopback, on {address.host}, only with TLS")
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
-    config = node_config(network, name, keyring, Resolver(entry.host))
+    node_config(network, name, keyring)  # raises if a secret is missing
+    tls = server_context(keyring.identities[0]) if entry.tls else None
     drained = layout.hold(name, "drained").exists()
-    config = replace(config, max_clients=max_clients(), starts_drained=drained)
-    return NodeSettings(
-        layout,
-        config,
-        listening_address(entry),
-        server_context(keyring.identities[0]) if entry.tls else None,
-    )
+    return NodeSettings(name, network, keyring, address, tls, drained)

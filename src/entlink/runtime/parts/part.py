@@ -5,7 +5,9 @@ import gc
 import logging
 import os
 import random
+import signal
 import socket
+from functools import partial
 from typing import Protocol
 
 import msgspec
@@ -23,11 +25,16 @@ from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import PartOptions, Schedule, Status
+from entlink.runtime.parts.desk import Answer, Caller, Desk, Question
 
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
 GC_EVERY_NS = 60 * SECOND
 MAX_REPORTED_LINKS = 100
+EXIT_GRACE_S = 5
+"""A process that a driver keeps from ending is killed after this long."""
+_ASKED = 0
+"""Stands among the signals for a question at the desk."""
 
 log = logging.getLogger(__name__)
 
@@ -41,7 +48,15 @@ class Host(Protocol):
         """Act on the inputs so far, and say when to be called again at the latest."""
 
     def reload(self) -> None:
-        """Read the files again. On `NetworkError` the old configuration stays."""
+        """Read the files again. `NetworkError` says what keeps its old configuration."""
+
+    def report(self) -> Answer: ...
+
+    def new_trouble(self) -> str | None:
+        """What has failed since the last call, and will be tried again."""
+
+    def rest(self) -> None:
+        """Finish any writing. No more begins before the next turn."""
 
     def follow(self, timeline: Timeline) -> None:
         """Take on the injected faults that are the host's own to apply."""
@@ -49,6 +64,9 @@ class Host(Protocol):
     def unready_links(self) -> list[str]: ...
 
     def stop(self) -> None: ...
+
+    def abandon(self) -> None:
+        """After an exception: let go of what would outlive the process."""
 
 
 def run_part(
@@ -71,6 +89,7 @@ class _Part:
         self._signals: set[int] = set()
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
+        self._host: Host | None = None
 
     def run(self) -> None:
         try:
@@ -79,28 +98,35 @@ class _Part:
             expected = isinstance(error, NetworkError | OSError)
             log.critical("cannot go on: %s", error, exc_info=not expected)
             self._report(Status([], str(error) if expected else repr(error)))
+            if self._host:
+                self._limit_exit()
+                self._host.abandon()
             raise
+
+    def _limit_exit(self) -> None:
+        if is_hardware(self._name):
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(EXIT_GRACE_S)
 
     def _make_host(self, loop: Loop) -> Host:
         layout, name = self._layout, self._name
-        locks.claim(layout, name)
         # Imported here, because a node must not pay for the simulator.
         if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 
             return StationHost(loop, layout, name, self._options)
         from entlink.runtime.parts.node_host import NodeHost
-        from entlink.runtime.parts.node_settings import read_node_settings
 
-        settings = read_node_settings(layout, name)
-        return NodeHost(loop, settings, layout.node_disk(name), self._options.machine)
+        return NodeHost(loop, layout, name, self._options.machine)
 
     def _serve(self) -> None:
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
         log_file = self._layout.log(self._name) if self._options.log_to_file else None
         start_logging(self._name, log_file, self._skew_ns)
-        host = self._make_host(loop)
+        locks.claim(self._layout, self._name)
+        desk = Desk(loop, self._layout, self._name, partial(self._signals.add, _ASKED))
+        self._host = host = self._make_host(loop)
         self._read_schedule(host)
         gc.freeze()
         gc.set_threshold(GC_THRESHOLD)
@@ -111,6 +137,8 @@ class _Part:
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
+            while desk.waiting:
+                self._answer(host, *desk.waiting.popleft())
             while not signals:
                 wake_at = turn()
                 if wake_at > collect_at:
@@ -118,6 +146,7 @@ class _Part:
                     collect_at = linux.now_ns() + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
+        self._limit_exit()
         log.info("stopped")
 
     def _report(self, status: Status) -> None:
@@ -130,22 +159,39 @@ class _Part:
         signals = self._signals.copy()
         self._signals.clear()
         if control.RELOAD in signals:
-            self._reload(host)
+            self._reload_error = self._reload(host)
         if control.READ_SCHEDULE in signals:
             self._read_schedule(host)
         if control.REPORT in signals:
-            self._report(Status(host.unready_links()[:MAX_REPORTED_LINKS], self._reload_error))
-            self._reload_error = None
+            error, self._reload_error = self._reload_error or host.new_trouble(), None
+            self._report(Status(host.unready_links()[:MAX_REPORTED_LINKS], error))
 
-    def _reload(self, host: Host) -> None:
+    def _answer(self, host: Host, question: Question, caller: Caller) -> None:
+        if question.what == "stop":
+            self._signals.add(signal.SIGTERM)
+            caller.keep_until_exit()
+            return
+        error = None
+        if question.what == "reload":
+            error, self._reload_error = self._reload(host), None
+        elif question.what == "stand_still":
+            # It ends with the command, or at its limit. The second answer says that it lasted.
+            host.rest()
+            if not (caller.send(Answer()) and caller.receive(question.seconds)):
+                caller.close()
+                return
+        caller.send(msgspec.structs.replace(host.report(), error=error))
+        caller.close()
+
+    def _reload(self, host: Host) -> str | None:
+        """Returns what it has refused."""
         try:
             host.reload()
-        except NetworkError as error:
-            self._reload_error = str(error)
+        except (NetworkError, OSError) as error:
             log.error("kept the old configuration: %s", error)
-        else:
-            self._reload_error = None
-            log.info("reloaded")
+            return str(error)
+        log.info("reloaded")
+        return None
 
     def _read_schedule(self, host: Host) -> None:
         path = self._options.schedule_file

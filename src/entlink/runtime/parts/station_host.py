@@ -1,23 +1,26 @@
 """A station's process, or a device's: the hardware of many links behind one socket."""
 
 import heapq
+import logging
 import secrets
 
-from entlink.model.config import Address
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
+from entlink.runtime.config.keyring import as_written, hosts_of_links, load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.drivers.rigs import Rig
 from entlink.runtime.drivers.setups import Setup, setups_of
-from entlink.runtime.errors import NetworkError
+from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.faults import Timeline
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.desk import Answer
 from entlink.runtime.parts.head_start import HeadStart
+from entlink.runtime.parts.name_book import NameBook
 from entlink.simulator.midpoint import Conditions
 from entlink.simulator.truth import TruthFile
 from entlink.wire.channel import CHANNEL_ID
@@ -25,6 +28,10 @@ from entlink.wire.datagram import Datagram
 
 MAX_ALARMS_PER_LINK = 8
 """An alarm that was moved stays in the heap until it is due, or until there are this many."""
+RETRY_NS = (50 * MS, 2 * SECOND)
+"""The pause before a link is opened again doubles, within these bounds."""
+
+log = logging.getLogger(__name__)
 
 
 def conditions_of(faults: Timeline, link: str, now: int) -> Conditions:
@@ -55,18 +62,33 @@ class StationHost:
         self._alarms: list[tuple[int, str]] = []
         self._head_start = HeadStart(now_ns)
         self._faults = Timeline((), 0)
-        self._address, setups = self._read_files()
+        self._loop = loop
+        self._unopened: dict[str, str] = {}
+        """Why each link that is to be tried again has failed."""
+        self._retry_at, self._retry_ns = NEVER, RETRY_NS[0]
+        self._has_new_trouble = False
+        self._read_files()
+        entry = self._network.hardware[name]
+        self._names = NameBook(loop, entry.host, self._readdress)
+        self._address = listening_address(entry)
+        self._setups = self._locate()
         self._port = StampedUdpPort(loop, self._address, self._receive)
         self.udp: UdpPort = self._port
         self._truth = None
         if options.record_truth:
             make_private_directory(layout.truth(name).parent)
             self._truth = TruthFile(layout.truth(name))
-        self._configure(setups)
+        self._names.look_up(hosts_of_links(self._network))
+        self._configure()
+        if self._unopened and not self._links:  # a new process may do better, with a new driver
+            raise NetworkError(listed([*self._unopened.values()]))
 
     def turn(self) -> int:
         port, stirred, alarms = self._port, self._stirred, self._alarms
         now = self._hear()
+        if now >= self._retry_at:
+            self._open_missing()
+            now = self._hear()
         for count, link in enumerate(list(stirred)):
             if count:
                 now = self._hear()
@@ -79,13 +101,29 @@ class StationHost:
                 self._ring(link)
         if port.wake_at <= now:
             port.send([], now)
-        return now if stirred else min(self._next_alarm(), port.wake_at, self._faults.changes_at)
+        if stirred:
+            return now
+        return min(self._next_alarm(), port.wake_at, self._faults.changes_at, self._retry_at)
 
     def reload(self) -> None:
-        address, setups = self._read_files()
-        if address != self._address:
-            raise NetworkError("a station's or a device's address changes only with a restart")
-        self._configure(setups)
+        self._read_files()
+        former = {name: link.setup for name, link in self._links.items()}
+        self._setups, self._retry_ns = self._locate(), RETRY_NS[0]
+        self._configure()
+        refused = [*self._go_back(former), *self._move()]
+        self._names.look_up(hosts_of_links(self._network))
+        if refused:
+            raise NetworkError(listed(refused))
+
+    def report(self) -> Answer:
+        return Answer(notes=[f"{why}; it tries again" for why in self._unopened.values()])
+
+    def new_trouble(self) -> str | None:
+        is_new, self._has_new_trouble = self._has_new_trouble, False
+        return listed([*self._unopened.values()]) if is_new and self._unopened else None
+
+    def rest(self) -> None:
+        """It has no disk."""
 
     def follow(self, timeline: Timeline) -> None:
         now = self._hear()
@@ -93,12 +131,19 @@ class StationHost:
         self._update_conditions(now)
 
     def unready_links(self) -> list[str]:
-        return []  # Only the nodes can tell.
+        return [*self._unopened]  # Of the others, only the nodes can tell.
 
     def stop(self) -> None:
-        self._configure({})
+        self._setups = {}
+        self._configure()
         if self._truth:
             self._truth.close()
+
+    def abandon(self) -> None:
+        """A simulated link is left as a kill would leave it."""
+        for link in list(self._links.values()):
+            if link.setup.mount.kind != "link":
+                self._close(link, now_ns())
 
     def _hear(self) -> int:
         """The time to which a link may advance, as it must not pass a command in the socket."""
@@ -157,15 +202,48 @@ class StationHost:
             if link.rig.set_conditions(conditions_of(self._faults, link.name, now), now):
                 self._stirred[link] = None
 
-    def _read_files(self) -> tuple[Address, dict[str, Setup]]:
+    def _read_files(self) -> None:
         network = load_neighbourhood(self._layout, self._name)
-        address = listening_address(network.hardware[self._name])
-        return address, setups_of(self._layout, network, self._name)
+        keyring = load_keyring(self._layout, self._name)
+        setups_of(self._layout, network, self._name, keyring, as_written)  # each has its secrets
+        self._network, self._keyring = network, keyring
 
-    def _configure(self, setups: dict[str, Setup]) -> None:
+    def _locate(self) -> dict[str, Setup]:
+        return setups_of(self._layout, self._network, self._name, self._keyring, self._names)
+
+    def _readdress(self) -> None:
+        for name, setup in self._locate().items():
+            self._setups[name] = Setup(self._setups[name].mount, setup.config)
+        self._configure()
+
+    def _move(self) -> list[str]:
+        """Listen where the files say, or say why not."""
+        address = listening_address(self._network.hardware[self._name])
+        if address != self._address:
+            try:
+                port = StampedUdpPort(self._loop, address, self._receive)
+            except NetworkError as error:
+                return [str(error)]
+            port.impairment = self._port.impairment
+            self._port.close(self._loop)
+            self._address, self._port, self.udp = address, port, port
+        return []
+
+    def _go_back(self, former: dict[str, Setup]) -> list[str]:
+        """A link that cannot open with its new driver or options keeps those that worked."""
+        refused = []
+        for name, why in self._unopened.items():
+            if name in former and (setup := self._setups[name].with_driver_of(former[name])):
+                self._setups[name] = setup
+                refused.append(why)
+        if refused:
+            self._open_missing()
+        return refused
+
+    def _configure(self) -> None:
         now = self._hear()
         for name, link in list(self._links.items()):
-            setup = setups.get(name)
+            setup = self._setups.get(name)
             if setup is None or setup.mount != link.setup.mount:
                 self._close(link, now)
             elif setup != link.setup:
@@ -173,10 +251,22 @@ class StationHost:
                 link.rig.reconfigure(setup.config)
                 self._stirred[link] = None
         self._rebuild_alarms()
-        for name, setup in setups.items():
-            if name not in self._links:
-                self._open(setup)
+        self._open_missing()
+
+    def _open_missing(self) -> None:
+        before, self._unopened = self._unopened, {}
+        for name, setup in self._setups.items():
+            try:
+                if name not in self._links:
+                    self._open(setup)
+            except NetworkError as error:
+                self._unopened[name], self._has_new_trouble = str(error), True
+                if before.get(name) != str(error):
+                    log.error("%s; trying again", error)
+        now = self._hear()
         self._update_conditions(now)
+        self._retry_at = now + self._retry_ns if self._unopened else NEVER
+        self._retry_ns = min(2 * self._retry_ns, RETRY_NS[1])
 
     def _open(self, setup: Setup) -> None:
         rig = setup.open(self._seed, now_ns(), self._truth.write if self._truth else None)
@@ -185,7 +275,10 @@ class StationHost:
         self._stirred[link] = None
 
     def _close(self, link: _Link, now: int) -> None:
-        link.rig.close(now)
+        try:
+            link.rig.close(now)
+        except Exception:
+            log.exception("the driver of %s failed as it closed", link.name)
         del self._links[link.name]
         self._stirred.pop(link, None)
         for channel in link.rig.channel_ids:

@@ -11,6 +11,7 @@ import socket
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable, MutableSequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple, cast
@@ -43,6 +44,7 @@ HOLD_POLL_NS = 100 * MS
 MAX_DEATHS = 1000
 LAUNCHER = ".launcher"
 """Stands for the parent itself, among the names of parts."""
+_ON_ARRIVAL = select.EPOLLIN | select.EPOLLET
 
 log = logging.getLogger(__name__)
 
@@ -64,8 +66,11 @@ class Death(NamedTuple):
 @dataclass
 class _Child:
     pid: int
+    ended: int
+    """A descriptor that is readable once it has. Its socket may live on in a driver's worker."""
     reports: socket.socket
     started: int
+    error: str | None = None
     paused: bool = False
     status: Status | None = None
     asked: bool = False
@@ -89,6 +94,8 @@ class Fleet:
         self._backoff_ns: dict[str, int] = {}
         self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
         self._failing: dict[str, Death] = {}
+        self.errors: dict[str, str] = {}
+        """Why each part that awaits a restart has failed."""
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
         nodes = sum(not is_hardware(part) for part in self.parts)
@@ -111,18 +118,20 @@ class Fleet:
         self._restart_at.pop(part, None)
         if part in self._children:
             return
-        if self._layout.hold(part, "stopped").exists():
-            self._held.add(part)
-            self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
+        try:
+            if self._layout.hold(part, "stopped").exists():
+                self._held.add(part)
+                self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
+                return
+            self._held.discard(part)
+            self._children[part] = child = self._fork(part)
+        except OSError as error:
+            self._bury(Death(part, 1, f"cannot start it: {error}"), ran_ns=0)
             return
-        self._held.discard(part)
-        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        with theirs:
-            pid = fork(part, partial(self._become, part, theirs))
-        ours.setblocking(False)
-        self._children[part] = _Child(pid, ours, linux.now_ns())
-        self._affinity.assign(part, pid)
-        self._loop.watch(ours.fileno(), partial(self._hear, part))
+        self.errors.pop(part, None)
+        self._affinity.assign(part, child.pid)
+        self._loop.watch(child.reports.fileno(), partial(self._hear, child), _ON_ARRIVAL)
+        self._loop.watch(child.ended, partial(self._mourn, part))
 
     def kill(self, target: str) -> None:
         self._end([self.part_for(target)], grace_s=0)
@@ -149,16 +158,20 @@ class Fleet:
             child.paused = False
 
     def reload(self) -> None:
-        """Stop the parts that left the network file, start the new ones, and reload the rest."""
+        self.rearrange()
+        self.signal_all(control.RELOAD)
+
+    def rearrange(self) -> list[str]:
+        """Stop the parts that left the network file, and start and name the new ones."""
         network = load_network(self._layout)
         before = self.parts
         parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._network, self.parts = network, parts
-        self.signal_all(control.RELOAD)
-        for part in parts:
-            if part not in before:
-                self.start(part)
+        new = [part for part in parts if part not in before]
+        for part in new:
+            self.start(part)
+        return [part for part in new if part not in self._held]
 
     def signal_all(self, number: int) -> None:
         for child in self._children.values():
@@ -219,32 +232,54 @@ class Fleet:
         links = [link for link in status.unready_links if self._held.isdisjoint(ends_of(link))]
         return Status(links, status.error)
 
+    def _fork(self, part: str) -> _Child:
+        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        pid = 0
+        try:
+            with theirs:
+                pid = fork(part, partial(self._become, part, theirs))
+            ours.setblocking(False)
+            return _Child(pid, linux.pidfd_open(pid), ours, linux.now_ns())
+        except OSError:
+            ours.close()
+            if pid:
+                os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, 0)
+            raise
+
     def _become(self, part: str, reports: socket.socket) -> None:
+        if is_hardware(part):
+            os.setpgid(0, 0)  # so that a driver's workers can be ended with it
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
         if self._machine.is_crowded and not is_hardware(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, self._options, reports)
 
-    def _hear(self, part: str, _events: int) -> None:
+    def _hear(self, child: _Child, _events: int = 0) -> None:
+        with suppress(OSError):
+            while report := child.reports.recv(control.MAX_STATUS_BYTES):
+                child.status, child.asked = msgspec.msgpack.decode(report, type=Status), False
+                child.error = child.status.error
+
+    def _mourn(self, part: str, _events: int) -> None:
         child = self._children[part]
-        try:
-            report = child.reports.recv(control.MAX_STATUS_BYTES)
-        except BlockingIOError:
-            return
-        if report:
-            child.status, child.asked = msgspec.msgpack.decode(report, type=Status), False
-            return
-        death = Death(part, self._reap(part), child.status.error if child.status else None)
+        if not _has_ended(child, deadline_s=0):
+            return  # The event was for a descriptor that has since been closed.
+        self._hear(child)
+        status = self._reap(part)
+        death = Death(part, status, child.error if status else None)
+        self._bury(death, linux.now_ns() - child.started)
+
+    def _bury(self, death: Death, ran_ns: int) -> None:
+        part, backoff_ns = death.part, 0
         self._deaths.append(death)
         if death.status > 0 and death.error:
-            self._failing[part] = death
-        now = linux.now_ns()
-        backoff_ns = 0
-        if now - child.started < STABLE_NS:
+            self._failing[part], self.errors[part] = death, death.error
+        if ran_ns < STABLE_NS:
             backoff_ns = min(max(2 * self._backoff_ns.get(part, 0), BACKOFF_NS[0]), BACKOFF_NS[1])
-        self._backoff_ns[part], self._restart_at[part] = backoff_ns, now + backoff_ns
-        if not self._layout.hold(part, "stopped").exists():
+        self._backoff_ns[part], self._restart_at[part] = backoff_ns, linux.now_ns() + backoff_ns
+        if not os.path.exists(self._layout.hold(part, "stopped")):
             log.warning("%s; restarting it", death)
 
     def _end(self, parts: Iterable[str], grace_s: float) -> None:
@@ -252,6 +287,7 @@ class Fleet:
         for part in parts:
             self._restart_at.pop(part, None)
             self._failing.pop(part, None)
+            self.errors.pop(part, None)
             self._held.discard(part)
             if part in self._children:
                 children[part] = self._children[part]
@@ -261,7 +297,7 @@ class Fleet:
                 os.kill(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
-                _await_hang_up(child.reports, deadline_s)
+                _has_ended(child, deadline_s)
         for child in children.values():
             os.kill(child.pid, signal.SIGKILL)
         for part in children:
@@ -272,12 +308,16 @@ class Fleet:
         self._affinity.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()
+        self._loop.forget(child.ended)
+        os.close(child.ended)
+        with suppress(OSError):  # Until it is reaped, no other group can have its number.
+            os.killpg(child.pid, signal.SIGKILL)
         _, status, usage = os.wait4(child.pid, 0)
         self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
         return os.waitstatus_to_exitcode(status)
 
 
-def _await_hang_up(reports: socket.socket, deadline_s: float) -> None:
+def _has_ended(child: _Child, deadline_s: float) -> bool:
     poller = select.poll()
-    poller.register(reports, select.POLLHUP)
-    poller.poll(max(deadline_s - time.monotonic(), 0) * 1000)
+    poller.register(child.ended, select.POLLIN)
+    return bool(poller.poll(max(deadline_s - time.monotonic(), 0) * 1000))

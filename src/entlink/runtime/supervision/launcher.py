@@ -6,6 +6,7 @@ ends when its owner does, and the kernel ends its children when it does.
 
 import importlib
 import logging
+import signal
 import sys
 from multiprocessing.connection import Connection
 
@@ -14,6 +15,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.parts.desk import Answer, Desk
 from entlink.runtime.supervision.fleet import STOP_GRACE_S, Fleet
 
 PRELOADED = (
@@ -40,6 +42,7 @@ class Launcher:
         self._grace_s: float | None = None
         layout, host, options, pin = owner.recv()
         locks.claim(layout, locks.supervisor_name(host))
+        self._desk = Desk(self._loop, layout, locks.supervisor_name(host), self._answer_command)
         options.schedule_file.unlink(missing_ok=True)
         self._fleet = Fleet(self._loop, layout, host, options, pin=pin)
         self._loop.watch(owner.fileno(), self._answer)
@@ -66,6 +69,18 @@ class Launcher:
         except (EOFError, OSError):
             self._abandon(events)
 
+    def _answer_command(self) -> None:
+        """The command asks each part itself, so a reload only starts and stops them."""
+        question, caller = self._desk.waiting.popleft()
+        answer = Answer(failing=self._fleet.errors)
+        try:
+            if question.what == "reload":
+                answer.started = self._fleet.rearrange()
+        except NetworkError as error:
+            answer.error = str(error)
+        caller.send(answer)
+        caller.close()
+
     def _abandon(self, _events: int) -> None:
         self._grace_s = 0
 
@@ -81,6 +96,7 @@ class Launcher:
 
 def main(fd: int, owner_pid: int) -> None:
     owner = Connection(fd)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the kernel reaps the parts unseen
     linux.raise_open_file_limit()
     start_logging("supervisor", None)
     for module in PRELOADED:

@@ -1,0 +1,124 @@
+"""Makes the secrets and credentials in a folder follow its network file.
+
+Each step looks only at the folder as it is now, and so finishes whatever was interrupted. The
+caller holds the folder's lock.
+"""
+
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from entlink.runtime.config import files
+from entlink.runtime.config.certificates import names_host, self_signed
+from entlink.runtime.config.keyring import Identity, Keyring, load_keyring
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.vault import (
+    Vault,
+    load_credentials,
+    load_keyrings,
+    load_rotation,
+    save_credentials,
+    save_keyrings,
+    shared_keys,
+)
+from entlink.runtime.errors import NetworkError
+
+
+class Purged(NamedTuple):
+    changed: list[str]
+    """The parts that have lost secrets."""
+    links: set[str]
+    parts: set[str]
+    applications: set[tuple[str, str]]
+    """Each with its node first."""
+
+
+def purge(layout: Layout, network: Network) -> Purged:
+    """Remove every copy of each secret that `network` has no use for."""
+    keys = {(part, key) for key, *parts in shared_keys(network) for part in parts}
+    apps = {(name, app) for name, node in network.nodes.items() for app in node.applications}
+    old = load_keyrings(layout, network)
+    kept = {
+        part: Keyring(
+            {key: each for key, each in keyring.shared.items() if (part, key) in keys},
+            {app: each for app, each in keyring.token_digests.items() if (part, app) in apps},
+            keyring.identities,
+        )
+        for part, keyring in old.items()
+    }
+    links = {key.partition("/")[0] for keyring in old.values() for key in keyring.shared}
+    parts = layout.parts_with_secrets() - network.parts.keys()
+    credentials = {(each.node, each.app) for each in load_credentials(layout)} - apps
+    digests = {(part, app) for part, keyring in old.items() for app in keyring.token_digests}
+
+    _purge_rotation(layout, network, {key for _, key in keys}, apps)
+    changed = save_keyrings(layout, kept, old)
+    files.remove(layout.credential(*each) for each in credentials)
+    files.remove(layout.hold(part, state) for part in parts for state in ("drained", "stopped"))
+    files.remove(map(layout.secrets, parts))
+    for folder in (".", "secrets", "credentials/*"):
+        files.remove(layout.directory.glob(f"{folder}/.*.json.draft"))
+    return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
+
+
+def _purge_rotation(
+    layout: Layout, network: Network, keys: set[str], apps: set[tuple[str, str]]
+) -> None:
+    if (rotation := load_rotation(layout)) is None:
+        return
+    fresh, parts = rotation.fresh, network.parts
+    kept = Vault(
+        {
+            part: Keyring(
+                {key: each for key, each in keyring.shared.items() if key in keys},
+                {app: each for app, each in keyring.token_digests.items() if (part, app) in apps},
+                keyring.identities,
+            )
+            for part, keyring in fresh.keyrings.items()
+            if part in parts
+        },
+        {
+            node: {app: token for app, token in tokens.items() if (node, app) in apps}
+            for node, tokens in fresh.tokens.items()
+            if node in parts
+        },
+    )
+    if kept != fresh:
+        files.write_private({layout.rotation_file: replace(rotation, fresh=kept)})
+
+
+def follow_addresses(layout: Layout, network: Network) -> list[str]:
+    """Rewrite the certificates and credentials of nodes that have moved, and name those nodes."""
+    vault = Vault({}, {})
+    for node in network.nodes:
+        with suppress(NetworkError):  # It is another machine's, or will complain itself.
+            vault.keyrings[node] = load_keyring(layout, node)
+    here = vault.keyrings.keys()
+    renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
+    for each in load_credentials(layout):
+        if each.node in here:
+            entry = network.nodes[each.node]
+            if each.node in renamed or (each.host, each.port) != (entry.host, entry.port):
+                vault.tokens.setdefault(each.node, {})[each.app] = each.token
+    save_credentials(layout, network, vault)
+    return sorted(vault.tokens)
+
+
+def _rename_host(layout: Layout, network: Network, node: str, keyring: Keyring) -> bool:
+    """The new certificates name the former host too, where the node stays until its restart."""
+    host = network.nodes[node].host
+    successors = {
+        each: Identity(*self_signed(node, host, each.certificate))
+        for each in keyring.identities
+        if not names_host(each.certificate, host)
+    }
+    if not successors:
+        return False
+    if (rotation := load_rotation(layout)) and (fresh := rotation.fresh.keyrings.get(node)):
+        fresh.identities = tuple(successors.get(each, each) for each in fresh.identities)
+        files.write_private({layout.rotation_file: rotation})
+    keyring.identities = tuple(successors.get(each, each) for each in keyring.identities)
+    save_keyrings(layout, {node: keyring}, old={})
+    return True

@@ -1,0 +1,158 @@
+"""The socket in `run/` at which a process answers the operator's commands on its own machine.
+
+Unlike a signal, a question gets an answer, reaches another container on the same volume, and is
+seen to end with the command that asked it.
+"""
+
+import logging
+import os
+import select
+import socket
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.io.loop import Loop
+
+MAX_MESSAGE_BYTES = 256 << 10
+MAX_WAIT_S = 86_400
+
+log = logging.getLogger(__name__)
+
+
+class Question(Struct):
+    what: Literal["report", "reload", "stand_still", "stop"]
+    seconds: float = 0
+    """How long to stand still, at most."""
+
+
+class Answer(Struct):
+    error: str | None = None
+    """What it has refused, and why."""
+    notes: list[str] = []
+    """What it has taken on, and cannot do yet."""
+    address: Endpoint | None = None
+    """Where a node listens."""
+    started: list[str] = []
+    """The parts that a supervisor's reload has added."""
+    failing: dict[str, str] = {}
+    """Why each part that a supervisor cannot start has failed."""
+
+
+class Caller:
+    """Either end of one connection."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self.close = connection.close
+
+    def send(self, message: Question | Answer) -> bool:
+        try:
+            self._connection.send(msgspec.msgpack.encode(message), socket.MSG_DONTWAIT)
+        except OSError:
+            return False
+        return True
+
+    def receive(self, timeout_s: float) -> bytes | None:
+        """Empty if the other end has gone, and None if it is silent."""
+        poller = select.poll()
+        poller.register(self._connection, select.POLLIN)
+        if not poller.poll(min(max(timeout_s, 0), MAX_WAIT_S) * 1000):
+            return None
+        try:
+            return self._connection.recv(MAX_MESSAGE_BYTES)
+        except OSError:
+            return b""
+
+    def answer(self, timeout_s: float) -> Answer | None:
+        data = self.receive(timeout_s)
+        return msgspec.msgpack.decode(data, type=Answer) if data else None
+
+    def keep_until_exit(self) -> None:
+        """The other end then learns when this process has ended."""
+        self._connection.detach()
+
+
+class Desk:
+    """Open it once the name is claimed, and before any file is read that a reload would change."""
+
+    def __init__(self, loop: Loop, layout: Layout, name: str, asked: Callable[[], None]) -> None:
+        self.waiting: deque[tuple[Question, Caller]] = deque()
+        self._loop = loop
+        self._asked = asked
+        self._socket = _new_socket()
+        try:
+            with _address(layout, name) as address:
+                with suppress(FileNotFoundError):
+                    os.unlink(address)
+                self._socket.bind(address)
+                os.chmod(address, 0o600)
+        except OSError as error:
+            log.error("commands cannot reach it, as it has no socket in %s: %s", layout.run, error)
+            return
+        self._socket.listen()
+        loop.watch(self._socket.fileno(), self._accept, select.EPOLLIN | select.EPOLLET)
+
+    def _accept(self, _events: int) -> None:
+        with suppress(OSError):
+            while True:
+                connection, _ = self._socket.accept()
+                self._loop.watch(connection.fileno(), partial(self._hear, connection))
+
+    def _hear(self, connection: socket.socket, _events: int) -> None:
+        caller = Caller(connection)
+        if (data := caller.receive(0)) is None:
+            return
+        self._loop.forget(connection.fileno())
+        try:
+            self.waiting.append((msgspec.msgpack.decode(data, type=Question), caller))
+        except msgspec.DecodeError:
+            caller.close()
+        else:
+            self._asked()
+
+
+def call(layout: Layout, name: str, question: Question) -> Caller | None:
+    """None if nothing listens. A paused process gets the question when it runs again."""
+    connection = _new_socket()
+    caller = Caller(connection)
+    with (
+        suppress(FileNotFoundError, ConnectionError, BlockingIOError),
+        _address(layout, name) as address,
+    ):
+        connection.connect(address)
+        if caller.send(question):
+            return caller
+    caller.close()
+    return None
+
+
+def ask(layout: Layout, name: str, question: Question, timeout_s: float) -> Answer | None:
+    if (caller := call(layout, name, question)) is None:
+        return None
+    try:
+        return caller.answer(timeout_s)
+    finally:
+        caller.close()
+
+
+def _new_socket() -> socket.socket:
+    return socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+
+
+@contextmanager
+def _address(layout: Layout, name: str) -> Iterator[str]:
+    """A socket's path has at most 107 bytes, which a folder's or a host's name could use up."""
+    folder = os.open(layout.run, os.O_PATH | os.O_DIRECTORY)
+    try:
+        yield f"/proc/self/fd/{folder}/{name[:64]}.{zlib.crc32(name.encode()):08x}.socket"
+    finally:
+        os.close(folder)
