@@ -7,7 +7,7 @@ idle link.
 
 **Cause.** Failed orders stay open for their readers, and were counted only by link and by sender.
 
-**Fix.** They are charged to the receiver. With 256 of them on a link, orders to it are refused as `over_receiver_limit`
+**Fix.** They are charged to the receiver. With 256 of them on a link, their senders' orders to it are refused as `over_receiver_limit`
 until it acknowledges some.
 
 **Cost.** Sixteen such receivers together can still fill a link.

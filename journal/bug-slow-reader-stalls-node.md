@@ -15,7 +15,7 @@ some.
 once, outside the checkpoint, would mend that. A measured order's budget rose
 by 1,000 bytecodes.
 
-**Test.** `test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them` and the next in
+**Test.** `test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them` and the last in
 tests/virtual/test_slow_readers.py.
 
 **Tried.** One window for all of an application's running orders was rejected: a program that saves each key at its end

@@ -51,7 +51,16 @@ def test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them(cluster):
     assert not leave_unsaved(cluster, 1).declined
 
 
-def test_so_are_a_requesters(cluster):
+def test_what_one_sender_leaves_with_a_receiver_does_not_bar_another(cluster):
+    reader = idle_reader(cluster)
+    orders = [leave_unsaved(cluster, 1) for _ in range(MAX_UNSAVED_ORDERS + 1)]
+    assert orders[-1].declined.retry_after_ms
+    order = cluster.app("a", "other").order("b", key(10), receiver="app")
+    cluster.run(1)
+    assert order.chance and reader.of_type("incoming")[-1]["order"] == order.name
+
+
+def test_a_requesters_unsaved_pairs_are_bounded(cluster):
     requester = RawClient(cluster, "a", "app")
     for number in range(MAX_UNSAVED_PAIRS // WINDOW + 1):
         placing = {"id": str(number), "receiver": "app", "submitted": cluster.loop.now}

@@ -46,7 +46,7 @@ MAX_OPEN_PER_APPLICATION = 1024
 MAX_UNSAVED_PAIRS = 4 * WINDOW
 """An application with so many unacknowledged on a link gets no new measured order there."""
 MAX_UNSAVED_ORDERS = 256
-"""A receiver that has yet to acknowledge so many finished orders there gets none at all."""
+"""A receiver with so many finished ones to acknowledge gets no more from their senders."""
 MAX_REPLACED_HOLDERS = 8
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""

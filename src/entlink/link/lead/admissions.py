@@ -163,8 +163,8 @@ class Admissions:
                 or book.open_by_flow[flow] >= MAX_OPEN_PER_APPLICATION
             ):
                 reason = Reason.TOO_MANY_ORDERS
-            elif reason is None:
-                reason = self._backlogs.objection(ticket, now)
+            elif reason is None and (quote := self._backlogs.objection(ticket, now)):
+                return quote
         if reason:
             return refusal(reason)
         elsewhere_ns = self.timings.follower_gap_ns(now)

@@ -1,18 +1,24 @@
 """Pairs that wait for an application's acknowledgement are charged to that application.
 
-Every checkpoint and catch-up carries them, and their orders take the link's places. So one that
-is too far behind gets no new orders until it has caught up, and nobody else is refused for it.
+Every checkpoint and catch-up carries them, and their orders take the link's places. So no more
+is added to a large backlog until it has been saved, and nobody else is refused for it.
 """
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from entlink.link.history.book import Book
 from entlink.link.order import Order
-from entlink.model.limits import HOUSEKEEPING_NS, MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS
+from entlink.model.limits import HOUSEKEEPING_NS, MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
 from entlink.model.names import flow_of
-from entlink.model.orders import Reason
+from entlink.model.orders import Quote, Reason
+from entlink.model.refusals import refusal
 from entlink.model.time import NEVER
 from entlink.wire.records import RECEIVER, Ticket
+
+_USUAL_LAG = WINDOW // 4
+"""The lead may be so many pairs late in hearing of a prompt reader."""
 
 
 class Backlogs:
@@ -26,31 +32,33 @@ class Backlogs:
         for side, app in enumerate(self._applications(order.record.ticket)):
             self._charged[app].append((order, side))
 
-    def objection(self, ticket: Ticket, now: int) -> Reason | None:
+    def objection(self, ticket: Ticket, now: int) -> Quote | None:
+        """A receiver's backlog bars only the senders that have a part in it."""
         if now - self._listed_at > HOUSEKEEPING_NS:
             self._list_afresh(now)
         if not self._charged:
             return None
         requester, receiver = self._applications(ticket)
         is_measured = ticket.terms.mode == "measure"
-        pairs, orders = self._backlog(receiver)
-        if orders >= MAX_UNSAVED_ORDERS or (is_measured and pairs >= MAX_UNSAVED_PAIRS):
-            return Reason.OVER_RECEIVER_LIMIT
-        if is_measured and self._backlog(requester)[0] >= MAX_UNSAVED_PAIRS:
-            return Reason.TOO_MANY_ORDERS
+        waiting = self._backlog(receiver)
+        if _is_too_much(waiting, is_measured) and any(
+            order.flow == requester and (_is_over(order) or pairs > _USUAL_LAG)
+            for order, pairs in waiting
+        ):
+            return replace(refusal(Reason.TOO_MANY_ORDERS), reason=Reason.OVER_RECEIVER_LIMIT)
+        if is_measured and sum(pairs for _, pairs in self._backlog(requester)) >= MAX_UNSAVED_PAIRS:
+            return refusal(Reason.TOO_MANY_ORDERS)
         return None
 
-    def _backlog(self, app: str) -> tuple[int, int]:
-        """Its unsaved pairs, and the failed orders that stay open for it as their receiver."""
-        pairs = orders = 0
+    def _backlog(self, app: str) -> list[tuple[Order, int]]:
+        """The orders of which it has unsaved pairs, each with their number."""
         charged, is_open = self._charged.get(app, []), self._book.open.get
         charged[:] = [(order, side) for order, side in charged if is_open(order.name) is order]
-        for order, side in charged:
-            record = order.record
-            if (unsaved := record.committed - record.cursors[side].through) > 0:
-                pairs += unsaved
-                orders += side == RECEIVER and _is_over(order)
-        return pairs, orders
+        return [
+            (order, unsaved)
+            for order, side in charged
+            if (unsaved := order.record.committed - order.record.cursors[side].through) > 0
+        ]
 
     def _list_afresh(self, now: int) -> None:
         self._charged.clear()
@@ -66,6 +74,12 @@ class Backlogs:
         flow = flow_of(ticket.name)
         one, other = self._book.link.split(":")
         return flow, f"{other if flow.startswith(f'{one}/') else one}/{ticket.receiver}"
+
+
+def _is_too_much(backlog: list[tuple[Order, int]], is_measured: bool) -> bool:
+    if is_measured and sum(pairs for _, pairs in backlog) >= MAX_UNSAVED_PAIRS:
+        return True
+    return sum(_is_over(order) for order, _ in backlog) >= MAX_UNSAVED_ORDERS
 
 
 def _is_over(order: Order) -> bool:
