@@ -10,10 +10,11 @@ from msgspec import structs
 from entlink.audit import records
 from entlink.audit.report import Kind
 from entlink.client import events
-from entlink.hardware.device import Discard, Keep, Release
+from entlink.hardware.device import Discard, Kept
 from entlink.link.end import End
-from entlink.link.hardware import qubits
 from entlink.link.hardware.grants import Grants
+from entlink.link.hardware.heralds import Heralds
+from entlink.link.hardware.operations import Operations
 from entlink.link.hardware.qubits import Qubits
 from entlink.link.lead import admissions, epochs
 from entlink.link.lead.lead import Lead
@@ -22,6 +23,8 @@ from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.connection import Connection
 from entlink.scenario import Link
+from entlink.simulator import device
+from entlink.simulator.nature import Nature
 from entlink.station.station import Station
 from entlink.storage.ledger import DiskLedger
 from entlink.virtual.cluster import Cluster
@@ -198,22 +201,23 @@ def overstate_the_bound(patch):
 
 def discard_a_bound_half(patch):
     def hold(original, qubits, order, grant, end, herald, now):
-        qubits._device.send(Release(herald.halves[:1], by_application=False))
+        qubits._commands.release(herald.halves[:1], by_application=False)
         return original(qubits, order, grant, end, herald, now)
 
     wrap(patch, Qubits, "hold", hold)
 
 
 def let_a_discard_overtake_its_herald(patch):
-    def heralded(original, grants, herald):
-        grants._hardware.device.send(Discard(herald.bound_at))
-        return original(grants, herald)
+    def keep(original, waiting, herald, *args):
+        waiting._device.send(Discard(herald.bound_at))
+        original(waiting, herald, *args)
 
-    wrap(patch, Grants, "heralded", heralded)
+    wrap(patch, Heralds, "keep", keep)
+    patch.setattr(device, "Kept", lambda first, _: Kept(first, True))
 
 
 def never_keep(patch):
-    patch.setattr(qubits, "Keep", lambda halves, until: Keep([], until))
+    patch.setattr(Nature, "keep", lambda *_: None)
 
 
 def arm_before_the_sync(patch):
@@ -249,6 +253,7 @@ def hand_over_after_a_fence(patch):
 
     wrap(patch, Grants, "fence", fence)
     wrap(patch, Grants, "heralded", heralded)
+    wrap(patch, End, "_take_herald", lambda take, end, herald, _, now: take(end, herald, 0, now))
 
 
 def misstate_closings(patch, change):
@@ -397,14 +402,15 @@ def test_the_audit_catches(defect, run, kind, monkeypatch):
 def test_the_search_catches_a_label_that_is_not_corrected_exactly_once(times, monkeypatch):
     """Only outcomes can show it. Each half is acted on twice."""
 
-    def translate(original, qubits, action, operation):
-        if times == 2 and (hold := qubits.by_pair.get(action.pair)):
+    def half_for(original, operations, pair, operation, command):
+        for hold in operation.holds if times == 2 else ():
             hold.corrected = frozenset()
-        original(qubits, action, operation)
+        half = original(operations, pair, operation, command)
         if times == 0:
-            operation.command.corrections.clear()
+            command.corrections.clear()
+        return half
 
-    wrap(monkeypatch, Qubits, "_translate", translate)
+    wrap(monkeypatch, Operations, "_half_for", half_for)
     cluster = Cluster([structs.replace(LINK, fidelity=1, decay_ms=PERFECT_DECAY_MS)], seed=1)
     for node in "ab":
         cluster.app(node).habits = Habits(measure=1)

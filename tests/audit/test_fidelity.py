@@ -53,14 +53,19 @@ def test_only_the_service_s_discard_spoils_a_pair(run, t, by_application, found)
     ("action", "target", "excused"),
     [
         ("kill", "a", True),
-        ("kill_station", "a:b", True),
+        ("kill", "b", True),
+        ("power_cut_station", "a:b", True),
+        ("kill_station", "a:b", False),
         ("pause_station", "a:b", False),
-        ("kill", "b", False),
+        ("device_loss", "a", False),
+        ("rekey", "a", False),
+        ("recalibrate", "a", False),
+        ("pause", "b", False),
         ("cut", "a:b", False),
         ("dark", "a:b", False),
     ],
 )
-def test_only_a_fault_at_its_own_memory_cuts_a_hold_short(run, action, target, excused):
+def test_only_a_restart_or_a_lost_memory_cuts_a_hold_short(run, action, target, excused):
     run.sensing_order()
     run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
     run.fault(action, target, DELIVERED / SECOND, 2)

@@ -8,12 +8,12 @@ from itertools import product
 import pytest
 
 from entlink.link.lead import admissions
-from entlink.model.orders import Reason
+from entlink.model.orders import Reason, Terms
 from entlink.node.connection import Connection
 from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import Accept
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import key, link, run_to_end
+from tests.support.virtual import delivered, key, link, run_to_end
 
 WEEK_MS = 7 * 24 * 3600 * 1000
 
@@ -124,15 +124,18 @@ def test_open_orders_are_limited_for_an_application_and_for_the_link(cluster, mo
 
 
 def test_32_requests_of_256_actions_may_wait_for_a_device(cluster, client):
+    cluster.app("a", "raw").order("b", Terms("keep", 1, 0.9, 1000, hold_ms=5000))
+    cluster.run(0.5)
+    ((pair, *_),) = delivered(cluster, "a")
     station = cluster.stations["a:b"]
     station.pause()
     cluster.at(cluster.now_s + 0.05, station.resume)
-    actions = [{"type": "measure", "pair": "a:b/none", "basis": {}}] * 256
+    actions = [{"type": "rotate", "pair": pair, "axis": "z", "angle": 0}] * 256
     for ref in range(33):
         client.send("operate", ref=ref, actions=actions)
     cluster.run(1)
     assert [(error["ref"], error["code"]) for error in client.of_type("error")] == [(32, "busy")]
-    assert [answer["results"] for answer in client.of_type("results")] == [[None] * 256] * 32
+    assert [answer["results"] for answer in client.of_type("results")] == [[0] * 256] * 32
     client.send("operate", ref=99, actions=[*actions, actions[0]])
     assert_closed_with(client, "malformed")
 

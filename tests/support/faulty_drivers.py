@@ -31,7 +31,8 @@ def _turned_back(command):
 
 
 def _forgetful_obey(self, command, now):
-    self._done.clear()
+    with self._table(now) as table:
+        table.ends[self._end].done.clear()
     Device.obey(self, command, now)
 
 

@@ -7,12 +7,13 @@ import pytest
 from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
-    "set": (31_000, 8_000, 22, 2.1),
-    "one by one": (35_500, 11_000, 26, 2.1),
-    "single": (29_500, 7_000, 22, 2.1),
+    "set": (34_500, 8_000, 25, 2.1),
+    "one by one": (38_500, 11_000, 27, 2.1),
+    "single": (32_000, 7_000, 24, 2.1),
     "measured": (50_000, 22_000, 52, 6.5),
-    "refused": (3_700, 100, 2, 0),
+    "refused": (3_900, 100, 2, 0),
 }
+"""A stored order's include the device's answer to each `Keep`: 2 wake-ups and 2,500 bytecodes."""
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -2,8 +2,11 @@
 
 import pytest
 
+from entlink.audit.records import HalvesEnded
 from entlink.model.orders import Reason
+from entlink.model.time import US
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient, pair_ids, terms
@@ -260,9 +263,17 @@ def test_a_qubit_cannot_be_released_or_measured_before_it_is_handed_over(parties
     cluster.inject("disk_slow", parties.there, for_s=1, value=5)
     now = cluster.loop.now
     client.send("order", id="2", peer=parties.there, receiver="raw", terms=STORED, submitted=now)
-    while len(client.of_type("stored_pairs")) < 2:
+
+    def has_them():
+        return len(client.of_type("stored_pairs")) == 2
+
+    while not has_them():
         client.send("release", pairs=guesses)
-        cluster.run(0.0005)
+        cluster.loop.run_until(cluster.loop.now + 500 * US, has_them)
+    sent_after = cluster.loop.now - Timing().stream.longest_ns
     block = client.of_type("stored_pairs")[1]
     assert f"{prefix}{block['seqs'][0]:012x}" in guesses
-    assert cluster.inspect(parties.here).links[0].held_qubits == 4
+    cluster.run(0.01)
+    cluster.close()
+    # The last release may have crossed the line with the pairs, and then it counts.
+    assert all(r.t > sent_after for r in cluster.truth if isinstance(r, HalvesEnded))

@@ -52,10 +52,10 @@ def test_overlapping_noise_adds_up_and_the_audit_reports_the_pairs_apart():
     assert audited(cluster).pairs_off_calibration == 12
 
 
-def test_a_keep_counts_though_the_station_stops_before_reading_it():
+def test_a_set_is_kept_though_the_station_stops_as_it_is_handed_over():
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", replace(SENSING, hold_ms=1000))
-    cluster.run_until(lambda: any(isinstance(record, records.Born) for record in cluster.truth))
+    cluster.run_until(lambda: recorded(cluster, records.Stored))
     cluster.inject("pause_station", "a:b", 0.5)
     assert run_to_end(cluster, order) == ["fulfilled"]
     cluster.run(0.7)

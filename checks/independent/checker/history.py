@@ -9,6 +9,7 @@ SECOND = 1000 * MS
 RECOVERY = 2 * SECOND  # after a fault, before its link counts as calm again
 FROZEN = 20 * MS  # an application that stands still for longer is not running
 FOREVER = 1 << 62
+RESTARTS = ("kill", "wipe", "rollback", "corrupt")
 
 
 @dataclass
@@ -151,9 +152,10 @@ class History:
         ]
 
     def may_lose_qubits(self, link: str, node: str, clock: str, start: int, end: int) -> bool:
-        """The node had a fault, or one was dropping its commands to its own memory."""
+        """The node had a fault, or its peer restarted and so orphaned its halves."""
         return not self.faults_known or any(
-            fault["target"] == node or ([link, node] in fault["devices"] and start < fault["end"])
+            fault["target"] == node
+            or (fault["target"] in link.split(":") and fault["action"] in RESTARTS)
             for fault in self.faults_during(link, clock, start, end)
         )
 
@@ -185,12 +187,10 @@ class History:
 
     def _add_witness(self, header: dict, entries: list[dict]) -> None:
         ended = {entry["name"]: entry["t"] for entry in entries if entry["kind"] == "fault_ended"}
-        cut = {e["name"]: e["devices"] for e in entries if e["kind"] == "devices_cut"}
         for entry in entries:
             if entry["kind"] == "fault":
-                end, devices = ended.get(entry["name"], FOREVER), cut.get(entry["name"], [])
-                more = {"clock": header["clock"], "end": end, "devices": devices}
-                self.faults.append(entry | more)
+                end = ended.get(entry["name"], FOREVER)
+                self.faults.append(entry | {"clock": header["clock"], "end": end})
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
 

@@ -112,13 +112,6 @@ class Faults:
         ports = [self._layout.port(other) for other in sorted(others)]
         routes = [route for port in ports for route in [(here, port), (port, here)]]
         routes = self._rng.sample(routes, self._rng.randint(1, len(routes)))
-        devices = [
-            [link, node]
-            for link in links
-            for node in link.split(":")
-            if tuple(map(self._layout.port, (node, self._layout.links[link]["station"]))) in routes
-        ]
-        self._record.write("devices_cut", name=name, devices=devices)
         self._firewall.drop(name, routes, DROPPED[action])
         if action == "jumble":
             self._record.write("echoed", count=await echo(routes, for_s, Random(name)))

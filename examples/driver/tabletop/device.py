@@ -4,11 +4,13 @@ import math
 from typing import Literal
 
 from entlink.hardware.device import (
+    REMEMBERED_OPERATIONS,
     Begin,
     Discard,
     Done,
     FromDevice,
     Keep,
+    Kept,
     Measure,
     Occupied,
     Operate,
@@ -26,7 +28,6 @@ from entlink.model.time import MS, NEVER
 from tabletop.instrument import Instrument
 from tabletop.table import TEST_BASES, Table
 
-_REMEMBERED_OPERATIONS = 64
 _PAULIS: dict[int, Literal["x", "y", "z"]] = {1: "z", 2: "x", 3: "y"}
 
 
@@ -36,7 +37,6 @@ class Device(Instrument):
         assert site.end is not None
         self._end = site.end
         self._replies: list[FromDevice] = []
-        self._done: dict[tuple[int, int], Done] = {}
 
     def obey(self, command: ToDevice, now: int) -> None:
         with self._table(now) as table:
@@ -52,6 +52,9 @@ class Device(Instrument):
                     running = {each.stream for e in table.ends for each in e.table.streams}
                     table.counts = {s: n for s, n in table.counts.items() if s in running}
                 case Keep():
+                    self._run_timers(table, now)
+                    has_all = end.timers.keys() >= set(command.halves)
+                    end.replies += [Kept(first, has_all) for first in command.halves[:1]]
                     end.timers |= dict.fromkeys(end.timers.keys() & command.halves, command.until)
                     end.unkept.difference_update(command.halves)
                 case Release():
@@ -98,16 +101,17 @@ class Device(Instrument):
             self._reset(table, [half])
 
     def _operate(self, table: Table, command: Operate, now: int) -> Done:
-        key = command.operation, command.actions[0].half if command.actions else 0
-        if key not in self._done:
+        done = table.ends[self._end].done
+        key = f"{command.operation}/{command.actions[0].half if command.actions else 0}"
+        if key not in done:
             for half, pauli in command.corrections.items():
                 if pauli:
                     self._act(table, Rotate(half, _PAULIS[pauli], math.pi), now)
             results = [self._act(table, action, now) for action in command.actions]
-            self._done[key] = Done(command.operation, results)
-            if len(self._done) > _REMEMBERED_OPERATIONS:
-                del self._done[next(iter(self._done))]
-        return self._done[key]
+            done[key] = Done(command.operation, results)
+            if len(done) > REMEMBERED_OPERATIONS:
+                del done[next(iter(done))]
+        return done[key]
 
     def _act(self, table: Table, action: Rotate | Measure, now: int) -> int | None:
         if action.half not in table.ends[self._end].timers:

@@ -9,6 +9,7 @@ from entlink.hardware.device import (
     MAX_BATCH,
     MAX_TEST_PAIRS,
     MIN_CUTOFF_NS,
+    Done,
     FromDevice,
     Outcomes,
     Rule,
@@ -36,6 +37,8 @@ class End(Struct):
     sample: Sample | None = None
     test_bits: dict[int, int] = {}
     replies: list[FromDevice] = []
+    done: dict[str, Done] = {}
+    """The latest operations. They are saved with the qubits, and so outlive the driver too."""
 
 
 class Click(Struct, array_like=True):

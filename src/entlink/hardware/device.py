@@ -6,9 +6,9 @@ beforehand, and an attempt yields a pair only if both ends' devices run the same
     free -> timed -> kept -> free
 
 A success starts the half's timer, and the device resets the half when that runs out. So a message
-that is late or lost can cost a pair, but never a qubit. That includes a pair that is already
-delivered: if its `Keep` comes after the cut-off, the half is reset all the same. A half is named by
-its attempt time, which never repeats, so a late command cannot hit the qubit's next occupant.
+that is late or lost can cost a pair, but never a qubit. A node hands a pair over only once it
+knows that the timer outlasts the hold. A half is named by its attempt time, which never repeats, so
+a late command cannot hit the qubit's next occupant.
 """
 
 from typing import Literal
@@ -25,6 +25,9 @@ MAX_TEST_PAIRS = 1024
 """Of each kind, in one sample."""
 MIN_CUTOFF_NS = MS
 """A rule's cut-off is raised to this, unless it is 0."""
+REMEMBERED_OPERATIONS = 32
+REMEMBERED_ACTIONS = 8192
+"""A node has at most so many operations unanswered, with at most so many actions in all."""
 
 
 class Begin(Struct, frozen=True, array_like=True, tag=1):
@@ -76,10 +79,19 @@ class Streams(Struct, frozen=True, array_like=True, tag=3):
 
 
 class Keep(Struct, frozen=True, array_like=True, tag=4):
-    """Set these halves' timers."""
+    """Set these halves' timers. It is answered by `Kept`."""
 
     halves: list[int]
     until: int
+
+
+class Kept(Struct, frozen=True, array_like=True, tag=91):
+    """A `Keep` has taken effect, and not even a restart of the driver can undo it."""
+
+    first: int
+    """The first half that it named."""
+    has_all: bool
+    """False if any of them was already gone."""
 
 
 class Release(Struct, frozen=True, array_like=True, tag=5):
@@ -109,7 +121,11 @@ class Measure(Struct, frozen=True, array_like=True, tag=2):
 
 
 class Operate(Struct, frozen=True, array_like=True, tag=7):
-    """An application's actions, in order. A repeated `operation` is answered, not done again."""
+    """An application's actions, in order. A repeated `operation` is answered, not done again.
+
+    That holds across a restart of the driver. One that cannot tell whether it did an operation
+    must reset the halves that it was for.
+    """
 
     operation: int
     actions: list[Rotate | Measure]
@@ -162,4 +178,4 @@ class Occupied(Struct, frozen=True, array_like=True, tag=90):
 
 
 ToDevice = Begin | Rule | Streams | Keep | Release | Discard | Operate | Sample
-FromDevice = Done | Outcomes | Sampled | Occupied
+FromDevice = Done | Outcomes | Sampled | Occupied | Kept

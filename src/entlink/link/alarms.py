@@ -11,7 +11,8 @@ class Alarms(dict[Alarm, int]):
     """When each rings, once. A link has few, so a plain dictionary is quickest."""
 
     def ring(self, now: int) -> None:
-        for alarm in [alarm for alarm, at in self.items() if at <= now]:
+        """In the order of their times, however late it is."""
+        for alarm in sorted([a for a, at in self.items() if at <= now], key=self.__getitem__):
             if self.get(alarm, now + 1) <= now:
                 del self[alarm]
                 alarm[0](alarm[1], now)

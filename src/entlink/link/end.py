@@ -8,8 +8,11 @@ from msgspec import msgpack
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.fences import Fences
 from entlink.link.hardware.grants import Grants
+from entlink.link.hardware.heralds import Heralds
+from entlink.link.hardware.operations import Operations
 from entlink.link.hardware.qubits import Hold, Qubits
 from entlink.link.hardware.readout import Readout
 from entlink.link.history import deadlines
@@ -52,6 +55,8 @@ class Role(Protocol):
 
     def new_session(self) -> None:
         """With the peer."""
+
+    def peer_restarted(self) -> None: ...
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         """It is safe."""
@@ -106,14 +111,23 @@ class End:
             lambda fenced, now: self.role.tell(fenced, now),
         )
         self.readout = Readout(self.replica)
+        self.heralds = Heralds(self.hardware, self.alarms, self._take_herald)
+        self._commands = Commands(self.hardware.device)
         self.qubits = Qubits(
             self.link,
-            self.hardware,
+            self.clock,
+            self._commands,
+            self.alarms,
+            freed=self._on_freed,
+            overdue=self.peer.probe,
+        )
+        self.operations = Operations(
+            self.qubits,
+            self._commands,
+            self.clock,
             self.alarms,
             int.from_bytes(random_bytes(7)),  # clear of an earlier process's operations
             corrects=self.leads,
-            freed=self._on_freed,
-            overdue=self.peer.probe,
         )
         self.herald_delays = Samples(in_spells=True)
         """From the binding until this end reads the herald, with what its clock leaves unsure."""
@@ -136,7 +150,8 @@ class End:
             station.Counted: self.fences.counted,
             device.Sample: lambda sample, _: self.hardware.device.send(sample, Pace.TWICE),
             device.Sampled: lambda sampled, _: self.hardware.station.send(sampled, Pace.TWICE),
-            device.Done: self.qubits.done,
+            device.Kept: self.heralds.kept,
+            device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
             records.Acked: self._on_acked,
@@ -173,11 +188,8 @@ class End:
         """What can wait until a herald's pairs have left, but not for anything else."""
         assert self.unnoted is not None
         hold, self.unnoted = self.unnoted, None
-        order, herald, now = hold.order, hold.herald, hold.since
+        order, now = hold.order, hold.since
         self.watch.heralded(order, now)
-        delay_ns = herald.limit - herald.bound_at - (hold.limit - now)
-        if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
-            self.herald_delays.add(delay_ns, now)
         self.role.heralded(order, hold, now)
 
     def synced(self, now: int) -> None:
@@ -191,6 +203,8 @@ class End:
         alarms = self.alarms
         if alarms and min(alarms.values()) <= now:
             alarms.ring(now)
+            if self.unnoted:
+                self.note_herald()
         if self.link in self.book.lacking and self.replica.state is SERVING:
             to_peer.reset()  # The next catch-up asks for what is damaged.
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
@@ -239,8 +253,8 @@ class End:
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
+        self._commands.follow_session()
         if old_device != to_device.agreed:
-            self.qubits.repeat_commands()
             for order in self.readout.begin(None):
                 self.changed(order, now)
         self.role.new_condition(now)
@@ -300,15 +314,28 @@ class End:
             self.role.new_condition(now)
 
     def _on_herald(self, herald: station.Herald, now: int) -> None:
+        self.watch.answered()
+        delay_ns = herald.limit - herald.bound_at - (self.clock.local_before(herald.limit) - now)
+        if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
+            self.herald_delays.add(delay_ns, now)
+        if queued := self.grants.queue.get(herald.stamp):
+            self.heralds.keep(herald, queued.order.record.ticket.terms, queued.slot.recipe, now)
+        else:
+            self.heralds.spare(herald, now)
+
+    def _take_herald(self, herald: station.Herald, early_ns: int, now: int) -> None:
+        if self.unnoted:
+            self.note_herald()
         if bound := self.grants.heralded(herald):
             order, grant = bound
             hold = self.qubits.hold(order, grant, order.heralded, herald, now)
+            hold.limit -= early_ns
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
                 self.qubits.reclaim(hold, now)
             self.unnoted = hold
-        else:
-            self.qubits.spare(self.grants.withdrawn.get(herald.stamp), herald, now)
+        elif withdrawn := self.grants.withdrawn.get(herald.stamp):
+            self.qubits.spare(withdrawn, herald, now)
 
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):
@@ -355,6 +382,9 @@ class End:
         replica, before = self.replica, list(self.book.open.values())
         catch_up = replica.catch_up
         assert catch_up is not None
+        if isinstance(message, peer.Summary) and message.restarted:
+            self.qubits.orphan_all(now)
+            self.role.peer_restarted()
         catch_up.receive(message)
         if isinstance(message, peer.Backlog) and catch_up.awaits_sync and replica.caught_up:
             self.readout.forgo_unshared(catch_up.their_revisions)
@@ -397,7 +427,9 @@ class End:
         replica.state, replica.caught_up = SERVING, True
         calibration = self.config.calibration
         self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0
-        self.calibration = calibration.lowered(self.fidelity_loss)
+        if self.calibration != (lowered := calibration.lowered(self.fidelity_loss)):
+            self.calibration = lowered
+            self.qubits.stop_handing_over(now)  # Its bounds are not those of earlier pairs.
         for order in orders:
             deadlines.note(order, self.clock, now)
         if self.hardware.generation:

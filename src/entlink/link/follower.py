@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from entlink.hardware.device import Occupied
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
@@ -9,7 +11,7 @@ from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import Order
-from entlink.model.delays import MEMORY_NS, Delay, Lag, coarse
+from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration
 from entlink.model.time import NEVER
@@ -22,7 +24,7 @@ class Follower:
     def __init__(self, end: End) -> None:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
-        self._timing = (Delay(), 0, 0, Delay(), 0)
+        self._timing = peer.Timing()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
 
@@ -60,7 +62,10 @@ class Follower:
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
-        self._timing = (Delay(), 0, 0, Delay(), 0)
+        self._timing = peer.Timing()
+
+    def peer_restarted(self) -> None:
+        """A new lead knows of no holds."""
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
@@ -99,11 +104,12 @@ class Follower:
         news = {app: lags[app] for app in apps if lags.get(app) != told.get(app)}
         grace_ns = coarse(end.hardware.grace_ns)
         busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
-        timing = load.syncs.delay, *busy, end.herald_delays.delay, grace_ns
+        heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
+        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, keeping=keeping)
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
-            end.peer.send(peer.Timing(*timing, news), pace)
+            end.peer.send(replace(timing, lags=news), pace)
         if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_device, None), now + RETIME_EVERY_NS)
 

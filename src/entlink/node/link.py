@@ -111,7 +111,7 @@ class Link:
 
     def dismiss_clients(self, now: int) -> None:
         """It is being removed. Clients that it owes a word reconnect and ask again."""
-        self.end.qubits.fail_operations(now)
+        self.end.operations.fail_all()
         owed = (self.readers, self.placing, self.progress, self.verdicts)
         for connection in chain(self._parking.evict(self), *(part.connections() for part in owed)):
             connection.reject(Error("busy", f"link {self.end.link} has been removed"))
@@ -120,7 +120,7 @@ class Link:
         """Returns whether it had open orders to look after."""
         end = self.end
         self.tally.forget_before(now - retention_ns)
-        end.qubits.forget_operations(retention_ns, now)
+        end.operations.keep_house(retention_ns, now)
         self.holders.keep_house()
         if not (end.book.open and end.replica.caught_up):
             return False

@@ -29,6 +29,8 @@ class Delays(NamedTuple):
     grace_ns: int = 0
     """For `Recipe`."""
     is_cpu_short: bool = False
+    keeping: Delay = Delay()
+    """What a hand-over loses to making sure that the device keeps the halves."""
 
 
 class Job(Struct, eq=False):
@@ -119,6 +121,9 @@ class Policy(Protocol):
 
     def freed(self, first_half: int, end: int, now: int) -> None:
         """One end's qubits of those are free early."""
+
+    def forget_holds(self) -> None:
+        """All the qubits that applications held are being reset."""
 
     def occupied(self, until: list[int]) -> None:
         """Halves from before the epoch keep their qubits until these times, in order."""

@@ -143,9 +143,9 @@ class HandOver:
     """The time from binding until both applications have a pair. Its tail is exponential."""
 
     def __init__(self, delays: Delays) -> None:
-        herald, taking = delays.herald, delays.taking
-        self.usual_ns = usual_ns = max(herald.usual_ns + taking.usual_ns, 1)
-        self._scale_ns = max(math.hypot(herald.spread_ns, taking.spread_ns) * 1.2, usual_ns / 4)
+        steps = delays.herald, delays.keeping, delays.taking
+        self.usual_ns = usual_ns = max(sum([step.usual_ns for step in steps]), 1)
+        self._scale_ns = max(math.hypot(*[step.spread_ns for step in steps]) * 1.2, usual_ns / 4)
         self.slow_ns = usual_ns + int(1.25 * self._scale_ns)
 
     def later_than(self, ns: float) -> float:

@@ -151,6 +151,9 @@ class Schedule:
     def freed(self, first_half: int, end: int, now: int) -> None:
         self.queue.freed(first_half, end, now)
 
+    def forget_holds(self) -> None:
+        self.queue.forget_holds()
+
     def occupied(self, until: list[int]) -> None:
         self.queue.hold_leftovers(until)
 

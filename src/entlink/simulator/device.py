@@ -9,6 +9,7 @@ from entlink.hardware.device import (
     Discard,
     Done,
     Keep,
+    Kept,
     Occupied,
     Operate,
     Release,
@@ -20,7 +21,7 @@ from entlink.hardware.device import (
 from entlink.model.config import StationConfig
 from entlink.simulator.nature import Nature
 from entlink.simulator.store import MAX_OPERATIONS, MAX_RESULTS, Operations
-from entlink.wire.channel import Channel, device_channel_name
+from entlink.wire.channel import Channel, Pace, device_channel_name
 from entlink.wire.datagram import Route
 
 _DECODER = msgspec.msgpack.Decoder(ToDevice)
@@ -56,7 +57,7 @@ class Device:
         for command in self.channel.receive(datagram, read_at):
             match command:
                 case Keep():
-                    nature.keep(end, command.halves, command.until, now)
+                    self._keep(command, now)
                 case Release():
                     nature.release(end, command.halves, command.by_application, now)
                 case Rule():
@@ -74,6 +75,13 @@ class Device:
                         self.channel.send(Occupied(left))
                 case Sample():
                     nature.sample(end, command, now)
+
+    def _keep(self, command: Keep, now: int) -> None:
+        """The host saves the timers before the answer leaves."""
+        if halves := command.halves:
+            has_all = self._nature.memory.timers[self._end].keys() >= set(halves)
+            self._nature.keep(self._end, halves, command.until, now)
+            self.channel.send(Kept(halves[0], has_all), Pace.TWICE)
 
     def _operate(self, command: Operate, now: int) -> list[int | None]:
         if not command.actions:

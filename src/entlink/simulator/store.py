@@ -16,6 +16,7 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
+from entlink.hardware.device import REMEMBERED_ACTIONS
 from entlink.model.config import StationConfig
 from entlink.simulator.clock import LinkClock
 from entlink.simulator.memory import Pair, Timers
@@ -23,7 +24,7 @@ from entlink.simulator.memory import Pair, Timers
 MAX_OPERATIONS = 256
 """How many of its latest operations each device can answer again."""
 
-MAX_RESULTS = 8192
+MAX_RESULTS = REMEMBERED_ACTIONS
 """How many actions those operations may have in all."""
 
 Operations = dict[tuple[int, int], list[int | None]]

@@ -117,6 +117,8 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
     grace_ns: int = 0
     lags: dict[str, Lag] = {}
     """Of the applications whose lag has changed."""
+    keeping: Delay = Delay()
+    """Until its device answers `Keep`."""
 
 
 # From the lead

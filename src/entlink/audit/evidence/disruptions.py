@@ -252,13 +252,15 @@ class Disruptions:
         )
         return restarts + self._on_link(story.link, faults.hides_count).touch(start, end) >= 2
 
-    def memory_upset(self, link: str, node: str, since: int, until: int) -> bool:
-        """Whether, between two stamps, a fault may have cost this end the halves that it held."""
+    def memory_upset(self, link: str, since: int, until: int) -> bool:
+        """Whether, between two stamps, a fault may have cost the ends the halves that they held.
+
+        A node's restart resets its own, and its peer then drops their partners.
+        """
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
         devices = self._on_link(link, faults.upsets_devices)
-        return devices.touch(start - RECOVERY_NS, end) or self._struck(
-            (node, "*"), STOPS_NODE | {"rekey"}, start, end
-        )
+        nodes = *link.split(":"), "*"
+        return devices.touch(start, end) or self._struck(nodes, STOPS_NODE, start, end)
 
     def requester_cut_off(self, story: Story) -> bool:
         """Whether, since the order, its node may have seen the requester's connection break."""

@@ -60,8 +60,8 @@ def hides_count(fault: Fault) -> bool:
 
 
 def upsets_devices(fault: Fault) -> bool:
-    """Whether a node's command to keep a half may be lost or late."""
-    return fault.action in STOPS_STATION or fault.action == "device_loss"
+    """Whether the simulated memories may lose what they hold."""
+    return fault.action in ("wipe_station", "power_cut_station")
 
 
 def hinders_orders(fault: Fault) -> bool:

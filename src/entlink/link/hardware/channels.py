@@ -57,7 +57,7 @@ class Hardware:
 
     @property
     def grace_ns(self) -> int:
-        """The longest that a command can take to reach the device."""
+        """How long a command usually takes to reach the device, at most."""
         return _LOCAL_GRACE_NS if self._is_local else MS + self.device.usual_rtt_ns
 
     def configure(self, end: LinkEnd) -> None:

@@ -86,7 +86,6 @@ class Lead:
                 self._file(order, now)
 
     def heralded(self, order: Order, hold: Hold, now: int) -> None:
-        self._end.watch.answered()
         if job := self._jobs.get(order.name):
             herald = hold.herald
             if herald.turn:
@@ -101,6 +100,10 @@ class Lead:
         self._admissions.restart()
         for order in self._end.book.open.values():
             order.attended_there, order.fenced_there = False, None
+
+    def peer_restarted(self) -> None:
+        """Both ends' holds are over. The devices say when the last halves are reset."""
+        self._policy.forget_holds()
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         end = self._end

@@ -1,6 +1,7 @@
 """The delays that the policy is to reckon with, from what both ends have measured."""
 
 from entlink.link.end import End
+from entlink.link.hardware.heralds import shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.time import MS, NEVER, SECOND
@@ -68,6 +69,7 @@ class Timings:
             queueing_ns,
             self._grace_ns,
             bool(load.gap_ns(now) or (follower.gap_ns and is_recent)),
+            self._keeping(ticket, is_recent, now),
         )
 
     def retime(self, ticket: Ticket, now: int) -> None:
@@ -81,6 +83,12 @@ class Timings:
         self._end.host.lags.retime(here, now)
         self._end.herald_delays.doubt(now)
         self._end.peer.send(Retime(there), Pace.TWICE)
+
+    def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
+        """An end that finds its device slower than the shortfall does not wait for it."""
+        follower, most_ns = self._follower, coarse(shortfall_ns_of(ticket.terms, self._grace_ns))
+        far = [ns if is_recent else min(ns, follower.grace_ns) for ns in follower.keeping]
+        return Delay(*[min(ns, most_ns) for ns in map(max, self._end.heralds.keeping(now), far)])
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
         """At this end and at the follower. A quote names no receiver."""

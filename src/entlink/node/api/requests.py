@@ -211,7 +211,7 @@ class Requests:
             connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
         elif (link := self._links.use(name)) is None:
             connection.send(client.Results(ref, [None] * len(request.actions)))
-        elif error := link.end.qubits.operate(
+        elif error := link.end.operations.operate(
             (connection.app, connection.client, ref),
             request,
             lambda results: connection.send(client.Results(ref, results)),
