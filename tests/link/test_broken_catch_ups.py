@@ -203,6 +203,23 @@ def test_an_order_that_changes_after_its_part_has_gone_is_sent_again():
     assert behind.book.find("a/app/1").record.verdict == CANCELLED
 
 
+def test_a_reader_that_keeps_acknowledging_does_not_hold_up_the_catch_up():
+    ahead, behind, there, back = Writer(), Writer(), SlowWire(), Wire()
+    for number in range(1, 4):
+        ahead.save(r.Known(record(f"a/app/{number}", number, pairs=1000)))
+    sender = CatchUp(ahead.book, there, ahead.save, restarted=False)
+    taker = CatchUp(behind.book, back, behind.save, restarted=True)
+    sender.receive(back.messages[0])
+    for through in range(1, 4):
+        taker.receive(there.messages.pop())
+        for name in ahead.book.open:
+            ahead.save(r.Acked(name, r.RECEIVER, r.Cursor(through)))
+        sender.send_more()
+    taker.receive(there.messages.pop())
+    assert sender.sent_all
+    assert all(behind.book.open[name].record == o.record for name, o in ahead.book.open.items())
+
+
 @pytest.mark.parametrize("old_is_filed", [False, True])
 @pytest.mark.parametrize("new_is_filed", [False, True])
 @pytest.mark.parametrize("history", ["the same", "begun anew"])

@@ -94,9 +94,10 @@ def is_refused(cluster):
     return run_to_end(cluster, cluster.app("a").order("b", key(1, 2000))) != ["fulfilled"]
 
 
-def test_a_disk_that_is_full_of_expired_orders_frees_itself():
+@pytest.mark.parametrize("capacity", [140_000, 270_000, 300_000])
+def test_a_disk_that_is_full_of_expired_orders_frees_itself(capacity):
     cluster = Cluster([FAST], retention_s=100, checkpoint_bytes=8000)
-    cluster.nodes["b"].disk.capacity = 300_000
+    cluster.nodes["b"].disk.capacity = capacity
     for _ in range(5000):
         if is_refused(cluster) and is_refused(cluster):
             break

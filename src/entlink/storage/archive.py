@@ -145,6 +145,9 @@ class Archive:
         self._holes = [hole for hole in self._holes if hole[1] > self._floor]
         self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
+    def forget_unarchived(self, entry: Filed) -> None:
+        self._forgotten[entry.link] = max(entry.opened, self.forgotten_through(entry.link))
+
     def free_space(self) -> None:
         """A start that is given an earlier `extent` takes the missing files for damage."""
         if self._floor == self._segments.end:

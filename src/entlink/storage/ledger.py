@@ -79,6 +79,7 @@ class DiskLedger:
         self._unsynced = bytearray()
         self._syncing: int | None = None  # how many of those bytes
         self._unarchived: dict[str, dict[str, Filed]] = {}  # by name and link
+        self._carried: dict[Filed, int] = {}  # since when the archive has had no room for each
         self._running_ns = self._reserved_for = 0
         self._counted_until: int | None = None
         self._idle_in_doubt = self._has_more_to_forget = False
@@ -136,17 +137,19 @@ class DiskLedger:
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
         assert self._syncing is None
         self._count_time(now)
-        archive, entries = self._archive, self._waiting()
         expiry_ns = self._running_ns - self._retention_ns
+        self._forget_carried(expiry_ns)
+        archive, entries = self._archive, self._waiting()
         archive.forget(expiry_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
         self._has_more_to_forget = self.has_expired_entries
         try:
             if entries:
                 archive.add([(self._running_ns, entry) for entry in entries])
-                self._unarchived.clear()
+                self._unarchived, self._carried = {}, {}
             self._replace_log(records)
         except DiskError:
             archive.forget(expiry_ns, NEVER)
+            self._carried = {e: self._carried.get(e, self._running_ns) for e in self._waiting()}
             if self._unarchived:  # The idle log has space of its own, and the other may be large.
                 with suppress(DiskError):
                     self._replace_log(records)
@@ -199,6 +202,15 @@ class DiskLedger:
 
     def _waiting(self) -> list[Filed]:
         return [entry for by_link in self._unarchived.values() for entry in by_link.values()]
+
+    def _forget_carried(self, before_ns: int) -> None:
+        for entry in [entry for entry, since in self._carried.items() if since < before_ns]:
+            del self._carried[entry]
+            if (by_link := self._unarchived.get(entry.name, {})).get(entry.link) == entry:
+                self._archive.forget_unarchived(entry)
+                del by_link[entry.link]
+                if not by_link:
+                    del self._unarchived[entry.name]
 
     def _replace_log(self, records: Iterable[bytes]) -> None:
         self._advance(records)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
+from entlink.link.order import Order
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Backlog, Merged, Summary
@@ -56,7 +57,7 @@ class CatchUp:
         self._sent_from = self._sent_through = 0
         self._unsent_filed: deque[Filed] = deque()
         self._has_read_all = False
-        self._sent_open: dict[str, Record] = {}
+        self._sent_open: dict[str, tuple[Order, Record]] = {}  # each as it was then
         self._corrections: deque[Filed | Forgotten] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
@@ -126,18 +127,23 @@ class CatchUp:
         if unsent or not self._has_read_all:
             self._channel.send(Backlog(filed, gap_after=gap_after))
             return
-        # One that has changed since it was sent goes again, as facts are not yet sent.
-        changed = deque(
+        sent, orders = self._sent_open, book.open
+        whole = deque(
             Known(order.record)
-            for name, order in book.open.items()
-            if name not in self._stale and order.record != self._sent_open.get(name)
+            for name, order in orders.items()
+            if name not in self._stale and (name not in sent or sent[name][0] is not order)
         )
-        known = _part_of(changed)
-        self._channel.send(Backlog(filed, known, bool(changed), gap_after))
-        if changed:
-            self._sent_open |= {entry.name: replace(entry.record) for entry in known}
-        else:
+        known = _part_of(whole)
+        if whole:
+            sent |= {each.name: (orders[each.name], replace(each.record)) for each in known}
+        else:  # Facts have not been sent so far. A merge needs no commits twice.
+            known += [
+                Known(replace(order.record, commits=()))
+                for name, (order, record) in sent.items()
+                if orders.get(name) is order and order.record != record
+            ]
             self.sent_all, self._sent_open = True, {}
+        self._channel.send(Backlog(filed, known, not self.sent_all, gap_after))
 
     # Receiving
 
