@@ -231,14 +231,16 @@ class End:
             return Reason.CATCHING_UP if self.peer.session else Reason.LINK_DOWN
         if self.replica.state is not SERVING or self.peer.is_silent(now):
             return Reason.LINK_DOWN
-        return self.own_trouble(now) or self.role.trouble()
+        if (own := self.own_trouble(now)) is Reason.DRAINING:  # which must hide no fault
+            return self.role.trouble() or own
+        return own or self.role.trouble()
 
     def own_trouble(self, now: int) -> Reason | None:
         if self.host.log.trouble:
             return Reason.DISK_TROUBLE
-        if self.host.draining:
-            return Reason.DRAINING
-        return Reason.LINK_DOWN if self.hardware.is_silent(now) else None
+        if self.hardware.is_silent(now):
+            return Reason.LINK_DOWN
+        return Reason.DRAINING if self.host.draining else None
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""

@@ -173,6 +173,10 @@ class Node:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.hurry()
 
+    @property
+    def links(self) -> Links:
+        return self._links
+
     def link_states(self, now: int) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, now) for link in self._links}
 

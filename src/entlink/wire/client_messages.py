@@ -475,6 +475,10 @@ class LinkReport(Struct):
     setbacks: list[Setbacks] = []
     measured: Measurements | None = None
     """At the lead."""
+    stored_orders: int = 0
+    """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
+    standing_qubits: int = 0
+    """Of `held_qubits`, those of standing orders."""
 
 
 class Report(_Event):

@@ -129,11 +129,11 @@ class Lead:
         """It looks them up for each order."""
 
     def trouble(self) -> Reason | None:
-        if self._epochs.follower.trouble:
-            return self._epochs.follower.trouble
+        if (theirs := self._epochs.follower.trouble) not in (None, Reason.DRAINING):
+            return theirs
         if not self._epochs.is_equipped():
             return Reason.LINK_DOWN
-        return None if self._epochs.light.lit else Reason.LINK_DARK
+        return theirs if self._epochs.light.lit else Reason.LINK_DARK
 
     @property
     def measurements(self) -> Measurements:

@@ -24,7 +24,9 @@ class Receiving:
     def admitted(self, order: Order, now: int) -> None:
         """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
         receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms)
-        if isinstance(receiver, Reason):
+        if self._end.host.draining:  # The lead did not know yet.
+            self._end.cancel(order, Reason.DRAINING, now)
+        elif isinstance(receiver, Reason):
             self._end.cancel(order, receiver, now)
         else:
             self._accept(order, receiver, Pace.LATER)
