@@ -4,16 +4,18 @@ The copy holds the measurement outcomes that applications had not yet saved, so 
 """
 
 import argparse
-import os
-import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
+import time
+from contextlib import closing, suppress
 from pathlib import Path
 
 from entlink.cli import steering
-from entlink.runtime import linux
-from entlink.runtime.parts import locks
-from entlink.runtime.supervision import disks
+from entlink.cli.errors import CommandError
+from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.parts import desk, disk_swap
+from entlink.runtime.parts.desk import Question
+from entlink.runtime.supervision import backups, disks
+from entlink.runtime.supervision.disks import Snapshot
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,28 +24,33 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    layout = steering.own_layout(args)
-    with _paused(locks.holder(layout, args.node), args.timeout):
-        snapshot = disks.copy(layout.node_disk(args.node))
-    disks.save(snapshot, args.node, args.file)
-    print(f"Wrote {args.file}: {args.file.stat().st_size:,} bytes.")
+    layout, path = steering.own_layout(args), args.file.absolute()
+    disk = layout.node_disk(args.node)
+    if path.is_dir():
+        raise CommandError(f"{args.file} is a folder: name the file to write")
+    if path.resolve().is_relative_to(disk.resolve()):
+        raise CommandError(f"{args.file} is on the disk that it would copy")
+    with steering.alone(layout, args):
+        snapshot = _copy(layout, args.node, max(args.timeout, steering.LEAST_WAIT_S))
+    files.make_private_directory(path.parent)
+    backups.check(snapshot, disk, scratch=path.parent)
+    backups.save(snapshot, args.node, path)
+    print(f"Wrote {args.file}: {path.stat().st_size:,} bytes.")
     return 0
 
 
-@contextmanager
-def _paused(pid: int | None, timeout_s: float) -> Iterator[None]:
-    """Signals wait meanwhile: were this command to end, the node would stay paused."""
-    if pid is None or linux.stands_still(pid):
-        yield
-        return
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    try:
-        os.kill(pid, signal.SIGSTOP)
-        running = [f"process {pid}"]
-        steering.wait_for(
-            lambda: [] if linux.stands_still(pid) else running, timeout_s, "cannot pause", 0.001
-        )
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+def _copy(layout: Layout, node: str, timeout_s: float) -> Snapshot:
+    """With the disk's lock, or else while its holder stands still."""
+    disk, deadline_s = layout.node_disk(node), time.monotonic() + timeout_s
+    while (left_s := deadline_s - time.monotonic()) > 0:
+        with suppress(disk_swap.DiskInUse), disk_swap.locked(disk):
+            disk_swap.finish(disk)
+            return disks.copy(disk)
+        if caller := desk.call(layout, node, Question("stand_still", timeout_s)):
+            with closing(caller):
+                if caller.answer(left_s):
+                    snapshot = disks.copy(disk)
+                    if caller.send(Question("report")) and caller.answer(timeout_s):
+                        return snapshot
+        time.sleep(steering.POLL_S)
+    raise CommandError(f"after {timeout_s:g} s {node} has not stood still for a whole copy")

@@ -1,7 +1,7 @@
 """Make a node refuse new orders, and wait until it has no stored order open.
 
-Measured orders are not waited for: they carry on after a restart. A restart ends the draining,
-unless it was asked for with --keep.
+Measured and standing orders are not waited for: they carry on after a restart. A restart ends the
+draining, unless it was asked for with --keep.
 """
 
 import argparse
@@ -26,7 +26,9 @@ def run(args: argparse.Namespace) -> int:
     with steering.operator(args) as client:
         if args.undo:
             client.drain(False)
-        else:
-            steering.drain(client, args.timeout)
-    print(f"{args.node} {'admits orders again' if args.undo else 'is drained'}.")
+            print(f"{args.node} admits orders again.")
+            return 0
+        held = steering.drain(client, args.timeout, "it still refuses new orders, and still has")
+    standing = f", but for {held} qubits of standing orders, which carry on" if held else ""
+    print(f"{args.node} is drained{standing}.")
     return 0

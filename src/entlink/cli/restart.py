@@ -5,11 +5,13 @@ links that were serving serve again. Measured orders carry on by themselves.
 """
 
 import argparse
-import os
-import signal
+import time
 
+from entlink import Client
 from entlink.cli import steering
 from entlink.cli.errors import CommandError
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.parts import locks
 
 
@@ -19,15 +21,36 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
-    pid = locks.holder(layout, args.node)
-    if pid is None:
-        raise CommandError(f"{args.node} does not run on this machine")
-    with steering.operator(args) as client:
-        steering.drain(client, args.timeout)
-        already_down = steering.unready_peers(client)
-    os.kill(pid, signal.SIGTERM)
-    steering.await_start(layout, args, pid)
-    steering.await_links(args, but_to=already_down)
+    node = args.node
+    with steering.alone(layout, args):
+        if not locks.is_running(layout, node):
+            raise CommandError(f"{node} does not run on this machine")
+        with steering.drained(layout, args):
+            with steering.operator(args) as client:
+                already_down = _unready_peers(client)
+            steering.end(layout, node, args.timeout)
+        steering.await_start(layout, args)
+        if down := _await_links(layout, args, already_down):
+            print(f"Its links to {', '.join(sorted(down))} are down.")
     kept = layout.hold(args.node, "drained").exists()
     print(f"{args.node} {'runs again, and stays drained' if kept else 'serves again'}.")
     return 0
+
+
+def _await_links(layout: Layout, args: argparse.Namespace, already_down: set[str]) -> set[str]:
+    """Returns the peers that it has not waited for, and whose links are down."""
+    since_s, unready = time.monotonic(), set()
+
+    def awaited() -> list[str]:
+        nonlocal unready
+        unready, answer = _unready_peers(client), steering.report(layout, args.node, args.timeout)
+        absent = steering.absent_peers(layout, answer.histories if answer else {}, since_s)
+        return sorted(unready - already_down - absent)
+
+    with steering.operator(args) as client:
+        steering.wait_for(awaited, args.timeout, "it runs again, but does not serve its links to")
+    return unready
+
+
+def _unready_peers(client: Client) -> set[str]:
+    return {link.peer for link in client.links() if link.state in UNREADY_STATES}

@@ -1,38 +1,139 @@
 """Replace a node's disk with a copy from `entlink backup`.
 
-A running node is drained and stopped first, and runs again afterwards. It then learns from its
-neighbours what has happened since the copy.
+A running node is drained and stopped first, and runs again afterwards. The command then waits
+until it has learnt from its neighbours what has happened since the copy. The disk that it replaces
+is kept for as long as it may hold the only record of something.
 """
 
 import argparse
+import shutil
+import time
 from pathlib import Path
 
 from entlink.cli import steering
+from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
+from entlink.model.config import History
+from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.parts import locks
-from entlink.runtime.supervision import disks
+from entlink.runtime.parts import disk_swap, locks
+from entlink.runtime.supervision import backups
+from entlink.runtime.supervision.disks import Snapshot
+
+_WAS_RUNNING, _WAS_DOWN = b"restore: it was running\n", b"restore: it was down\n"
+"""What this command's own hold says, so that it can be run again. An operator's is empty."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     steering.add_stop_options(parser)
-    parser.add_argument("file", type=Path)
+    parser.add_argument("file", type=Path, help="a backup, or the folder of a replaced disk")
 
 
 def run(args: argparse.Namespace) -> int:
     layout, node = layout_of(args), args.node
-    load_network(layout).node(node)
-    snapshot = disks.load(node, args.file)
-    hold = layout.hold(node, "stopped")
-    was_held, was_running = hold.exists(), locks.holder(layout, node)
-    steering.stop(layout, args)  # if this command is cut short, the hold keeps it off half a disk
-    disks.replace(layout.node_disk(node), snapshot)
-    print(f"Restored {layout.node_disk(node)}.")
-    if was_held:
-        print(f"{node} stays stopped until `entlink start {node}`.")
-    else:
-        files.remove([hold])
-        if was_running:
-            steering.await_start(layout, args)
+    network, disk = load_network(layout), layout.node_disk(node)
+    network.node(node)
+    if not layout.secrets(node).exists():
+        raise CommandError(f"{node} cannot run from {args.dir}: do this on its own machine")
+    snapshot = backups.load(node, args.file)
+    files.make_private_directory(disk)
+    files.flush([layout.directory, disk.parent])
+    # One node at a time, so that each finds its neighbours running.
+    with files.locked(disk.parent), steering.alone(layout, args):
+        _check(network, snapshot, disk, args)
+        with disk_swap.staged(disk, snapshot):
+            hold = _stop(layout, network, args)
+            replaced = disk_swap.swap(disk)
+        print(f"Restored {disk}.", flush=True)
+        try:
+            if _resume(layout, args, hold) and replaced:
+                shutil.rmtree(replaced)
+        finally:
+            if replaced and replaced.exists():
+                print(
+                    f"Its former disk is kept in {replaced}, as it may know of orders that no "
+                    "neighbour does. Restore that folder to go back, or else delete it."
+                )
     return 0
+
+
+def _check(network: Network, snapshot: Snapshot, disk: Path, args: argparse.Namespace) -> None:
+    with disk_swap.staged(disk, {}):
+        owner = backups.check(snapshot, args.file, scratch=disk / disk_swap.STAGING)
+    if owner not in ("", network.owner_of_disk(args.node)):
+        theirs, _, node = owner.partition("/")
+        if theirs == network.id:
+            raise CommandError(f"{args.file} is not a backup of node {args.node}, but of {node}")
+        raise CommandError(f"{args.file} is a backup from another network, whose id is {theirs}")
+
+
+def _stop(layout: Layout, network: Network, args: argparse.Namespace) -> bytes:
+    """Returns what its hold says."""
+    node, path = args.node, layout.hold(args.node, "stopped")
+    with steering.drained(layout, args):
+        if disk_swap.data_in(layout.node_disk(node)):
+            steering.wait_for(
+                lambda: _catching_up(layout, network, node),
+                args.timeout,
+                f"nothing is replaced, as {node} has yet to finish a catch-up with",
+            )
+        hold = _WAS_RUNNING if locks.is_running(layout, node) else _WAS_DOWN
+        if path.exists():
+            hold = path.read_bytes()
+        else:
+            files.write(path, hold, files.PRIVATE)
+        steering.end(layout, node, args.timeout)
+    return hold
+
+
+def _catching_up(layout: Layout, network: Network, node: str) -> list[str]:
+    """The peers that may need its disk, by its own word or by theirs on this machine."""
+    ours = steering.report(layout, node, 0)
+    peers = (
+        {peer for peer, state in ours.histories.items() if state == "catching_up"}
+        if ours
+        else set()
+    )
+    for peer in {end for link in links_at(node, network.links) for end in ends_of(link)} - {node}:
+        theirs = steering.report(layout, peer, 0)
+        if theirs and theirs.histories.get(node) in ("catching_up", "interrupted"):
+            peers.add(peer)
+    return sorted(peers)
+
+
+def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> bool:
+    """Whether its neighbours have given it all that the former disk knew."""
+    node = args.node
+    if hold not in (_WAS_RUNNING, _WAS_DOWN):
+        print(f"{node} stays stopped until `entlink start {node}`.")
+        return False
+    files.remove([layout.hold(node, "stopped")])
+    if hold == _WAS_DOWN:
+        print(f"{node} was not running. It catches up when it starts from {args.dir}.")
+        return False
+    steering.await_start(layout, args)
+    histories = _await_catch_up(layout, args)
+    if unheard := [peer for peer, state in histories.items() if state in steering.UNHEARD]:
+        print(f"{node} runs, but cannot reach {', '.join(unheard)}, and catches up when it does.")
+    else:
+        print(f"{node} has caught up.")
+    return set(histories.values()) == {"whole"}
+
+
+def _await_catch_up(layout: Layout, args: argparse.Namespace) -> dict[str, History]:
+    since_s = time.monotonic()
+    histories: dict[str, History] = {}
+
+    def awaited() -> list[str]:
+        nonlocal histories
+        if (answer := steering.report(layout, args.node, args.timeout)) is None:
+            return ["its neighbours, as it does not answer"]
+        histories = answer.histories
+        behind = {peer for peer, state in histories.items() if state not in ("merged", "whole")}
+        return sorted(behind - steering.absent_peers(layout, histories, since_s))
+
+    steering.wait_for(awaited, args.timeout, f"{args.node} has not caught up with")
+    return histories

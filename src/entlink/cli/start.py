@@ -12,7 +12,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
-    files.remove([layout.hold(args.node, "stopped")])
+    with steering.alone(layout, args):
+        files.remove([layout.hold(args.node, "stopped")])
     steering.await_start(layout, args)
     with steering.operator(args) as client:
         drained = client.inspect().draining

@@ -1,23 +1,34 @@
 """What the commands that drain, stop and start a node share."""
 
 import argparse
+import fcntl
 import os
 import signal
 import time
-from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
 
-from entlink import Client, EntlinkError
+from msgspec.structs import replace
+
+from entlink import Client, Credential, EntlinkError
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, credential_of, layout_of
-from entlink.runtime.config import files
+from entlink.client.credential import CredentialSource
+from entlink.model.config import History
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import OPERATOR, UNREADY_STATES
+from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.parts import locks
+from entlink.runtime.parts import desk, locks
+from entlink.runtime.parts.control import STOP_GRACE_S
+from entlink.runtime.parts.desk import Answer, Question
+from entlink.wire.client_messages import Report
 
 POLL_S = 0.05
+LEAST_WAIT_S = 2
+HEARD_WITHIN_S = 5
+"""A neighbour that a node has not heard this long after its start counts as down."""
+UNHEARD = ("away", "interrupted")
 
 
 def add_node_options(parser: argparse.ArgumentParser) -> None:
@@ -47,55 +58,135 @@ def own_layout(args: argparse.Namespace) -> Layout:
 
 
 @contextmanager
-def operator(args: argparse.Namespace) -> Iterator[Client]:
+def alone(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
+    """One command at a time copies, replaces, stops or starts a node."""
+    fd = os.open(layout.node_disk(args.node), os.O_RDONLY | os.O_DIRECTORY)
+
+    def take() -> list[str]:
+        with suppress(BlockingIOError):
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return []
+        return [args.node]
+
     try:
-        with Client(credential_of(args, args.node, OPERATOR)) as client:
+        wait_for(take, args.timeout, "another command is still at work on")
+        yield
+    finally:
+        os.close(fd)
+
+
+def report(layout: Layout, node: str, timeout_s: float) -> Answer | None:
+    """From a node that runs here, once it has started."""
+    return desk.ask(layout, node, Question("report"), max(timeout_s, LEAST_WAIT_S))
+
+
+@contextmanager
+def operator(args: argparse.Namespace) -> Iterator[Client]:
+    """A node that has been given another address is still at its old one."""
+    try:
+        path = credential_of(args, args.node, OPERATOR)
+        source: CredentialSource = path
+        if (here := report(Layout(args.dir), args.node, 0)) and here.notes and here.address:
+            source = replace(Credential.load(path), host=here.address.host, port=here.address.port)
+        with Client(source) as client:
             yield client
     except EntlinkError as error:
         raise CommandError(str(error)) from error
 
 
-def drain(client: Client, timeout_s: float) -> None:
-    client.drain()
-    wait_for(lambda: _in_use(client), timeout_s, "it still refuses new orders, and still has")
+def drain(client: Client, timeout_s: float, complaint: str) -> int:
+    """Returns the qubits that standing orders still hold.
+
+    Their sets go on coming, so it waits a period for a moment with none, and no longer.
+    """
+    give_up_s = time.monotonic() + timeout_s
+    gap_by_s, standing = None, 0
+
+    def obstacles() -> list[str]:
+        nonlocal gap_by_s, standing
+        while not (found := client.inspect()).draining:  # at first, and after a restart
+            client.drain()
+        if in_use := _in_use(found):
+            return in_use
+        standing = sum(link.standing_qubits for link in found.links)
+        if standing and gap_by_s is None:
+            gap_by_s = min(time.monotonic() + _longest_period_s(client, found), give_up_s)
+        return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
+
+    wait_for(obstacles, timeout_s + 2 * POLL_S, complaint)
+    return standing
 
 
-def stop(layout: Layout, args: argparse.Namespace) -> None:
-    """It stays stopped until its hold is removed."""
-    node = args.node
-    if locks.holder(layout, node) and not args.now:
-        with operator(args) as client:
-            drain(client, args.timeout)
-    files.write(layout.hold(node, "stopped"), b"", files.PRIVATE)
-
-    def end() -> list[str]:
-        if pid := locks.holder(layout, node):
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGTERM)
-        return [f"process {pid}"] if pid else []
-
-    wait_for(end, args.timeout, f"{node} has not stopped: see")
-
-
-def await_start(layout: Layout, args: argparse.Namespace, old_pid: int | None = None) -> None:
-    wait_for(
-        lambda: [args.node] if locks.holder(layout, args.node) in (None, old_pid) else [],
-        args.timeout,
-        "neither `entlink up` nor systemd has started",
-    )
-
-
-def await_links(args: argparse.Namespace, but_to: Collection[str]) -> None:
+@contextmanager
+def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
+    """For a node that is about to stop. If that fails, it admits orders as it did before."""
+    if getattr(args, "now", False) or not locks.is_running(layout, args.node):
+        yield
+        return
     with operator(args) as client:
-        wait_for(
-            lambda: sorted(unready_peers(client).difference(but_to)),
-            args.timeout,
-            "it runs again, but does not serve its links to",
-        )
+        was_draining = client.inspect().draining
+        try:
+            drain(client, args.timeout, f"{args.node} runs on, as it still has")
+            yield
+        except BaseException:
+            if not was_draining and locks.is_running(layout, args.node):
+                with suppress(EntlinkError):
+                    client.drain(False)
+            raise
 
 
-def unready_peers(client: Client) -> set[str]:
-    return {link.peer for link in client.links() if link.state in UNREADY_STATES}
+def end(layout: Layout, node: str, timeout_s: float) -> None:
+    """End the process that runs now. One that is paused or hangs is killed."""
+    pid, timeout_s = locks.holder(layout, node), max(timeout_s, LEAST_WAIT_S)
+    if pid is None:
+        return
+    if pid == 0:  # No signal reaches it.
+        if caller := desk.call(layout, node, Question("stop")):
+            with closing(caller):
+                if caller.receive(timeout_s) is not None:
+                    return
+        if locks.is_running(layout, node):
+            raise CommandError(f"{node} runs as {locks.process(pid)}, and has not stopped")
+        return
+    kill_at_s = time.monotonic() + min(timeout_s / 2, STOP_GRACE_S)
+
+    def signal_it() -> list[str]:
+        if locks.holder(layout, node) != pid:
+            return []
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGTERM if time.monotonic() < kill_at_s else signal.SIGKILL)
+            os.kill(pid, signal.SIGCONT)
+        return [locks.process(pid)]
+
+    wait_for(signal_it, timeout_s, f"{node} has not stopped: see")
+
+
+def await_start(layout: Layout, args: argparse.Namespace) -> None:
+    """Until it has opened its disk and its ports."""
+
+    def obstacle() -> list[str]:
+        if report(layout, args.node, args.timeout):
+            return []
+        for name in filter(locks.is_supervisor, locks.running(layout)):
+            if (answer := report(layout, name, 0)) and args.node in answer.failing:
+                return [answer.failing[args.node]]
+        return ["see its log, and whether `entlink up` or systemd runs it"]
+
+    wait_for(obstacle, args.timeout, f"{args.node} has not started:")
+
+
+def absent_peers(layout: Layout, histories: Mapping[str, History], since_s: float) -> set[str]:
+    """Those that a node which started at that time need not wait for."""
+
+    def is_absent(peer: str) -> bool:
+        if layout.node_disk(peer).exists() and layout.secrets(peer).exists():
+            if locks.is_running(layout, peer):
+                return time.monotonic() > since_s + 3 * HEARD_WITHIN_S
+            if layout.hold(peer, "stopped").exists():
+                return True
+        return time.monotonic() > since_s + HEARD_WITHIN_S
+
+    return {p for p, state in histories.items() if state in UNHEARD and is_absent(p)}
 
 
 def wait_for(
@@ -108,17 +199,22 @@ def wait_for(
         time.sleep(poll_s)
 
 
-def _in_use(client: Client) -> list[str]:
+def _in_use(found: Report) -> list[str]:
     """What a restart would spoil."""
-    in_use = []
-    for link in client.inspect().links:
-        if link.held_qubits:
-            in_use.append(f"{link.held_qubits} qubits held on the link to {link.peer}")
-        if link.open_orders:
-            in_use += [
-                f"the stored order {order.order}"
-                for detailed in client.inspect(link.peer).links
-                for order in detailed.queue
-                if order.terms and not order.terms.is_resumable
-            ]
-    return in_use
+    return [
+        f"{count} {what} on the link to {link.peer}"
+        for link in found.links
+        for count, what in (
+            (link.held_qubits - link.standing_qubits, "qubits held"),
+            (link.stored_orders, "stored orders"),
+        )
+        if count
+    ]
+
+
+def _longest_period_s(client: Client, found: Report) -> float:
+    peers = [link.peer for link in found.links if link.standing_qubits]
+    orders = (
+        order for peer in peers for link in client.inspect(peer).links for order in link.queue
+    )
+    return max(((order.terms.period_ms or 0) for order in orders if order.terms), default=0) / 1000

@@ -6,6 +6,7 @@ That holds across restarts of `entlink up`, of its systemd unit and of the machi
 import argparse
 
 from entlink.cli import steering
+from entlink.runtime.config import files
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,6 +14,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    steering.stop(steering.own_layout(args), args)
+    layout = steering.own_layout(args)
+    with steering.alone(layout, args), steering.drained(layout, args):
+        files.write(layout.hold(args.node, "stopped"), b"", files.PRIVATE)
+        steering.end(layout, args.node, args.timeout)
     print(f"{args.node} stays stopped until `entlink start {args.node}`.")
     return 0

@@ -1,11 +1,20 @@
 """What one node, station or device needs to know about the network."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
 
 Address = tuple[str, int]
+
+History = Literal["away", "interrupted", "catching_up", "merged", "whole"]
+"""How far an end has caught up with its peer. The peer is not heard in the first two.
+
+It is `whole` only from a peer that was running and could send everything. If it is just `merged`,
+a disk that has been replaced may know more.
+"""
 
 DEFAULT_RESERVE = 0.25
 

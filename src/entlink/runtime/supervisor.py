@@ -19,10 +19,10 @@ from entlink.runtime.config.network import is_hardware
 from entlink.runtime.errors import NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
-from entlink.runtime.parts.control import PartOptions, Schedule, Status
+from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, Schedule, Status
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
-from entlink.runtime.supervision.fleet import STOP_GRACE_S, Death, Fleet
+from entlink.runtime.supervision.fleet import Death, Fleet
 
 POLL_S = 0.01
 CONFIRM_TIMEOUT_S = 30

@@ -2,8 +2,11 @@
 
 from itertools import islice
 
+from entlink.link.history import deadlines
+from entlink.link.history.replica import SERVING
+from entlink.model.config import History
 from entlink.model.orders import Reason
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.node.link import Link
 from entlink.node.service.status import status
 from entlink.wire.client_messages import LinkReport, LinkState, Neighbour, Setback, Setbacks
@@ -27,6 +30,15 @@ def state(link: Link, now: int) -> LinkState:
     return "busy" if running else "idle"
 
 
+def history(link: Link, started_at: int, now: int) -> History:
+    end = link.end
+    if not end.peer.session or end.peer.is_silent(now):
+        return "interrupted" if end.book.lacks.opened_after < NEVER else "away"
+    if end.replica.state is not SERVING:
+        return "catching_up"
+    return "whole" if end.book.is_whole and end.replica.cold_at < started_at else "merged"
+
+
 def neighbour(link: Link, now: int) -> Neighbour:
     return Neighbour(link.end.config.peer, link.end.config.calibration, state(link, now))
 
@@ -45,6 +57,10 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         dict(link.tally.wait_ms_buckets),
         link.tally.wait_ms_sum,
         held_qubits=len(end.qubits.by_pair),
+        stored_orders=len(_stored_orders(link, now)),
+        standing_qubits=sum(
+            hold.order.record.ticket.terms.is_resumable for hold in end.qubits.by_pair.values()
+        ),
         measured=link.lead.measurements if link.lead else None,
     )
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
@@ -58,3 +74,15 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     if detailed:
         report.queue = [status(end, order, now) for order in running[:_MAX_QUEUE_SHOWN]]
     return report
+
+
+def _stored_orders(link: Link, now: int) -> set[str]:
+    """Only a lead ends an order, so without it one stays open long after it has failed."""
+    tickets = [
+        order.record.ticket
+        for order in link.end.book.open.values()
+        if not order.record.ended and now < deadlines.passed_at(order)
+    ]
+    asked = link.placing.asked.values()
+    tickets += [each.request.ticket for each in asked if each.connection and each.ref is None]
+    return {ticket.name for ticket in tickets if not ticket.terms.is_resumable}

@@ -20,6 +20,8 @@ READ_SCHEDULE = signal.SIGUSR1
 REPORT = signal.SIGUSR2
 SIGNALS = STOP | {RELOAD, READ_SCHEDULE, REPORT}
 
+STOP_GRACE_S = 5
+"""How long a part may take to stop before it is killed."""
 MAX_STATUS_BYTES = 128 * 1024
 
 

@@ -18,6 +18,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from entlink.model.config import History
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.io.loop import Loop
@@ -41,6 +42,8 @@ class Answer(Struct):
     """What it has taken on, and cannot do yet."""
     address: Endpoint | None = None
     """Where a node listens."""
+    histories: dict[str, History] = {}
+    """A node's, by peer."""
     started: list[str] = []
     """The parts that a supervisor's reload has added."""
     failing: dict[str, str] = {}

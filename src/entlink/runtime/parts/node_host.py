@@ -4,6 +4,7 @@ import os
 
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
+from entlink.node.api import reports
 from entlink.node.node import Node
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
@@ -16,6 +17,7 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
+from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.desk import Answer
 from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.parts.name_book import NameBook
@@ -31,11 +33,13 @@ class NodeHost:
         self._settings = settings = read_node_settings(layout, name)
         self._names = NameBook(loop, settings.address.host, self._configure)
         config, folder = settings.config(self._names), layout.node_disk(name)
+        owner, self._started_at = settings.network.owner_of_disk(name), now_ns()
         try:
             links = [link_name(config.name, end.peer) for end in config.links]
+            disk_swap.finish_if_begun(folder)
             merge_ledgers(folder, links, config.retention_s)
             self._disk = SlowDisk(folder, config.name)
-            self._ledger = DiskLedger(self._disk, config.retention_s)
+            self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
@@ -83,7 +87,11 @@ class NodeHost:
     def report(self) -> Answer:
         name, address = self._settings.name, self._settings.address
         moved = f"it stays at {address.host} port {address.port} until `entlink restart {name}`"
-        return Answer(notes=[moved] if self._settings.has_moved else [], address=address)
+        histories = {
+            link.end.config.peer: reports.history(link, self._started_at, now_ns())
+            for link in self._node.links
+        }
+        return Answer(None, [moved] if self._settings.has_moved else [], address, histories)
 
     def new_trouble(self) -> str | None:
         return None

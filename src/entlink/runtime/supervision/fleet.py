@@ -28,13 +28,11 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
-from entlink.runtime.parts.control import PartOptions, Status
+from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, Status
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.forking import fork
 
-STOP_GRACE_S = 5
-"""How long a part may take to stop before it is killed."""
 NODE_NICENESS = 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work."""
 STABLE_NS = 5 * SECOND

@@ -15,8 +15,9 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.parts.control import STOP_GRACE_S
 from entlink.runtime.parts.desk import Answer, Desk
-from entlink.runtime.supervision.fleet import STOP_GRACE_S, Fleet
+from entlink.runtime.supervision.fleet import Fleet
 
 PRELOADED = (
     "entlink.runtime.parts.node_host",

@@ -1,0 +1,102 @@
+"""Puts other files in the place of a node's, inside its folder, which may be a mount point.
+
+The new files are written to `staging`. Renaming that to `incoming` decides the swap, which a start
+then finishes if need be. The old files move through `outgoing` to `replaced-N`.
+"""
+
+import fcntl
+import itertools
+import os
+import shutil
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+from entlink.runtime.config import files
+from entlink.runtime.errors import NetworkError
+from entlink.storage.directory import LOCK
+
+STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
+_NOT_DATA = {LOCK, STAGING, _INCOMING, _OUTGOING, "lost+found"}
+
+
+class DiskInUse(NetworkError):
+    pass
+
+
+@contextmanager
+def locked(disk: Path) -> Iterator[None]:
+    """The lock that a node holds while it runs."""
+    fd = os.open(disk / LOCK, os.O_RDWR | os.O_CREAT, files.PRIVATE)
+    try:
+        files.give_to_folders_owner(disk / LOCK)
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise DiskInUse(f"{disk} is in use by another process") from None
+        yield
+    finally:
+        os.close(fd)
+
+
+def is_data(name: str) -> bool:
+    return name not in _NOT_DATA and not name.startswith(_REPLACED)
+
+
+def data_in(disk: Path) -> list[Path]:
+    return sorted(path for path in disk.iterdir() if is_data(path.name))
+
+
+@contextmanager
+def staged(disk: Path, contents: Mapping[Path, bytes]) -> Iterator[None]:
+    """The node may run meanwhile."""
+    staging = disk / STAGING
+    shutil.rmtree(staging, ignore_errors=True)
+    try:
+        files.make_private_directory(staging)
+        files.write_all({staging / path: data for path, data in contents.items()}, files.PRIVATE)
+        yield
+    finally:
+        shutil.rmtree(staging, ignore_errors=True)
+
+
+def swap(disk: Path) -> Path | None:
+    """Take the staged files. Returns where the old ones are, if there were any."""
+    with locked(disk):
+        finish(disk)
+        files.make_private_directory(disk / _OUTGOING)
+        files.flush([disk])
+        (disk / STAGING).rename(disk / _INCOMING)
+        files.flush([disk])
+        return finish(disk)
+
+
+def finish_if_begun(disk: Path) -> None:
+    if (disk / _INCOMING).exists():
+        with locked(disk):
+            finish(disk)
+
+
+def finish(disk: Path) -> Path | None:
+    """The caller holds the lock."""
+    incoming, outgoing, replaced = disk / _INCOMING, disk / _OUTGOING, None
+    if not incoming.exists():
+        return None
+    if outgoing.exists():
+        _move(data_in(disk), disk, outgoing)
+        if any(outgoing.iterdir()):
+            names = (disk / f"{_REPLACED}{number}" for number in itertools.count(1))
+            replaced = outgoing.rename(next(path for path in names if not path.exists()))
+        else:
+            outgoing.rmdir()
+        files.flush([disk])
+    _move(list(incoming.iterdir()), incoming, disk)
+    incoming.rmdir()
+    files.flush([disk])
+    return replaced
+
+
+def _move(paths: list[Path], source: Path, target: Path) -> None:
+    for path in paths:
+        path.rename(target / path.name)
+    files.flush([target, source])

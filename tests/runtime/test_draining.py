@@ -1,0 +1,98 @@
+"""`drain`, `restart` and `stop` say only what holds, and leave no drain behind when they fail."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from threading import Thread
+
+import pytest
+
+from entlink import Client, EntlinkError, Reason, Refused
+from entlink.runtime.faults import Fault
+from entlink.runtime.linux import now_ns
+from tests.runtime.test_revocation import move
+from tests.support.cluster import FAST, eventually
+from tests.support.commands import await_link, command
+from tests.support.traffic import link_state
+
+PAIR = {("a", "b"): FAST}
+HELD = {"pairs": 1, "min_fidelity": 0.5, "deadline_ms": 20e3, "hold_ms": 50e3}
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(PAIR, tls=True)
+
+
+@contextmanager
+def clients(cluster):
+    with (
+        Client(cluster.credential("a", "alice")) as alice,
+        Client(cluster.credential("b", "bob")) as bob,
+        Client(cluster.credential("b", "operator")) as operator,
+    ):
+        bob.accept("*/alice", max_pairs=10**6)
+        yield alice, bob, operator
+
+
+def read(order):
+    def take_all():
+        with suppress(EntlinkError):
+            list(order)
+
+    Thread(target=take_all, daemon=True).start()
+
+
+@pytest.mark.parametrize("word", ["restart", "stop"])
+def test_a_command_that_gives_up_ends_its_drain(cluster, word):
+    with clients(cluster) as (alice, bob, operator):
+        next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
+        assert command(cluster.layout, word, "b", "--timeout", 0) == 2
+        assert not operator.inspect().draining
+
+
+def test_standing_orders_whose_holds_overlap_do_not_keep_a_node_from_restarting(cluster):
+    terms = {"pairs": 1, "min_fidelity": 0.5, "periods": 300, "confidence": 0.5}
+    with clients(cluster) as (alice, bob, operator):
+        for period_ms in (700, 1000, 1100):
+            read(alice.create_standing("b", "bob", period_ms=period_ms, hold_ms=period_ms, **terms))
+            read(bob.receive())
+        eventually(lambda: operator.inspect().links[0].held_qubits > 1)
+        assert command(cluster.layout, "restart", "b") == 0
+
+
+def test_a_drain_outlasts_a_crash(cluster):
+    with clients(cluster) as (alice, bob, operator), ThreadPoolExecutor(1) as pool:
+        next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
+        drain = pool.submit(command, cluster.layout, "drain", "b")
+        eventually(lambda: operator.inspect().draining)
+        cluster.kill_and_restart("b")
+        assert drain.result() == 2 or operator.inspect().draining
+
+
+def test_a_drained_follower_takes_no_order_that_its_lead_admits_unawares(cluster):
+    with clients(cluster) as (alice, _, operator):
+        cluster.supervisor.set_faults([Fault(0, "delay", "b>a", 600, 300)], now_ns())
+        operator.drain()
+        with pytest.raises(Refused) as refused:
+            alice.create_keep("b", "bob", **HELD)
+        assert refused.value.reason == Reason.DRAINING
+
+
+def test_draining_hides_no_dead_station_and_a_restart_does_not_wait_for_it(cluster):
+    layout = cluster.layout
+    assert command(layout, "drain", "a") == command(layout, "drain", "b") == 0
+    cluster.supervisor.kill("a:b")
+    eventually(lambda: link_state(layout, "a", "b") == link_state(layout, "b", "a") == "down")
+    assert command(layout, "restart", "b") == 0
+
+
+def test_a_restart_does_not_wait_for_a_neighbour_that_has_just_stopped(cluster, capsys):
+    assert command(cluster.layout, "stop", "a") == command(cluster.layout, "restart", "b") == 0
+    assert "links to a are down" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("address", [{}, {"host": "127.0.0.2"}], ids=["port", "host"])
+def test_a_node_that_is_moved_by_hand_is_reached_at_its_new_address(cluster, address):
+    move(cluster.layout, "b", **address)
+    assert command(cluster.layout, "reload") == command(cluster.layout, "restart", "b") == 0
+    await_link(cluster.layout, "a", "b")
