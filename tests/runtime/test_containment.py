@@ -17,6 +17,7 @@ from entlink.model.time import MS, NEVER
 from entlink.runtime import linux
 from entlink.runtime.config import changes
 from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import save_network
 from entlink.runtime.errors import PartFailed
 from entlink.runtime.io.loop import Loop
@@ -154,6 +155,15 @@ def test_a_drivers_worker_neither_hides_its_stations_death_nor_outlives_it(
     parts.start("station.0")
     turn_until(loop, parts.deaths)
     eventually(lambda: linux.stands_still(int((tmp_path / "worker").read_text())))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_node_starts_with_the_number_of_nodes_as_it_is_now(loop, make_fleet, tmp_path):
+    parts = make_fleet(lambda _layout, _part, options, _reports: os._exit(options.machine.nodes))
+    changes.add_links(Layout(tmp_path), {("c", "d"): FAST})
+    assert parts.rearrange() == ["d"]
+    turn_until(loop, parts.deaths)
+    assert parts.deaths()[0].status == 4
 
 
 def test_a_network_survives_a_parent_that_ignores_its_children(tmp_path):

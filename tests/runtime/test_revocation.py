@@ -4,13 +4,14 @@ import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from threading import Event, Thread
 
 import pytest
 
 from entlink import Client, Credential, Denied
 from entlink.runtime import setup
 from entlink.runtime.config import addresses, changes
+from entlink.runtime.config.export import export_host
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network, save_network
@@ -18,7 +19,7 @@ from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import create_network
 from tests.runtime.test_setup import APPS, accepts, assert_consistent, channels, configs
-from tests.support.cluster import CHAIN, FAST, eventually
+from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import command
 from tests.support.traffic import assert_serves, link_state
 
@@ -101,6 +102,30 @@ def test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_aga
         assert_consistent(copy)
         assert not accepts(configs(copy)[0]["b"], revoked)
     assert stop_at > 4
+
+
+def test_an_open_question_holds_up_no_other_command_and_undoes_no_edit(layout):
+    def approve(*_):
+        other = Thread(target=changes.remove_application, args=(layout, "bob"), daemon=True)
+        other.start()
+        other.join(PATIENCE_S)
+        return True
+
+    with pytest.raises(NetworkError, match="changed the network meanwhile"):
+        changes.match_links(layout, {("a", "b"): FAST}, None, approve)
+    assert "bob" not in load_network(layout).nodes["b"].applications
+
+
+def test_a_nodes_former_host_does_not_answer_for_it(tmp_path, capsys):
+    hosts = ["127.0.0.2", "127.0.0.3"]
+    layout = create_network(tmp_path / "net", CHAIN, APPS, hosts=hosts, tls=True)
+    former = export_host(layout, hosts[0], tmp_path / "former")
+    former.node_disk("c").mkdir(parents=True)
+    move(layout, "c", host=hosts[1])
+    export_host(layout, hosts[0], former.directory)
+    assert changes.follow_addresses(former) == []
+    assert command(former, "stop", "c") == 2
+    assert "on its own machine" in capsys.readouterr().err
 
 
 def test_of_two_set_ups_at_once_one_makes_the_whole_network(tmp_path, monkeypatch):

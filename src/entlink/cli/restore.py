@@ -35,8 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     layout, node = layout_of(args), args.node
     network, disk = load_network(layout), layout.node_disk(node)
-    network.node(node)
-    if not layout.secrets(node).exists():
+    if not steering.is_placed_here(layout, node):
         raise CommandError(f"{node} cannot run from {args.dir}: do this on its own machine")
     snapshot = backups.load(node, args.file)
     files.make_private_directory(disk)

@@ -51,10 +51,14 @@ def add_stop_options(parser: argparse.ArgumentParser) -> None:
 def own_layout(args: argparse.Namespace) -> Layout:
     """The folder, if the node runs from it. A hold in any other would do nothing."""
     layout = layout_of(args)
-    load_network(layout).node(args.node)
-    if not layout.node_disk(args.node).exists():
+    if not (is_placed_here(layout, args.node) and layout.node_disk(args.node).exists()):
         raise CommandError(f"{args.node} does not run from {args.dir}: do this on its own machine")
     return layout
+
+
+def is_placed_here(layout: Layout, node: str) -> bool:
+    host = load_network(layout).node(node).host
+    return locks.is_running(layout, node) or (layout.is_for(host) and layout.secrets(node).exists())
 
 
 @contextmanager

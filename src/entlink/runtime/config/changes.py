@@ -7,6 +7,7 @@ one has left, so a secret that was revoked is never taken up again.
 """
 
 import contextlib
+import copy
 import itertools
 import os
 import statistics
@@ -66,24 +67,27 @@ def match_links(
 
     A new node gets the applications that all others have.
     """
-    with files.locked(layout.directory):
-        before, network = load_network(layout), load_network(layout)
-        for ends, calibration in links.items():
-            if known := network.links.get(link_name(*ends)):
-                known.calibration = calibration
-            else:
-                _add_link(network, ends, calibration, host)
-        for link in network.links.keys() - {link_name(*ends) for ends in links}:
-            _remove_link(network, link)
-        for node in network.nodes.keys() - {end for ends in links for end in ends}:
-            del network.nodes[node]
-        common = set.intersection(*({*node.applications} for node in before.nodes.values()))
-        for app in sorted(common - {OPERATOR}):
-            _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
-        check_network(network)
-        if not approve(before, network):
-            return None
-        return _save(layout, network, _tidy(layout, before))
+    before = load_network(layout)
+    network = copy.deepcopy(before)
+    for ends, calibration in links.items():
+        if known := network.links.get(link_name(*ends)):
+            known.calibration = calibration
+        else:
+            _add_link(network, ends, calibration, host)
+    for link in network.links.keys() - {link_name(*ends) for ends in links}:
+        _remove_link(network, link)
+    for node in network.nodes.keys() - {end for ends in links for end in ends}:
+        del network.nodes[node]
+    common = set.intersection(*({*node.applications} for node in before.nodes.values()))
+    for app in sorted(common - {OPERATOR}):
+        _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
+    check_network(network)
+    if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
+        return None
+    with _editing(layout) as (present, left):
+        if present != before:
+            raise NetworkError("another edit has changed the network meanwhile: run this again")
+        return _save(layout, network, left)
 
 
 def remove_link(layout: Layout, link: str) -> list[str]:

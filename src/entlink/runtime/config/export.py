@@ -25,6 +25,8 @@ def _export(layout: Layout, network: Network, host: str, directory: Path) -> Lay
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])
+    if not directory.samefile(layout.directory):
+        copies[target.host_mark(host)] = b""
     files.write_all(copies, files.PRIVATE)
     files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
     return target

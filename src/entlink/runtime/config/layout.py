@@ -15,6 +15,15 @@ class Layout:
     def network_file(self) -> Path:
         return self.directory / "network.json"
 
+    def host_mark(self, host: str) -> Path:
+        """It exists in a folder that was exported for that host."""
+        return self.directory / "hosts" / host
+
+    def is_for(self, host: str) -> bool:
+        """A node that moves to another host leaves files behind, which prove nothing."""
+        mark = self.host_mark(host)
+        return mark.exists() or not mark.parent.exists()
+
     def secrets(self, part: str) -> Path:
         return self.directory / "secrets" / f"{part}.json"
 

@@ -13,7 +13,7 @@ from entlink.runtime.config import files
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import Identity, Keyring, load_keyring
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import Network, is_hardware
 from entlink.runtime.config.vault import (
     Vault,
     load_credentials,
@@ -57,7 +57,8 @@ def purge(layout: Layout, network: Network) -> Purged:
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in ("drained", "stopped"))
-    files.remove(map(layout.secrets, parts))
+    # A node's go last, as by them a removal that is run again knows that it had begun.
+    files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
     for folder in (".", "secrets", "credentials/*"):
         files.remove(layout.directory.glob(f"{folder}/.*.json.draft"))
     return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
@@ -92,9 +93,10 @@ def _purge_rotation(
 def follow_addresses(layout: Layout, network: Network) -> list[str]:
     """Rewrite the certificates and credentials of nodes that have moved, and name those nodes."""
     vault = Vault({}, {})
-    for node in network.nodes:
+    for node, entry in network.nodes.items():
         with suppress(NetworkError):  # It is another machine's, or will complain itself.
-            vault.keyrings[node] = load_keyring(layout, node)
+            if layout.is_for(entry.host):
+                vault.keyrings[node] = load_keyring(layout, node)
     here = vault.keyrings.keys()
     renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
     for each in load_credentials(layout):

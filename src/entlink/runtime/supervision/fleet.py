@@ -96,11 +96,10 @@ class Fleet:
         """Why each part that awaits a restart has failed."""
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
-        nodes = sum(not is_hardware(part) for part in self.parts)
-        cores = min(len(cpus), linux.cpu_quota()) / max(nodes, 1)
-        late_ns = cast(MutableSequence[float], memoryview(mmap.mmap(-1, 8)).cast("d"))
-        self._machine = Machine(min(cores, 1.0), nodes, late_ns)  # shared across each fork
-        self._options = replace(options, machine=self._machine)
+        self._cpus = min(len(cpus), linux.cpu_quota())
+        self._late_ns = cast(MutableSequence[float], memoryview(mmap.mmap(-1, 8)).cast("d"))
+        """Shared across each fork."""
+        self._options = options
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
@@ -250,9 +249,11 @@ class Fleet:
             os.setpgid(0, 0)  # so that a driver's workers can be ended with it
         os.closerange(3, reports.fileno())
         os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-        if self._machine.is_crowded and not is_hardware(part):
+        nodes = sum(not is_hardware(each) for each in self.parts)
+        machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._late_ns)
+        if machine.is_crowded and not is_hardware(part):
             os.nice(NODE_NICENESS)
-        run_part(self._layout, part, self._options, reports)
+        run_part(self._layout, part, replace(self._options, machine=machine), reports)
 
     def _hear(self, child: _Child, _events: int = 0) -> None:
         with suppress(OSError):
