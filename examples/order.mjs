@@ -35,7 +35,7 @@ function end(state, reason) {
   if (outcome) return;
   outcome = state;
   console.log(order, reason ? `${state}: ${reason}` : state);
-  send("verdict", { order, peer, outcome, reason, hurry: true });
+  send("verdict", { order, peer, outcome, reason });
   setTimeout(exit, 1000);
 }
 
@@ -85,7 +85,7 @@ function handle(event) {
 
 send("hello", { version: 1, app, token, client: randomUUID() });
 send("order", { id, peer, receiver, terms, submitted });
-setTimeout(() => end("failed", socket.destroyed ? "node_unreachable" : "deadline"), terms.deadline_ms - marginMs);
+setTimeout(() => end("failed", "deadline"), terms.deadline_ms - marginMs);
 createInterface({ input: socket })
   .on("error", (error) => console.error(error.message))
   .on("line", (line) => {

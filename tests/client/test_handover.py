@@ -117,7 +117,7 @@ def test_a_new_order_that_reuses_a_finished_ones_name_is_not_taken_for_a_repeat(
     script.take(order)
     fresh = measured(INCOMING, 0, 2)
     fresh.seqs = [50, 51]
-    script.say(wire.Incoming(INCOMING, "b", MEASURE, (Z, X)), fresh)
+    script.say(wire.Incoming(INCOMING, "b", MEASURE, (Z, X), opened=7), fresh)
     assert script.take(script.told(events.OrderIncoming)[1].order).seqs == [50, 51]
 
 

@@ -154,7 +154,7 @@ def test_a_requester_that_saved_its_last_pair_and_restarted_still_fulfils(cluste
 def test_an_order_ends_although_its_node_is_dead(cluster, alice, bob):
     order = alice.create_measure("b", "bob", pairs=10, min_fidelity=0.9, deadline_ms=1500, id="x")
     cluster.supervisor.kill("a")
-    assert str(order.outcome()) == "failed: node_unreachable"
+    assert str(order.outcome()) == "failed: deadline"
     alice.timeout_s = 0.05
     with pytest.raises(entlink.NodeUnreachable):
         alice.links()

@@ -40,14 +40,14 @@ def test_fulfilled_needs_the_pairs_in_hand_as_well_as_complete():
     assert script.session.wake_at == NEVER
 
 
-@pytest.mark.parametrize(("alive", "reason"), [(True, "deadline"), (False, "node_unreachable")])
-def test_a_silent_node_fails_the_order_a_margin_before_the_deadline(alive, reason):
+@pytest.mark.parametrize("alive", [True, False])
+def test_a_silent_node_fails_the_order_a_margin_before_the_deadline(alive):
     script = Script()
     order = script.acknowledged(KEEP)
     if not alive:
         script.disconnect()
     script.wait(500 * MS)
-    assert script.outcomes() == [f"failed: {reason}"]
+    assert script.outcomes() == ["failed: deadline"]
     assert order.outcome.at_ns == order.submitted_ns + 200 * MS - KEEP.verdict_margin_ns
 
 
@@ -153,14 +153,14 @@ def test_cancelling_waits_for_the_node_unless_a_stored_order_cannot_reach_it():
     assert script.outcomes() == ["failed: cancelled"]
 
 
-def test_closing_cancels_held_orders_in_a_hurry_and_spares_detached_ones():
+def test_closing_cancels_held_orders_and_spares_detached_ones():
     script = Script()
     script.acknowledged(KEEP)
     spared = script.session.place("b", "bob", MEASURE, script.now)
     script.session.detach(spared, script.now)
     script.session.close(script.now)
     last = script.sent()[-1]
-    assert (last.order, last.reason, last.hurry) == (OWN, "cancelled", True)
+    assert (last.order, last.reason) == (OWN, "cancelled")
     assert script.outcomes() == ["failed: cancelled"]
     with pytest.raises(ClientClosed):
         script.place(KEEP)

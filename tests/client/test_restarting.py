@@ -199,7 +199,8 @@ def test_a_stored_order_fails_on_an_exception_and_after_a_kill(cluster, alice, b
     with alice() as client:
         assert client.look_up("closed").state == "failed"
         order = client.create_keep("b", "bob", **slow)
-        assert order.resumed and list(order) == [] and order.outcome().state == "failed"
+        assert order.resumed and all(block.lost for block in order)
+        assert order.outcome().state == "failed"
 
 
 @pytest.mark.parametrize("own_id", [False, True])

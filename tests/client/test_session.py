@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from entlink.client import book, events
+from entlink.client import backlog, book, events
 from entlink.client.errors import Denied, InvalidRequest, ProtocolError
 from entlink.client.stream import Cursor
 from entlink.model.orders import Quote, Reason, Terms
@@ -211,7 +211,7 @@ def test_a_backlog_of_verdicts_is_repeated_a_window_at_a_time():
     script.wait(500 * MS)
     said, repeated = script.connect(), []
     while window := [r.order for r in said if isinstance(r, wire.Verdict)]:
-        assert len(window) <= book.MAX_REPEATING
+        assert len(window) <= backlog.MAX_REPEATING
         repeated += window
         script.say(*map(wire.Recorded, window))
         said = script.sent()

@@ -19,7 +19,7 @@ def test_a_busy_node_makes_no_sync_that_nobody_waits_for():
     for _ in range(30):
         cluster.app("a").order("b", ONE_PAIR)
         cluster.run(0.5)
-    assert [node.syncs - 30 for node in cluster.nodes.values()] == before  # one for each grant
+    assert [node.syncs - 60 for node in cluster.nodes.values()] == before  # a grant and a verdict
 
 
 def test_a_quiet_node_still_syncs_in_time():

@@ -1,4 +1,7 @@
-"""What each kind of order may cost. benchmarks/order_cost.py shows where it goes."""
+"""What each kind of order may cost. benchmarks/order_cost.py shows where it goes.
+
+An order is synced twice at each end: when it is admitted, and before anyone is told its outcome.
+"""
 
 import sys
 
@@ -7,11 +10,11 @@ import pytest
 from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
-    "set": (34_500, 8_000, 25, 2.1),
-    "one by one": (38_500, 11_000, 27, 2.1),
-    "single": (32_000, 7_000, 24, 2.1),
-    "measured": (50_000, 22_000, 52, 6.5),
-    "refused": (3_900, 100, 2, 0),
+    "set": (41_000, 8_000, 31, 4.1),
+    "one by one": (45_000, 11_000, 33, 4.1),
+    "single": (38_500, 7_000, 30, 4.1),
+    "measured": (57_500, 22_000, 58, 8.5),
+    "refused": (4_000, 100, 2, 0),
 }
 """A stored order's include the device's answer to each `Keep`: 2 wake-ups and 2,500 bytecodes."""
 

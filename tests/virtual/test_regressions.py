@@ -97,14 +97,15 @@ def test_a_restart_frees_both_memories_though_no_order_follows(victim):
     assert occupied(cluster) == (0, 0)
 
 
-def test_a_take_over_that_comes_too_late_does_not_put_off_unconfirmed():
+@pytest.mark.parametrize(("away_s", "outcome"), [(1, "fulfilled"), (5, "unconfirmed")])
+def test_a_take_over_that_comes_too_late_does_not_put_off_the_outcome(away_s, outcome):
     cluster = Cluster([link()])
     cluster.inject("pause_app", "b", for_s=1)
     order = cluster.app("a").order("b", key(2, deadline_ms=5000))
     cluster.run(0.5)
-    cluster.inject("kill_app", "a", for_s=1)
+    cluster.inject("kill_app", "a", for_s=away_s)
     cluster.run(10)
-    assert state(cluster, "a", order) == "unconfirmed"
+    assert state(cluster, "a", order) == outcome
     audited(cluster)
 
 

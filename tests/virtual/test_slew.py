@@ -50,7 +50,7 @@ def test_a_slewed_client_has_its_outcome_by_its_own_deadline(rate):
     cluster.run(0.1)
     cluster.inject("slew", "a", 10, rate)
     cluster.inject("kill", "a", 8)
-    assert run_to_end(cluster, order) == ["failed: node_unreachable"]
+    assert run_to_end(cluster, order) == ["failed: deadline"]
     cluster.run(10)
     audited(cluster)
 

@@ -47,7 +47,7 @@ def test_an_order_that_the_link_went_on_without_stays_forgotten(cluster, power_c
     with_order = copy_disks(cluster)["a"]
     restart(cluster, {"a": before})
     cluster.run(1)
-    assert str(order.outcome) == "failed: node_unreachable"
+    assert str(order.outcome) == "failed: deadline"
     for _ in range(power_cuts):
         restart_both(cluster)
     stays_forgotten(cluster, order, with_order)

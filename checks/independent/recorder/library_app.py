@@ -215,6 +215,9 @@ class LibraryApplication(Application):
             case "OrderEnded":
                 state, reason = event.outcome.state, event.outcome.reason
                 self.record.write("outcome", order=event.order.name, state=state, reason=reason)
+            case "OrderUnanswered":  # the end of that request
+                name, reason = event.order.name, event.reason
+                self.record.write("outcome", order=name, state="failed", reason=reason)
 
 
 def _describe(block) -> list[dict]:

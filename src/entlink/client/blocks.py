@@ -65,6 +65,8 @@ class MeasuredPair(Struct, frozen=True, gc=False):
 class _Doubt(Struct, frozen=True, kw_only=True):
     in_doubt: bool = False
     """Of lost pairs: they may never have been made, or an earlier client may have had them."""
+    skipped: int = 0
+    """Of a lost block with no pairs: positions that another client has acknowledged."""
 
 
 class Block(_Doubt, frozen=True):
@@ -86,7 +88,7 @@ class Block(_Doubt, frozen=True):
     @property
     def end(self) -> int:
         """The position after the last pair."""
-        return self.position + len(self.seqs)
+        return self.position + len(self.seqs) + self.skipped
 
     @property
     def ids(self) -> list[str]:

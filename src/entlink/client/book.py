@@ -1,18 +1,21 @@
 """The orders that a session knows of, and which of them next needs the clock."""
 
 import heapq
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Iterator
 
+from entlink.client.backlog import Backlog
 from entlink.client.failures import Failures
 from entlink.client.order import Order
+from entlink.client.past import MAX_PAST, Past
 from entlink.client.standing import StandingOrder
-from entlink.model.time import NEVER
+from entlink.model.recent import Recent
+from entlink.model.time import NEVER, SECOND
 
 MAX_UNRECORDED = 16_384
 """Verdicts that wait for a dead node. Past this the oldest is left `unconfirmed`."""
-MAX_REPEATING = 256
-"""Verdicts that are repeated at a time. A node hangs up on a client that sends all of them."""
+MIN_FOLLOW_NS = 30 * SECOND
+"""A closed order is remembered for this long, or for the retention time if that is longer."""
 MAX_FINISHED = 256
 """Finished orders that are remembered, because a restarted node may repeat their pairs.
 
@@ -29,12 +32,15 @@ class OrderBook:
         self.finished: OrderedDict[str, Order] = OrderedDict()
         self.voidable: OrderedDict[str, Order] = OrderedDict()
         self.failures = Failures()
-        self.to_repeat: deque[Order] = deque()
+        self.past = Recent[str, Past](MAX_PAST)
+        """Those that `finished` and `voidable` have no room for."""
+        self.follow_ns = MIN_FOLLOW_NS
+        self.requests = Backlog(lambda order: order.is_unanswered and not order.detached)
+        self.verdicts = Backlog(lambda order: self.unrecorded.get(order.name) is order)
         self.wake_at = NEVER
         """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
         self.untimed: dict[Order, None] = {}
         """Those that may need an earlier timer. Pairs that are taken at once never get one."""
-        self._repeating: set[str] = set()
         self._timers: list[tuple[int, int, Order]] = []
         self._timers_set = 0
 
@@ -42,7 +48,9 @@ class OrderBook:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
         for order in (*self.voidable.values(), *self.finished.values()):
             is_recent = order.more_may_follow or order.active_at > active_since
-            if is_recent and not (order.outcome and order.outcome.fulfilled):
+            if is_recent and (
+                order.may_be_voided or not (order.outcome and order.outcome.fulfilled)
+            ):
                 yield order
 
     def add(self, order: Order) -> None:
@@ -50,7 +58,6 @@ class OrderBook:
         if name in self.known:
             for earlier in (self.unrecorded, self.finished, self.voidable):
                 earlier.pop(name, None)
-            self._repeating.discard(name)
         if not order.is_requester:
             self.failures.discard(name)
         self.known[name] = self.open[name] = order
@@ -71,17 +78,10 @@ class OrderBook:
             self._stop_timer(order)  # or each period that was served would wake the client
             self.untimed[order] = None
 
-    def restart_verdicts(self) -> None:
-        self.to_repeat = deque(self.unrecorded.values())
-        self._repeating.clear()
-
-    def verdicts_to_repeat(self) -> Iterator[Order]:
-        """The next few since `restart_verdicts`, as earlier ones are recorded."""
-        while self.to_repeat and len(self._repeating) < MAX_REPEATING:
-            order = self.to_repeat.popleft()
-            if order.name in self.unrecorded:
-                self._repeating.add(order.name)
-                yield order
+    def restore(self, order: Order, past: Past) -> None:
+        order.restore(past)
+        self.known[order.name] = order
+        self._finish(order)
 
     def set_timers(self) -> None:
         for order in self.untimed:
@@ -121,7 +121,8 @@ class OrderBook:
         if self.open.get(name) is order:
             self._close(order)
             if not order.is_requester and (outcome := order.outcome) and outcome.state == "failed":
-                self.failures.add(name, order.peer, order.terms, outcome.reason, outcome.at_ns)
+                failure = order.terms, outcome.reason, outcome.at_ns, order.opened
+                self.failures.add(name, order.peer, *failure)
             if order.unrecorded:
                 self.unrecorded[name] = order
                 if len(self.unrecorded) > MAX_UNRECORDED:
@@ -135,8 +136,15 @@ class OrderBook:
 
     def _finish(self, order: Order) -> None:
         self.unrecorded.pop(order.name, None)
-        self._repeating.discard(order.name)
         kept = self.voidable if order.may_be_voided else self.finished
         kept[order.name] = order
         if len(kept) > MAX_FINISHED:
-            del self.known[kept.popitem(last=False)[0]]
+            self._put_away(self.known.pop(kept.popitem(last=False)[0]))
+
+    def _put_away(self, order: Order) -> None:
+        stream, outcome = order.stream, order.outcome
+        if outcome and order.opened and order.holding == order.is_requester:
+            place = stream.acknowledged, stream.saved_lost, stream.settled, stream.last_seen
+            past = Past(order.peer, order.opened, order.terms, outcome, *place)
+            self.past.forget_before(outcome.at_ns - self.follow_ns)
+            self.past.put(order.name, past, outcome.at_ns)

@@ -56,7 +56,10 @@ class Refused(EntlinkError):
 
 
 class Unanswered(EntlinkError):
-    """The order failed before the node acknowledged or refused it. It hands over nothing."""
+    """The node neither acknowledged nor refused the request in time. It hands over nothing.
+
+    An earlier order of the same ID, if there is one, may have any outcome.
+    """
 
     def __init__(self, order: str, reason: Reason | None) -> None:
         super().__init__(order, reason)
@@ -64,15 +67,17 @@ class Unanswered(EntlinkError):
         self.reason = reason
 
     def __str__(self) -> str:
-        return f"{self.order} was never answered, and failed: {self.reason}"
+        return f"{self.order} was never answered, and this request is void: {self.reason}"
 
 
 class HeldElsewhere(EntlinkError):
-    """Another client still holds this order. `status` is what a look-up would say."""
+    """Another client holds this order, or may. `status` is what a look-up would say."""
 
     def __init__(self, status: Status) -> None:
         super().__init__(status)
         self.status = status
 
     def __str__(self) -> str:
-        return f"{self.status.order} belongs to another client, and is {self.status.state}"
+        status = self.status
+        hint = "" if status.attended else ": if that client is gone, use `resume`"
+        return f"{status.order} belongs to another client, and is {status.state}{hint}"

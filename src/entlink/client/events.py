@@ -71,6 +71,12 @@ class OrderRefused(OrderEvent, frozen=True):
     quote: Quote
 
 
+class OrderUnanswered(OrderEvent, frozen=True):
+    """The request had no answer, and its ID may name an order with any outcome. None follows."""
+
+    reason: Reason | None
+
+
 class OrderKnown(OrderEvent, frozen=True):
     """Another client placed or holds the order. This is a look-up, and no outcome follows."""
 
@@ -83,7 +89,7 @@ class OrderIncoming(OrderEvent, frozen=True):
 
 
 class OrderResumed(OrderEvent, frozen=True):
-    """The node has answered a resumption from a saved cursor."""
+    """The node has answered a resumption from a saved cursor, or another client has read on."""
 
     position: int
     """Where this client's pairs start: the cursor's place, or the node's if that is later."""

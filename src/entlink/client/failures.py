@@ -12,11 +12,14 @@ MAX_FAILURES = 1024
 
 class Failures:
     def __init__(self) -> None:
-        self._heard: dict[str, tuple[int, str, Reason | None]] = {}  # until when, peer and reason
+        self._heard: dict[str, tuple[int, wire.Verdict]] = {}  # with until when
 
-    def add(self, name: str, peer: str, terms: Terms, reason: Reason | None, now: int) -> None:
+    def add(
+        self, name: str, peer: str, terms: Terms, reason: Reason | None, now: int, opened: int = 0
+    ) -> None:
         """The order was submitted before now, so its holder cannot fulfil it for longer."""
-        self._heard[name] = now + int(terms.deadline_ns * (1 + 3 * MAX_DRIFT)), peer, reason
+        verdict = wire.Verdict(name, peer, "failed", reason, opened=opened, now=now)
+        self._heard[name] = now + int(terms.deadline_ns * (1 + 3 * MAX_DRIFT)), verdict
         if len(self._heard) > MAX_FAILURES:
             self._forget_expired(now)
         if len(self._heard) > MAX_FAILURES:
@@ -28,8 +31,9 @@ class Failures:
 
     def verdicts(self, now: int) -> Iterator[wire.Verdict]:
         self._forget_expired(now)
-        for name, (_, peer, reason) in self._heard.items():
-            yield wire.Verdict(name, peer, "failed", reason, now=now)
+        for _, verdict in self._heard.values():
+            verdict.now = now
+            yield verdict
 
     def _forget_expired(self, now: int) -> None:
         self._heard = {name: heard for name, heard in self._heard.items() if heard[0] > now}

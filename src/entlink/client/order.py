@@ -5,6 +5,7 @@ clock and tells the node. Any other client repeats what the node says.
 """
 
 from collections.abc import Callable
+from operator import index
 from typing import Any, ClassVar
 
 from msgspec import Struct, field
@@ -14,17 +15,20 @@ from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Outcome, OutcomeState
 from entlink.client.outbox import Outbox
+from entlink.client.past import Past
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.client.voids import Voids
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
-from entlink.model.time import MAX_DRIFT, MS, NEVER
+from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
 from entlink.wire import client_messages as wire
 
 GAP_RETRY_NS = 100 * MS
 RELEASE_SLACK_NS = 5 * MS
+CANCEL_PATIENCE_NS = SECOND
+"""How long the holder of a stored order, which nobody else can fulfil, waits for the nodes."""
 
 
 class Order(Struct, eq=False):
@@ -36,6 +40,10 @@ class Order(Struct, eq=False):
     stream: PairStream
     _out: Outbox
     _clock: str = ""
+    claim: int = 0
+    """Tells the answers to this client's `resume` from those to one that it has given up."""
+    opened: int = 0
+    """The node's number for it, once known."""
     submitted_ns: int | None = None
     chance: float | None = None
     """Set once the order is acknowledged."""
@@ -50,8 +58,14 @@ class Order(Struct, eq=False):
     holding: bool = False
     """Whether the outcome is this client's to decide."""
     resuming: bool = False
-    if_abandoned: bool = False
-    """Whether it is resuming only on that condition."""
+    if_gone: str | None = None
+    """It is resuming only if the holder has let go, or is the one with this lifeline."""
+    reports_gap: bool = False
+    """Whether the application is told of positions that it is moved past."""
+    may_be_anothers: bool = False
+    """Until it is answered: whether another client may have made it, or may yet fulfil it."""
+    displaced: bool = False
+    """Whether another client has taken this one's place."""
     resumed: bool = False
     """Whether an earlier client placed it, or this one resumed it."""
     cancelling: bool = False
@@ -95,7 +109,18 @@ class Order(Struct, eq=False):
         """The place after everything that has been reported."""
         stream, timing = self.stream, (self._known_deadline, self._clock)
         place = self.name, self.peer, stream.reported, stream.lost
-        return Cursor(*place, *timing, stream.last_seen, stream.settled, self.voids.untaken)
+        past = stream.last_seen, stream.settled, self.voids.untaken
+        fields = (*place, *timing, *past)
+        return Cursor(*fields, opened=self.opened)
+
+    @property
+    def unread_from(self) -> int:
+        """The application has been given every position before this."""
+        return self._unread[0].position if self._unread else self.stream.reported
+
+    @property
+    def is_unanswered(self) -> bool:
+        return self._request is not None and not self.is_over
 
     @property
     def wake_at(self) -> int:
@@ -113,7 +138,10 @@ class Order(Struct, eq=False):
     @property
     def may_be_voided(self) -> bool:
         """Whether it has pairs that the other end may yet turn out to have lost."""
-        return self.stream.seen > 0 and not (self.outcome and self.outcome.state == "fulfilled")
+        is_whole = (
+            self.outcome and self.outcome.fulfilled and not (self._keeps and self.is_resumable)
+        )
+        return self.stream.seen > 0 and not is_whole
 
     # The ways to begin
 
@@ -124,15 +152,17 @@ class Order(Struct, eq=False):
         self._hold_until(request.submitted + terms.deadline_ns, terms.unanswered_margin_ns)
         self._out.send(request)
 
-    def offered(self, incoming: wire.Incoming) -> None:
+    def offered(self, incoming: wire.Incoming, now: int) -> None:
         self._set_terms(incoming.terms, incoming.bases)
-        if incoming.position:
-            past = incoming.lost, incoming.settled, incoming.last_seen
-            self.stream.skip_to(incoming.position, *past)
+        self.opened, self.displaced = incoming.opened, False
+        if incoming.position or incoming.period:
+            self._follow(incoming.position, incoming, now)
         self.stream.doubted |= incoming.doubted
+        self.reports_gap = True
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.resuming = self.resumed = True
+        self.opened = cursor.opened
         self.stream.skip_to(cursor.through, cursor.lost, cursor.settled, cursor.last_seen)
         self.voids.add(cursor.void)
         self.stream.last_seen = cursor.last_seen
@@ -150,6 +180,13 @@ class Order(Struct, eq=False):
                 self.outcome = Outcome("failed", status.refusal.reason, now)
             case _:
                 self.outcome = Outcome("unconfirmed", Reason.HISTORY_LOST, now)
+
+    def restore(self, past: Past) -> None:
+        """It had been put away, and two old disks have brought it back."""
+        self._set_terms(past.terms, ())
+        self.outcome, self.is_over = past.outcome, True
+        self.opened, self.holding = past.opened, self.is_requester
+        self.stream.skip_to(past.acknowledged, past.lost, past.settled, past.last_seen)
 
     def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
         self.stream.terms, self.stream.bases = terms, bases
@@ -169,19 +206,26 @@ class Order(Struct, eq=False):
         self._out.send(self._resumption(now))
 
     def _resumption(self, now: int) -> wire.Resume:
-        stream, take_over = self.stream, self.resuming and self.is_requester
+        stream = self.stream
         place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
         past = stream.last_seen, stream.settled
-        claim = wire.Resume(*place, take_over, self._known_deadline, *past, now=now)
-        claim.if_abandoned = take_over and self.if_abandoned
+        claim = wire.Resume(*place, self.resuming, self._known_deadline, *past, now=now)
+        claim.claim, claim.opened, claim.watching = self.claim, self.opened, self.displaced
+        if self._request:
+            claim.submitted = self._request.submitted
+        elif self.resuming and self.is_requester:
+            claim.if_abandoned, claim.gone = self.if_gone is not None, self.if_gone or ""
+            claim.lifeline = self._out.lifeline
         return claim
 
-    def send_verdict(self, now: int, *, hurry: bool) -> None:
+    def send_verdict(self, now: int) -> None:
         outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
         assert outcome.state != "unconfirmed"
         state, reason = outcome.state, outcome.reason
-        can_wait = state == "fulfilled" and not hurry and self._release_by > now
-        verdict = wire.Verdict(self.name, self.peer, state, reason, hurry, now=now)
+        can_wait = state == "fulfilled" and self._release_by > now
+        submitted = self._request.submitted if self._request else None
+        verdict = wire.Verdict(self.name, self.peer, state, reason, False, submitted, now=now)
+        verdict.opened = self.opened
         self._out.send(verdict, self._release_by if can_wait else 0)
 
     # What the application does
@@ -211,6 +255,10 @@ class Order(Struct, eq=False):
         return block
 
     def acknowledge(self, through: int, now: int) -> None:
+        try:
+            through = index(through)
+        except TypeError:
+            raise InvalidRequest(f"a position is a whole number, not {through!r}") from None
         if not 0 <= through <= self.stream.reported:
             raise InvalidRequest(
                 f"cannot acknowledge {through} pairs of {self.name}: "
@@ -225,16 +273,19 @@ class Order(Struct, eq=False):
         return self.voids.take(forget_before=self.stream.settled if forget else 0)
 
     def cancel(self, now: int) -> None:
-        """Only the node can say whether a measured order had already been completed."""
+        """Another client could fulfil a resumable order, until both nodes have failed it."""
         self.cancelling = True
-        if self.holding and not self._out.online and (self._keeps or not self.may_be_admitted):
-            self.end("failed", Reason.CANCELLED, now)
+        if self.holding and not (self.is_resumable and self.may_be_admitted):
+            self.fail_at = min(self.fail_at, now + CANCEL_PATIENCE_NS)
+            if not self._out.online:
+                self.end("failed", Reason.CANCELLED, now)
+
+    def give_up(self, reason: Reason, now: int) -> None:
+        """Fail it without the nodes. Not for a resumable order that has been acknowledged."""
+        self.may_be_anothers |= self.is_resumable and self._sent
+        self.end("failed", reason, now)
 
     def detach(self, now: int) -> None:
-        if not self.is_resumable:
-            raise InvalidRequest(
-                "only a measured or standing order can be resumed by another client"
-            )
         self.detached = True
         self._let_go()
         self._out.events.append(events.OrderDetached(now, self))
@@ -261,6 +312,8 @@ class Order(Struct, eq=False):
 
     def receive(self, message: wire.Event, now: int) -> None:
         """Takes any of `news`."""
+        if self.resuming and type(message) is not wire.Status:
+            return  # It is meant for a `resume` that this client has given up.
         if self.declined is None or type(message) is wire.Recorded:
             if now > self._deadline or self.stream.waiting:
                 self.expire(now)
@@ -268,8 +321,9 @@ class Order(Struct, eq=False):
 
     def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
         if self._request and not self.outcome:
-            self.fail_at = self._deadline - self._request.terms.verdict_margin_ns
-            self._request, self.chance = None, message.chance
+            if not self.cancelling:
+                self.fail_at = self._deadline - self._request.terms.verdict_margin_ns
+            self._request, self.chance, self.opened = None, message.chance, message.opened
             self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
             if self.stream.waiting:
                 self._announce_pairs(now)
@@ -279,9 +333,9 @@ class Order(Struct, eq=False):
             self.end("failed", message.quote.reason, now)
             return
         self._decline(message.quote)
-        if message.quote.reason is Reason.LINK_DOWN:  # the other end may have admitted it
+        if message.quote.reason is Reason.LINK_DOWN and not message.final:  # it may be admitted
             self.unrecorded = True
-            self.send_verdict(now, hurry=False)
+            self.send_verdict(now)
         self._out.events.append(events.OrderRefused(now, self, message.quote))
 
     def _receive_complete(self, message: wire.Complete, now: int) -> None:
@@ -321,7 +375,7 @@ class Order(Struct, eq=False):
         for positions, run in self.voids.add(runs):
             self._out.events.append(events.PairsVoided(now, self, positions, run))
         if self.void and self.holding and not self.is_resumable:
-            self._miss(now)
+            self._fail(Reason.HANDOVER_MISSED, now)
 
     def _expect_more(self, more: bool, now: int) -> None:
         if self.more_may_follow:
@@ -336,7 +390,10 @@ class Order(Struct, eq=False):
             self.end("fulfilled" if state == "fulfilled" else "unconfirmed", reason, now)
 
     def _receive_status(self, status: wire.Status, now: int) -> None:
-        if status.state == "catching_up":
+        if status.state == "catching_up" or status.claim not in (0, self.claim):
+            return
+        if self._request and self.outcome and not status.holding:  # It is another request's order.
+            self.unrecorded &= status.state != "unknown"
             return
         if self.stream.terms is None:  # Old disks can bring pairs of an order that had ended.
             self._set_terms(status.terms, status.bases or self.stream.bases)
@@ -345,23 +402,30 @@ class Order(Struct, eq=False):
         if self.outcome:
             self.unrecorded &= status.state != "unknown"
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
-                self.send_verdict(now, hurry=False)  # both nodes came back with old disks
+                self.send_verdict(now)  # both nodes came back with old disks
             self._add_voids(status.void, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)
             self._out.events.append(events.OrderKnown(now, self, status))
         elif status.state == "unknown":
             self.resuming = False
-            self.end("failed" if self.holding else "unconfirmed", Reason.HISTORY_LOST, now)
+            if self.holding:
+                self.end("failed", Reason.HISTORY_LOST, now)
+            else:
+                reason = Reason.FORGOTTEN if self._out.was_long_away else Reason.HISTORY_LOST
+                self.end("unconfirmed", reason, now)
         else:
             self._carry_on(status, now)
 
     def _carry_on(self, status: wire.Status, now: int) -> None:
         if self.resuming:
             self._adopt(status, now)
+        elif status.holding or status.reading:
+            self._follow(status.acknowledged[not self.is_requester], status, now)
+        self.displaced = status.attended and not status.holding
         self._add_voids(status.void, now)
         if self.holding and not status.holding and self.is_resumable and status.state != "failed":
-            self.holding = False  # taken over: the verdict is the other client's to give
+            self.holding, self.displaced = False, True  # the verdict is the other client's to give
             self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
         elif status.state != "running":
             self._ending = status
@@ -369,10 +433,10 @@ class Order(Struct, eq=False):
 
     def _adopt(self, status: wire.Status, now: int) -> None:
         self.resuming = False
-        self.chance = status.chance
+        self.chance, self.opened = status.chance, status.opened
         self._set_terms(status.terms, status.bases or self.stream.bases)
-        acknowledged = status.acknowledged[0 if self.is_requester else 1]
-        self.stream.skip_to(acknowledged, status.lost, status.settled, status.last_seen)
+        self._skip_to(status.acknowledged[not self.is_requester], status, now)
+        self.reports_gap = True
         if self.is_requester and status.holding and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
             deadline = self._known_deadline or self._resumed_at + int(remaining_ns)
@@ -384,6 +448,20 @@ class Order(Struct, eq=False):
             )
 
     # Pairs
+
+    def _follow(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
+        """Another client has read on while this one was away."""
+        is_behind = position > self.stream.seen
+        self._skip_to(position, news, now)
+        if is_behind and self.reports_gap:
+            self._out.events.append(events.OrderResumed(now, self, position))
+
+    def _skip_to(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
+        stream, start = self.stream, self.stream.reported
+        stream.skip_to(position, news.lost, news.settled, news.last_seen)
+        if stream.reported > start and self.reports_gap and not self.is_over:
+            self._unread.append(stream.gap(self.name, start, now))
+            self._out.events.append(events.PairsReady(now, self))
 
     def _announce_pairs(self, now: int) -> None:
         if now >= self.stream.expires_at or self.outcome:
@@ -406,7 +484,7 @@ class Order(Struct, eq=False):
             self._out.events.append(events.PairsReady(now, self))
             self._send_ack(acknowledged, now)
             if self.holding and not self.is_resumable:
-                self._miss(now)
+                self._fail(Reason.HANDOVER_MISSED, now)
 
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream
@@ -436,21 +514,24 @@ class Order(Struct, eq=False):
             self._report_losses(now)
         if self.holding and self.may_be_admitted:
             self.unrecorded = True
-            self.send_verdict(now, hurry=False)
-        self._out.events.append(events.OrderEnded(now, self, self.outcome))
+            self.send_verdict(now)
+        if self._request and self.may_be_anothers:
+            self._out.events.append(events.OrderUnanswered(now, self, reason))
+        else:
+            self._out.events.append(events.OrderEnded(now, self, self.outcome))
 
     def _hold_until(self, deadline: int, margin_ns: int) -> None:
         self.holding = True
         self._deadline = self._known_deadline = deadline
         self.fail_at = deadline - margin_ns
 
-    def _miss(self, now: int) -> None:
-        """A cancel stops the two ends at different moments, and so can cost a pair itself."""
-        self.end("failed", Reason.CANCELLED if self.cancelling else Reason.HANDOVER_MISSED, now)
+    def _fail(self, reason: Reason, now: int) -> None:
+        """A cancel comes first. It stops the two ends at different moments, and can cost a pair."""
+        self.end("failed", Reason.CANCELLED if self.cancelling else reason, now)
 
     def _time_out(self, now: int) -> None:
-        reason = Reason.DEADLINE if self._out.welcomed else Reason.NODE_UNREACHABLE
-        self.end("failed", reason, now)
+        """The nodes say `deadline` of any order that they have, whoever was out of reach."""
+        self._fail(Reason.DEADLINE if self.may_be_admitted else Reason.NODE_UNREACHABLE, now)
 
     def _fulfil(self, now: int) -> None:
         """By now a missed deadline, or a lost or void stored pair, has ended the order."""
@@ -460,7 +541,7 @@ class Order(Struct, eq=False):
     def _end_if_caught_up(self, now: int) -> None:
         """An order that ended while this client was away has its last pairs still to come."""
         status = self._ending
-        if status and self.stream.seen >= status.committed:
+        if status and (self.displaced or self.stream.seen >= status.committed):
             self._receive_end(status, now)
 
     def _decline(self, answer: Quote | wire.Status) -> None:
@@ -488,6 +569,7 @@ class Order(Struct, eq=False):
 
 
 def _is_closed_to_us(status: wire.Status) -> bool:
-    """A client that does not hold an order may still read what is left of a resumable one."""
+    """A client that does not hold an order may still read what is left of it."""
     is_anothers = status.state == "running" or status.attended
-    return is_anothers or not (status.terms is None or status.terms.is_resumable)
+    is_stored = status.terms is not None and not status.terms.is_resumable
+    return is_anothers or (is_stored and not status.reading)

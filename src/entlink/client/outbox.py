@@ -12,12 +12,17 @@ MAX_LONG_HOLDS = 4_096
 
 
 class Outbox:
-    def __init__(self) -> None:
+    def __init__(self, drift: float) -> None:
+        self.drift = drift
+        """How much faster than the link's clock the client's may run."""
         self.events: deque[Event] = deque()
         self.online = False
         """Whether there is a connection to write to."""
         self.welcomed = False
         """Whether the node has answered on it."""
+        self.was_long_away = False
+        """Whether the node had not been heard for the retention time before that."""
+        self.lifeline = ""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
         self._long_holds: deque[tuple[int, Block]] = deque(maxlen=MAX_LONG_HOLDS)

@@ -8,6 +8,8 @@ read for a delivery just before the application gets the pairs.
 from collections.abc import Callable, Generator
 from typing import Generic, TypeVar, cast
 
+from msgspec.structs import replace
+
 from entlink.client.blocks import Block
 from entlink.client.errors import ClientClosed
 from entlink.client.events import Outcome
@@ -34,15 +36,28 @@ class Reader(Generic[B]):
         self.session = session
         self.order = order
         self._auto_ack = auto_ack
-        self._given = order.stream.reported
+        self._given = order.unread_from
         self._finished = False
         self._late: list[Block] = []
         order.context = self
+
+    @property
+    def cursor(self) -> Cursor:
+        """Short of any blocks that have been reported to `on_event`, but not given here."""
+        cursor = self.order.cursor
+        through = self._late[0].position if self._late else self.order.unread_from
+        if through == cursor.through or through < cursor.settled:
+            return cursor
+        whole = tuple(run for run in cursor.lost if run.end <= through)
+        parts = (run for run in cursor.lost if run.position < through < run.end)
+        part = tuple(replace(run, count=through - run.position, last_pair="") for run in parts)
+        return replace(cursor, through=through, lost=whole + part)
 
     def next_block(self) -> Steps[B | None]:
         self._acknowledge_given()
         order = self.order
         if self._late:
+            self._given = self._late[0].end
             return cast(B, self._late.pop(0))
         while not order.has_blocks or (block := self.session.take(order, now_ns())) is None:
             if order.outcome:
@@ -63,14 +78,15 @@ class Reader(Generic[B]):
         self.session.acknowledge(self.order, through, now_ns())
 
     def collect_late(self) -> None:
-        """Pairs that come after the application saw the end must still be reported."""
+        """Pairs that come after the loop has ended go to `on_event`. The node keeps them."""
         while self._finished and (block := self.session.take(self.order, now_ns())) is not None:
             self._late.append(block)
-            self._given = block.end
-            self._acknowledge_given()
 
     def wait(self) -> Wait:
-        self.session.ensure_open()
+        session = self.session
+        if session.closed and self.order.holding and now_ns() < session.closed_at:
+            return self.order, session.closed_at  # Its cancel is on its way.
+        session.ensure_open()
         if self.order.detached:
             raise ClientClosed(f"{self.order.name} was detached")
         return self.order, NEVER
@@ -127,7 +143,7 @@ class BaseOrder(Generic[B]):
     @property
     def cursor(self) -> Cursor:
         """The place after the last block. Save it with that block, to `resume` from there."""
-        return self._order.cursor
+        return self._reader.cursor
 
     def take_void(self, *, forget: bool = False) -> tuple[Lost, ...]:
         """The runs of `void` that are new or have grown since the last call.

@@ -12,7 +12,7 @@ from typing import Any
 
 from entlink.client import events
 from entlink.client.blocks import Block
-from entlink.client.book import OrderBook
+from entlink.client.book import MIN_FOLLOW_NS, OrderBook
 from entlink.client.codec import LineReader, check
 from entlink.client.credential import Credential
 from entlink.client.errors import (
@@ -23,14 +23,16 @@ from entlink.client.errors import (
     NodeBusy,
     ProtocolError,
 )
+from entlink.client.leavings import Leavings
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.client.standing import SetStream, StandingOrder
-from entlink.client.stream import Cursor, Pairs, PairStream
+from entlink.client.stream import Cursor, PairStream
+from entlink.lifeline import Lifeline
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER
 from entlink.wire import client_messages as wire
 
 logger = logging.getLogger("entlink.client")
@@ -40,11 +42,8 @@ MAX_QUESTIONS = 1_024
 MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
-MIN_FOLLOW_NS = 30 * SECOND
-"""A closed order is resumed for this long, or for the retention time if that is longer.
-
-After that its name may be another order's.
-"""
+CLOSING_NS = 900 * MS
+"""How long a closed client waits for the nodes to fail its resumable orders."""
 
 Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
@@ -73,23 +72,25 @@ class Session:
         self.credential = credential
         self.client_id = client_id
         self.closed = False
+        self.closed_at = NEVER
+        """From then on, no order has an outcome to come."""
         self.rejection: EntlinkError | None = None
         self.complaint = ""
         """Why the node last hung up."""
         self._clock, self._steady = clock, steady
         self._own_prefix = order_name(credential.node, credential.app, "")
-        self._out = Outbox()
+        self._out = Outbox(2 * MAX_DRIFT + (0 if steady else MAX_SLEW))
         self.events = self._out.events
         """Those that `next_event` has yet to give. A host may pop them itself."""
         self._reader = LineReader()
         self._orders = OrderBook()
-        self._offered_again: dict[str, wire.Incoming] = {}
+        self._leavings = Leavings()
+        self._lifeline: Lifeline | None = None
         self._questions: dict[int, Question] = {}
         self._accepting: wire.Accept | None = None
         self._releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
-        self._last_ref = self._last_order = 0
+        self._last_ref = self._last_order = self._last_claim = 0
         self._disconnected_at = NEVER
-        self._follow_ns = MIN_FOLLOW_NS
 
     # The host's side
 
@@ -104,20 +105,23 @@ class Session:
         )
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
-        for order in orders.unfulfilled(active_since=self._disconnected_at - self._follow_ns):
+        for leaving in self._leavings.lines(now):
+            out.send(leaving)
+        for order in orders.unfulfilled(active_since=self._disconnected_at - orders.follow_ns):
             order.repeat(now)
         for order in orders.open.values():
-            order.repeat(now)
-            if order.cancelling:
-                self._send_cancel(order, now)
-        orders.restart_verdicts()
-        self._repeat_verdicts(now)
+            if not order.is_unanswered:
+                self._repeat(order, now)
+        orders.requests.restart(orders.open.values())
+        orders.verdicts.restart(orders.unrecorded.values())
+        self._work_off_backlogs(now)
         for question in self._questions.values():
             if question is not self._accepting:
                 self._send(question, now)
         releases, self._releases = self._releases, deque(maxlen=MAX_UNSENT_RELEASES)
         self.release(releases, now)
         if self._accepting:
+            self._accepting.again |= self._accepting.ref not in self._questions
             self._send(self._accepting, now)
 
     def connection_lost(self, now: int) -> None:
@@ -125,7 +129,6 @@ class Session:
             self._disconnected_at = now
             self.events.append(events.Disconnected(now))
         self._out.disconnect()
-        self._offered_again.clear()
 
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
@@ -134,21 +137,26 @@ class Session:
                 self._route(message, now)
             else:
                 self._receive(message, now)
-        if self._orders.to_repeat:
-            self._repeat_verdicts(now)
+        if self._orders.requests.by_peer or self._orders.verdicts.by_peer:
+            self._work_off_backlogs(now)
+        if self.closed:
+            self._finish_closing(now)
 
     def advance(self, now: int) -> None:
         self._out.advance(now)
         for order in self._orders.due(now):
             order.advance(now)
             self._orders.review(order)
+        if self.closed:
+            self._finish_closing(now)
 
     @property
     def wake_at(self) -> int:
         orders, lines_at = self._orders, self._out.due_at
         if orders.untimed:
             orders.set_timers()
-        return lines_at if 0 < lines_at < orders.wake_at else orders.wake_at
+        wake_at = lines_at if 0 < lines_at < orders.wake_at else orders.wake_at
+        return min(wake_at, self.closed_at) if self.closed and orders.open else wake_at
 
     def data_to_send(self) -> bytes:
         return self._out.drain()
@@ -165,11 +173,30 @@ class Session:
         return self._out.welcomed
 
     @property
+    def is_accepting(self) -> bool:
+        return bool(self._accepting and self._accepting.senders)
+
+    @property
     def settled(self) -> bool:
-        """Whether the nodes have recorded every verdict given so far."""
-        return not self._orders.unrecorded
+        """Whether the nodes have recorded every verdict so far, and closing awaits no outcome."""
+        return not (self._orders.unrecorded or (self.closed and self._orders.open))
 
     # The application's side
+
+    def show_life(self) -> str:
+        """Let later clients tell when this one is gone. Returns its lifeline, if any."""
+        if self._lifeline is None and not self.closed:
+            self._lifeline = Lifeline()
+            self._out.lifeline = self._lifeline.text
+        return self._out.lifeline
+
+    def open_order(self, name: str) -> Order | None:
+        return self._orders.open.get(name)
+
+    def peer_of(self, name: str) -> str | None:
+        """Where this client has placed or received the order, if it remembers."""
+        order = self._orders.known.get(name)
+        return order.peer if order and order.opened else None
 
     def place(
         self,
@@ -181,44 +208,55 @@ class Session:
         id: str | None = None,
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
         submitted: int | None = None,
+        may_repeat: bool = False,
     ) -> Order:
-        """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now."""
+        """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
+
+        Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
+        """
         self.ensure_open()
         if id is None:
             self._last_order += 1
             id = f"{self.client_id}-{self._last_order}"
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
+        request.lifeline = self._out.lifeline
         check(request)
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer, True, terms.periods is not None)
+        order.may_be_anothers = may_repeat
         order.place(request)
         self._orders.review(order)
         return order
 
-    def resume(self, cursor: Cursor, now: int, *, if_abandoned: bool = False) -> Order:
+    def resume(
+        self, cursor: Cursor, now: int, *, if_gone: str | None = None, report_gap: bool = False
+    ) -> Order:
         """Carry on with a resumable order where an earlier client, now gone, left off.
 
-        With `if_abandoned`, the node declines unless it too has given that client up.
+        With `if_gone`, the node declines unless that client has let go, or had this lifeline.
+        With `report_gap`, `take` also gives the positions from the cursor's to the node's.
         """
         self.ensure_open()
         place = cursor.order, cursor.peer, cursor.through, cursor.lost
         deadline, last_seen, settled = cursor.deadline, cursor.last_seen, cursor.settled
-        check(
-            wire.Resume(*place, 0, False, deadline, last_seen, settled, cursor.period or 0, now=now)
-        )
-        if cursor.order in self._orders.open or cursor.order in self._orders.unrecorded:
+        past = last_seen, settled, cursor.period or 0
+        check(wire.Resume(*place, 0, False, deadline, *past, opened=cursor.opened, now=now))
+        decided = self._orders.unrecorded.get(cursor.order)
+        if cursor.order in self._orders.open or (decided and decided.chance is not None):
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
-        order.if_abandoned = if_abandoned
+        order.if_gone, order.reports_gap = if_gone, report_gap
         order.resume_from(cursor, now)
         return order
 
     def accept(self, senders: Sequence[str], now: int, **limits: Any) -> int:
         """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
+        for line in self._leavings.welcome_back(now):
+            self._out.send(line)
         ref = self.ask(wire.Accept, now, senders=tuple(senders), **limits)
         question = self._questions[ref]
         assert isinstance(question, wire.Accept)
@@ -255,13 +293,19 @@ class Session:
 
     def abandon(self, order: Order, now: int) -> None:
         """Give up placing it. Unlike `cancel`, this spares an earlier client's order of that ID."""
-        order.end("failed", Reason.CANCELLED, now)
-        self._orders.review(order)
+        if order.is_resumable and not order.is_unanswered:
+            self.cancel(order, now)
+        else:
+            order.give_up(Reason.CANCELLED, now)
+            self._orders.review(order)
 
     def detach(self, order: Order, now: int) -> None:
         """Leave a measured or standing order running, for another client to resume."""
-        order.detach(now)
-        self._orders.remove(order)
+        if not order.is_resumable:
+            raise InvalidRequest(
+                "only a measured or standing order can be resumed by another client"
+            )
+        self._let_go(order, now)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
         """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
@@ -284,13 +328,9 @@ class Session:
 
         With `detach`, the measured and standing ones are left running.
         """
-        for order in list(self._orders.open.values()) if detach else ():
-            if order.holding and order.is_resumable and not order.cancelling:
-                self.detach(order, now)
-        self._shut(Reason.CANCELLED, now)
-        self.release(self._out.still_held(now), now)
-        self._orders.restart_verdicts()
-        self._repeat_verdicts(now)
+        self._shut(Reason.CANCELLED, now, detach=detach)
+        if not detach:
+            self.release(self._out.still_held(now), now)
 
     def ensure_open(self) -> None:
         if self.closed:
@@ -321,34 +361,34 @@ class Session:
                 self._receive_answer(message, now)
 
     def _route(self, message: Any, now: int) -> None:
-        if order := self._orders.known.get(message.order):
-            if self._offered_again:
-                order = self._successor(order, message, now) or order
+        order = self._orders.known.get(message.order)
+        if order is None and type(message) is wire.Status and message.holding:
+            order = self._restored(message.order, message.opened)
+        if order:
             order.receive(message, now)
             self._orders.review(order)
 
-    def _successor(self, order: Order, message: wire.Event, now: int) -> Order | None:
-        """A new order of a finished one's name, if these are its first pairs."""
-        if order.name in self._offered_again and isinstance(message, Pairs) and message.seqs:
-            incoming = self._offered_again.pop(order.name)
-            if order.stream.starts_over(message):
-                return self._open_incoming(incoming, now)
-        return None
-
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
-        order = self._orders.known.get(incoming.order)
-        if order is None:
-            self._open_incoming(incoming, now)
-        elif order.outcome:
-            # A repeat, or a new order that reuses the ID: its first pair will tell.
-            self._offered_again[order.name] = incoming
-        else:
-            order.offered(incoming)
-
-    def _open_incoming(self, incoming: wire.Incoming, now: int) -> Order:
-        order = self._add(incoming.order, incoming.peer, False, incoming.terms.periods is not None)
-        order.offered(incoming)
+        name, is_standing = incoming.order, incoming.terms.periods is not None
+        order = self._orders.known.get(name) or self._restored(name, incoming.opened)
+        if order and (order.opened == incoming.opened or not (order.opened or order.is_over)):
+            if not (order.is_over or order.resuming):
+                order.offered(incoming, now)
+                self._orders.review(order)
+            return
+        if order:  # The nodes have forgotten it, and its name is now another order's.
+            order.end("unconfirmed", Reason.HISTORY_LOST, now)
+            self._orders.review(order)
+        order = self._add(name, incoming.peer, False, is_standing)
+        order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
+
+    def _restored(self, name: str, opened: int) -> Order | None:
+        past = self._orders.past.get(name)
+        if past is None or past.opened != opened:
+            return None
+        is_own, is_standing = name.startswith(self._own_prefix), past.terms.periods is not None
+        self._orders.restore(order := self._new(name, past.peer, is_own, is_standing), past)
         return order
 
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
@@ -357,7 +397,7 @@ class Session:
         if isinstance(answer, wire.Status) and answer.state == "failed":
             name, peer, terms = answer.order, answer.peer, answer.terms
             if terms and peer == origin_of(name):
-                self._orders.failures.add(name, peer, terms, answer.reason, now)
+                self._orders.failures.add(name, peer, terms, answer.reason, now, answer.opened)
         if question:
             if question is self._accepting and isinstance(answer, wire.Error):
                 self._accepting = None
@@ -368,7 +408,9 @@ class Session:
             self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
         else:
             self._out.welcomed = True
-            self._follow_ns = max(MIN_FOLLOW_NS, int(welcome.retention_ms * MS))
+            retention_ns = int(min(welcome.retention_ms * MS, NEVER))
+            self._out.was_long_away = 0 < retention_ns < now - self._disconnected_at
+            self._orders.follow_ns = max(MIN_FOLLOW_NS, retention_ns)
             self.events.append(events.Connected(now))
 
     def _receive_error(self, error: wire.Error, now: int) -> None:
@@ -387,43 +429,78 @@ class Session:
         return self._add(name, peer, is_requester, is_standing)
 
     def _add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
-        out, clock = self._out, self._clock
-        order = (
-            StandingOrder(name, peer, is_requester, SetStream(is_requester), out, clock)
-            if is_standing
-            else Order(name, peer, is_requester, PairStream(is_requester), out, clock)
-        )
-        self._orders.add(order)
+        self._leavings.discard(name)
+        self._orders.add(order := self._new(name, peer, is_requester, is_standing))
         return order
+
+    def _new(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
+        self._last_claim += 1
+        own = self._out, self._clock, self._last_claim
+        if is_standing:
+            return StandingOrder(name, peer, is_requester, SetStream(is_requester), *own)
+        return Order(name, peer, is_requester, PairStream(is_requester), *own)
+
+    def _let_go(self, order: Order, now: int) -> None:
+        """A receiver whose `resume` had no answer has not had the order, and may be offered it."""
+        offer_again = order.resuming and not order.is_requester
+        if self._orders.open.get(order.name) is order:
+            self._out.send(wire.LetGo(order.name, order.peer, offer_again, now=now))
+            if not offer_again:
+                self._leavings.add(order, now)
+        order.detach(now)
+        self._orders.remove(order)
 
     def _send(self, question: Question, now: int) -> None:
         question.now = now
         self._out.send(question)
 
-    def _repeat_verdicts(self, now: int) -> None:
-        for order in self._orders.verdicts_to_repeat():
+    def _repeat(self, order: Order, now: int) -> None:
+        order.repeat(now)
+        if order.cancelling:
+            self._send_cancel(order, now)
+
+    def _work_off_backlogs(self, now: int) -> None:
+        for order in self._orders.requests.take():
+            self._repeat(order, now)
+        for order in self._orders.verdicts.take():
             order.repeat(now)
-            order.send_verdict(now, hurry=self.closed)
+            order.send_verdict(now)
 
     def _send_cancel(self, order: Order, now: int) -> None:
         self._last_ref += 1
-        self._out.send(wire.Cancel(order.name, ref=self._last_ref, now=now))
+        self._out.send(wire.Cancel(order.name, peer=order.peer, ref=self._last_ref, now=now))
 
     def _reject(self, error: EntlinkError, now: int) -> None:
         self.rejection = error
         self.connection_lost(now)
-        self._shut(Reason.NODE_UNREACHABLE, now)
+        self._shut(Reason.NODE_UNREACHABLE, now, detach=True)
+        self.closed_at = now
+        self._finish_closing(now)
         self.events.append(events.Rejected(now, error))
 
-    def _shut(self, reason: Reason, now: int) -> None:
-        self.closed = True
-        self._out.hurry()
+    def _shut(self, reason: Reason, now: int, *, detach: bool) -> None:
+        """Another client could fulfil a resumable order, so only the nodes can fail that."""
+        self.closed, self.closed_at = True, min(self.closed_at, now + CLOSING_NS)
         self._accepting = None
         self._questions.clear()
         for order in list(self._orders.open.values()):
             order.expire(now)
-            if order.holding:
-                order.end("failed", reason, now)
-            else:
+            if order.is_over:
+                pass
+            elif not order.holding or (detach and order.is_resumable and not order.cancelling):
                 order.abandon_stored_pairs(now)
+                self._let_go(order, now)
+                continue
+            elif order.is_resumable and not order.is_unanswered:
+                self.cancel(order, now)
+            else:
+                order.give_up(reason, now)
             self._orders.review(order)
+        self._out.hurry()
+        self._finish_closing(now)
+
+    def _finish_closing(self, now: int) -> None:
+        for order in list(self._orders.open.values()) if now >= self.closed_at else ():
+            self._let_go(order, now)
+        if self._lifeline and not self._orders.open:
+            self._lifeline.cut()

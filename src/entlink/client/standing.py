@@ -13,6 +13,7 @@ from entlink.client.order import Order
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.orders import Reason
 from entlink.model.runs import reaching
+from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
@@ -27,6 +28,8 @@ class SetStream(PairStream, eq=False, gc=False):
     periods_told: int = 0
     periods_past: int = 0
     """The periods before this have been served, or can no longer be."""
+    periods_doubted: int = 0
+    """Another client has acknowledged those before this."""
 
     def skip_periods(self, period: int) -> None:
         """The application has had those before `period`, from this client or an earlier one."""
@@ -50,10 +53,14 @@ class StandingOrder(Order, eq=False):
     stream: SetStream
     _timed_period: int = 0
     _missed_at: int = NEVER  # when that period is, unless it has had a set
+    _saved_missed_at: int | None = None  # from a cursor: it stands in until the node has a clock
 
     @property
     def cursor(self) -> Cursor:
-        return replace(super().cursor, period=self.stream.periods_given)
+        period, missed_at = self.stream.periods_given, None
+        if self._missed_at < NEVER:
+            missed_at = self._missed_at + (period - self._timed_period) * self.terms.period_ns
+        return replace(super().cursor, period=period, missed_at=missed_at)
 
     @property
     def wake_at(self) -> int:
@@ -72,12 +79,10 @@ class StandingOrder(Order, eq=False):
     def _periods(self) -> int:
         return (self.stream.terms and self.stream.terms.periods) or 0
 
-    def offered(self, incoming: wire.Incoming) -> None:
-        super().offered(incoming)
-        self.stream.skip_periods(incoming.period)
-
     def resume_from(self, cursor: Cursor, now: int) -> None:
         self.stream.skip_periods(cursor.period or 0)
+        if self._clock and cursor.clock == self._clock:
+            self._timed_period, self._saved_missed_at = cursor.period or 0, cursor.missed_at
         super().resume_from(cursor, now)
 
     def take(self, now: int) -> Block | None:
@@ -90,8 +95,9 @@ class StandingOrder(Order, eq=False):
         if self._unread or stream.periods_given == stream.periods_told:
             return super().take(now)
         period, stream.periods_given = stream.periods_given, stream.periods_given + 1
-        place = self.name, stream.reported, ""
-        return StoredBlock(*place, [], [], now, True, self.is_requester, [], period=period)
+        head = self.name, stream.reported, "", list[int](), list[int](), now, True
+        in_doubt = period < stream.periods_doubted
+        return StoredBlock(*head, self.is_requester, [], period=period, in_doubt=in_doubt)
 
     def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
         if state == "fulfilled" and not self.is_over:
@@ -101,7 +107,7 @@ class StandingOrder(Order, eq=False):
 
     def _receive_period(self, news: wire.Period, now: int) -> None:
         """The line may have been held up, so a time that is already known stands."""
-        if self._missed_at == NEVER:
+        if self._missed_at in (NEVER, self._saved_missed_at):
             self._time(news.period, news.left_ms, now)
             self._report_losses(now)
 
@@ -117,13 +123,31 @@ class StandingOrder(Order, eq=False):
         self._report_losses(now)
 
     def _adopt(self, status: wire.Status, now: int) -> None:
-        self.stream.skip_periods(status.period)
         super()._adopt(status, now)
+        if self._saved_missed_at is not None and self._periods and status.state == "running":
+            self._missed_at = self._saved_missed_at
+
+    def _skip_to(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
+        """The periods that are skipped stand for their sets."""
+        stream, given = self.stream, self.stream.periods_given
+        stream.skip_to(position, news.lost, news.settled, news.last_seen)
+        if news.period > given:
+            stream.skip_periods(news.period)
+            if self.reports_gap and not self.is_over:
+                stream.periods_given, stream.periods_doubted = given, news.period
+                self._out.events.append(events.PairsReady(now, self))
 
     def _time(self, period: int, left_ms: float, now: int) -> None:
-        if self._periods:
-            self._timed_period = period
-            self._missed_at = now + int(left_ms * MS) + self.terms.period_grace_ns
+        """A line that was held up seems to say a later time. Only clocks may move it that way."""
+        if not self._periods:
+            return
+        missed_at = now + int(left_ms * MS) + self.terms.period_grace_ns
+        if self._missed_at not in (NEVER, self._saved_missed_at):
+            elapsed_ns = (period - self._timed_period) * self.terms.period_ns
+            latest = self._missed_at + elapsed_ns + int(abs(elapsed_ns) * self._out.drift) + MS
+            if missed_at < latest + HANDOVER_LIMIT_NS:  # Beyond that, the link has a new clock.
+                missed_at = min(missed_at, latest)
+        self._timed_period, self._missed_at = period, missed_at
 
     def _report_losses(self, now: int, *, barred: bool = False) -> None:
         """Then the periods before the next set in line, or with none, those whose time is up."""

@@ -15,7 +15,7 @@ from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id, split_pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs, reaching, room_in, union
+from entlink.model.runs import Runs, count_between, reaching, room_in, union
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
@@ -48,6 +48,10 @@ class Cursor(Struct, frozen=True):
     """The voids that the application has not taken. The nodes may forget them once it is saved."""
     period: wire.Count | None = None
     """Of a standing order: the first that the application has not had."""
+    missed_at: int | None = None
+    """When that period is missed, as a reading of `clock`."""
+    opened: wire.Count = 0
+    """Tells the order from others of its name."""
 
 
 class PairStream(Struct, eq=False, gc=False):
@@ -106,14 +110,18 @@ class PairStream(Struct, eq=False, gc=False):
                 self._last_pair = max(self._last_pair, last)
             self.settle(settled)
 
+    def gap(self, order: str, start: int, now: int) -> Block:
+        """The positions that were skipped from `start` on. The nodes no longer have their IDs."""
+        count = self.reported - start
+        in_doubt = count_between(self.lost, start, self.reported) < count
+        head = order, start, "", list[int](), list[int](), now, True, self.at_requester
+        if self.terms and self.terms.mode == "measure":
+            return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt, skipped=count)
+        return StoredBlock(*head, [], in_doubt=in_doubt, skipped=count)
+
     def settle(self, position: int) -> None:
         self.settled = max(self.settled, position)
         self.lost = reaching(self.lost, self.settled)
-
-    def starts_over(self, pairs: Pairs) -> bool:
-        """Whether these are of a later order with the same name: pair IDs only increase."""
-        is_later = (pairs.prefix, pairs.seqs[0]) > self._last_pair
-        return is_later and pairs.position < max(self.seen, 1)
 
     def add(self, pairs: Pairs) -> Arrival:
         """Queue those of `pairs` that have not been seen."""
@@ -150,6 +158,7 @@ class PairStream(Struct, eq=False, gc=False):
         pairs = self.waiting.pop(0)
         head = self._report(pairs, now, lost=False)
         if type(pairs) is wire.MeasuredPairs:
+            self.bases = pairs.basis_set or self.bases
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
         assert type(pairs) is wire.StoredPairs and now < pairs.deliver_by
         self.acknowledged = self.reported

@@ -403,8 +403,6 @@ class End:
             if isinstance(fact, records.Epoch):
                 self._begin_epoch(fact, now)
                 continue
-            if type(fact) is records.Decided:
-                self.applications.recorded(fact)
             if order := self.book.open.get(fact.name):
                 self.changed(order, now)
             if stamp in self.grants.queue:

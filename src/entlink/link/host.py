@@ -11,7 +11,7 @@ from entlink.link.order import Order
 from entlink.link.turns import Turns
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
-from entlink.wire.records import Decided, Ticket
+from entlink.wire.records import Ticket
 
 
 class Lags(Protocol):
@@ -36,6 +36,8 @@ class Host:
     """For every open order."""
     random_bytes: Callable[[int], bytes]
     draining: bool = False
+    is_alive: Callable[[str], bool | None] = lambda _: None
+    """Whether the client with this lifeline runs, if that can be told."""
     turns: Turns = field(default_factory=Turns)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """For every order of this node's that a lead has yet to answer."""
@@ -61,9 +63,6 @@ class Applications(Protocol):
 
     def report(self, order: Order, now: int) -> None:
         """The order's record has changed, or has become safe."""
-
-    def recorded(self, decided: Decided) -> None:
-        """Both disks have this verdict."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

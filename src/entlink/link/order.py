@@ -65,14 +65,12 @@ class Order(Struct, eq=False):
     """Whether this process has had a sign, other than silence, that the holder is gone."""
     vouched: bool = False
     """Whether this process knows that a client of the receiver has gone on with the order."""
-    holder_was_short: bool = False
-    """It came to this process with fewer pairs than ordered, so none had told it `complete`."""
+    released_by: str = ""
+    """The last client at this end, if it has let go."""
     seen_unfulfilled: bool = False
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
-    landmark: tuple[int, str] | None = None
-    """The position and ID of the last pair that this end had acknowledged by then."""
     quiet_since: int | None = None
     """When housekeeping first found that it had ended."""
 
@@ -80,6 +78,8 @@ class Order(Struct, eq=False):
     waited_ns: int = 0
     """For how long the link has served since it ended, while an application had pairs to save."""
     attended_there: bool = False
+    announced_there: bool = False
+    """Whether the follower has said who attends it, and so can no longer refuse it."""
     asked_to_fence: int = 0
     """The stamp of the last grant that the follower was asked to fence."""
     fenced_there: Fenced | None = None
@@ -113,6 +113,13 @@ class Order(Struct, eq=False):
         """How this end measures."""
         record = self.record
         return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
+
+    @property
+    def is_released(self) -> bool:
+        """Whether its holder, or its last receiving client, has let go."""
+        record = self.record
+        last = record.holder if self.side == REQUESTER else record.notes.reader[1]
+        return self.released_by == last != ""
 
     @property
     def has_missed_pairs(self) -> bool:

@@ -57,4 +57,6 @@ REQUESTS_PER_S = 10_000
 ACCEPTS_PER_S = 100
 """An `accept` looks at every open order, so it uses up more of that allowance."""
 MAX_PARKED = 4096
-"""Requests of one connection that wait for their links."""
+"""Requests of one connection that wait for one link."""
+MAX_PARKED_BYTES = 16 << 20
+"""Those of one application."""

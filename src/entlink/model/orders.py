@@ -168,6 +168,8 @@ class Reason(StrEnum):
     CANCELLED = "cancelled"
     NODE_UNREACHABLE = "node_unreachable"
     HISTORY_LOST = "history_lost"
+    # Why a client's outcome is `unconfirmed`. No node says it.
+    FORGOTTEN = "forgotten"
 
 
 class Cause(StrEnum):

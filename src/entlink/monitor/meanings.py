@@ -24,6 +24,7 @@ _REASONS = {
     Reason.CANCELLED: "an application or an operator cancelled it, or its client closed",
     Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
     Reason.HISTORY_LOST: "both ends lost their record of its pairs",
+    Reason.FORGOTTEN: "its client was away for longer than the nodes keep a finished order",
 }
 _CAUSES = {
     Cause.QUEUE: "the link had already promised too much of its time to other orders",

@@ -21,6 +21,18 @@ def takes_periods(connection: Connection, terms: Terms) -> bool:
     )
 
 
+def has_room_for(connection: Connection, terms: Terms) -> bool:
+    """Whether an order is within the limits of its `accept`."""
+    limits = connection.acceptance
+    return (
+        limits is not None
+        and terms.pairs <= limits.max_pairs
+        and (terms.periods is None or takes_periods(connection, terms))
+        and terms.hold_ms <= limits.max_hold_ms
+        and len(connection.incoming) < limits.max_open
+    )
+
+
 class Clients:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
@@ -116,14 +128,7 @@ class Clients:
         """The connection that would take a new order, or why none would."""
         candidates = self.accepting(app, order)
         for connection in candidates:
-            limits = connection.acceptance
-            if (
-                limits
-                and terms.pairs <= limits.max_pairs
-                and (terms.periods is None or takes_periods(connection, terms))
-                and terms.hold_ms <= limits.max_hold_ms
-                and len(connection.incoming) < limits.max_open
-            ):
+            if has_room_for(connection, terms):
                 return connection
         return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING
 

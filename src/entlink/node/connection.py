@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from entlink.model.limits import ACCEPTS_PER_S, MAX_PARKED, REQUESTS_PER_S
+from entlink.model.limits import ACCEPTS_PER_S, REQUESTS_PER_S
 from entlink.model.time import SECOND
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
@@ -44,7 +44,6 @@ class Connection:
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
         """The orders that it receives, and that have not ended."""
-        self.parked = 0
         self._accepts: dict[str, tuple[str, ...]] = {}
         """By sender, what the IDs of its orders may begin with."""
         self._outbox = outbox
@@ -59,12 +58,6 @@ class Connection:
         """Say why, and close."""
         self.send(error)
         self.closed = self.rejected = True
-
-    def park(self) -> None:
-        """Count one more request that must wait."""
-        self.parked += 1
-        if self.parked > MAX_PARKED:
-            self.reject(Error("busy", f"over {MAX_PARKED} requests are waiting"))
 
     def ping(self, now: int) -> None:
         if not self.pinged:

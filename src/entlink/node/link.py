@@ -1,5 +1,6 @@
 """One of a node's links: its end of the protocol, joined to the clients that use it."""
 
+from functools import partial
 from itertools import chain
 
 from entlink.link.end import End
@@ -10,17 +11,18 @@ from entlink.link.host import Host
 from entlink.link.lead.lead import Lead
 from entlink.link.order import Order
 from entlink.model.config import LinkEnd
-from entlink.model.limits import RECONNECT_GRACE_NS
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.service.holders import Holders
+from entlink.node.service.losses import forsake
 from entlink.node.service.placing import Placing
 from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
 from entlink.node.service.verdicts import Verdicts
+from entlink.node.service.waits import Waits
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import Error
 from entlink.wire.records import REQUESTER
@@ -36,17 +38,21 @@ class Link:
         self.lead = Lead(end) if end.leads else None
         self.tally = Tally()
         self.readers = Readers(end, self.tally, clients.lags)
-        self.placing = Placing(end, self.readers, self.tally)
+        self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, self))
         self.verdicts = Verdicts(end, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
         self.progress = Progress(end, self.readers, self.verdicts, self.holders)
         self.receiving = Receiving(end, self.readers, clients)
+        self.waits = Waits(end)
         self._lags = clients.lags
         self._parking = parking
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
-        self.recorded = self.verdicts.recorded
         end.join(self.lead or Follower(end), self)
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self.end.replica.caught_up
 
     def must_wait(self, name: str) -> bool:
         """Whether it cannot yet answer for an order of this name, or check what is said of it."""
@@ -79,18 +85,23 @@ class Link:
         ):
             self.end.alarms[self._find_readers, None] = now
         if self.placing.asked:
-            self.placing.acknowledged(order)
+            self.placing.acknowledged(order, now)
         if self.progress.claims:
             self.progress.answer_claim(order, now)
         self.readers.report(order, now)
+        if self.verdicts.unrecorded:
+            self.verdicts.confirm(order)
+        if self.waits.by_order:
+            self.waits.review(order, now)
+        if not order.attended:
+            self._forsake_if_unread(order, now)
         if order.record.failure:
             self.verdicts.await_verdict(order, now)
 
     def caught_up(self, now: int) -> None:
         self.placing.ask_again(now)
-        self.verdicts.publish_again()
         if not self.verdicts.listening_since:
-            self.verdicts.listening_since = now
+            self.verdicts.listening_since = self.receiving.listening_since = now
         self.progress.reconsider(now)
         self._find_readers(None, now)
 
@@ -100,7 +111,11 @@ class Link:
     def _find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
         self._parking.resume(self, now)
-        self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
+        self.receiving.adopt_orphans(None, now)
+
+    def _forsake_if_unread(self, order: Order, now: int) -> None:
+        if order.stored and order not in self.readers and order.name in self.end.book.open:
+            forsake(self.end, order, max(order.left_at, self.verdicts.listening_since), now)
 
     # What its node asks
 
@@ -112,7 +127,7 @@ class Link:
     def dismiss_clients(self, now: int) -> None:
         """It is being removed. Clients that it owes a word reconnect and ask again."""
         self.end.operations.fail_all()
-        owed = (self.readers, self.placing, self.progress, self.verdicts)
+        owed = (self.readers, self.placing, self.progress, self.verdicts, self.waits)
         for connection in chain(self._parking.evict(self), *(part.connections() for part in owed)):
             connection.reject(Error("busy", f"link {self.end.link} has been removed"))
 
@@ -127,10 +142,11 @@ class Link:
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
+            self._forsake_if_unread(order, now)
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)
-        self.receiving.adopt_orphans(now, now - RECONNECT_GRACE_NS)
+        self.receiving.adopt_orphans(None, now)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)
         if self.lead:

@@ -169,6 +169,10 @@ class Node:
         self._clients.reconfigure(config)
         self._links.configure(config, now)
 
+    def use_lifelines(self, is_alive: Callable[[str], bool | None]) -> None:
+        """A host on a real machine can tell a client that is cut off from one that is gone."""
+        self._host.is_alive = is_alive
+
     def stop(self) -> None:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.hurry()

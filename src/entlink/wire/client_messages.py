@@ -21,9 +21,14 @@ OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
 OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
-Pattern = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_/*-]{1,130}(/[A-Za-z0-9_.:-]{1,64})?\Z")]
+Pattern = Annotated[
+    str,
+    Meta(pattern=r"^([A-Za-z0-9_/*-]{1,130}|([A-Za-z0-9_*-]{1,64}/){2}[A-Za-z0-9_.:-]{1,64})\Z"),
+]
 Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
+Lifeline = Annotated[str, Meta(max_length=100)]
+"""A text by which another client can tell for sure that this one is gone."""
 Outcome = Literal["fulfilled", "failed"]
 State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
 
@@ -78,10 +83,12 @@ class Accept(_Question):
     bases: Bases = DEFAULT_BASES
     max_periods: Count = 0
     """Of a standing order, all of whose sets count towards `max_pairs`."""
+    again: bool = False
+    """It only repeats what this client said before it reconnected."""
 
 
 class Order(_Request):
-    """Answered by `acknowledged` or `refused`; by `status` if another client placed this ID."""
+    """Answered by `acknowledged` or `refused`; by `status` if an earlier request placed this ID."""
 
     id: OrderId
     peer: Name
@@ -90,6 +97,7 @@ class Order(_Request):
     submitted: Count
     """When the deadline started to run. A retry repeats it."""
     bases: Bases = DEFAULT_BASES
+    lifeline: Lifeline = ""
 
 
 class GetQuote(_Question):
@@ -121,7 +129,7 @@ class Resume(_Request, omit_defaults=True):
     send_from: Count = 0
     """The first position that the client has not seen, if that is past `through`."""
     take_over: bool = False
-    """Become the holder of a measured or standing order whose requesting client is gone."""
+    """The earlier client at this end is gone. A requester becomes the order's holder."""
     deadline: Count | None = None
     """From a holder, or a new one that knows it. The link may have lost track of the time."""
     last_seen: Landmark | None = None
@@ -130,10 +138,31 @@ class Resume(_Request, omit_defaults=True):
     period: Count = 0
     """Both as in `ack`."""
     if_abandoned: bool = False
-    """With `take_over`: only if the order is neither `attended` nor `awaited`."""
+    """With `take_over`: only if its holder has let go, or is `gone`."""
+    gone: Lifeline = ""
+    """That of a holder which this client knows to be gone."""
+    lifeline: Lifeline = ""
+    """This client's, with `take_over`."""
+    claim: Count = 0
+    """A number for the answer to repeat, to tell it from the answer to an earlier `resume`."""
+    submitted: Count | None = None
+    """Of an `order` that had no answer. If another request made the order, it is `unknown`."""
+    watching: bool = False
+    """From a client that was told that another has taken its place."""
+    opened: Count = 0
+    """The order's, if known. Another order of this name is then `unknown`."""
 
 
-class Verdict(_Request):
+class LetGo(_Request, omit_defaults=True):
+    """This client reads the order no more, and will never give its outcome. It goes on running."""
+
+    order: OrderName
+    peer: Name
+    offer_again: bool = False
+    """From a receiver: it may still be offered the order, if it accepts it."""
+
+
+class Verdict(_Request, omit_defaults=True):
     """The holder's last word. Repeat it after each reconnection, until `recorded`.
 
     From a receiver it recalls a failure, which two old disks could have undone.
@@ -144,19 +173,29 @@ class Verdict(_Request):
     outcome: Outcome
     reason: Reason | None = None
     hurry: bool = False
-    """Sync it now, not with the next batch: the client is waiting to close."""
+    """Has no effect: every verdict is synced at once."""
+    submitted: Count | None = None
+    """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
+    opened: Count = 0
+    """As in `resume`."""
 
 
 class Cancel(_Question, omit_defaults=True):
-    """Answered by `ok` once passed on. The order's outcome says whether it came in time."""
+    """Answered by `ok` once both disks have the order's end. Its outcome says which end that is."""
 
     order: OrderName
     if_abandoned: bool = False
     """Only if the order is neither `attended` nor `awaited`. Otherwise the error is `busy`."""
+    gone: Lifeline = ""
+    """As in `resume`."""
+    peer: Name | None = None
+    """As in `look_up`."""
 
 
-class LookUp(_Question):
+class LookUp(_Question, omit_defaults=True):
     order: OrderName
+    peer: Name | None = None
+    """Look on this link first. A lost disk can let two links have orders of one name."""
 
 
 class GetOrders(_Question):
@@ -205,7 +244,7 @@ class Drain(_Question):
 
 
 Request = (
-    Hello | Pong | Accept | Order | GetQuote | Ack | Resume | Verdict | Cancel | LookUp
+    Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain
 )  # fmt: skip
 
@@ -241,11 +280,15 @@ class Error(_Event):
 class Acknowledged(_Event):
     order: str
     chance: float
+    opened: int = 0
+    """A number that tells it from earlier and later orders of its name."""
 
 
 class Refused(_Event):
     order: str
     quote: Quote
+    final: bool = False
+    """With `link_down`: neither end has admitted it, so it needs no verdict."""
 
 
 class Quoted(_Event):
@@ -270,6 +313,8 @@ class Incoming(_Event):
     """Of a standing order: the first that this end has not acknowledged."""
     last_seen: Landmark | None = None
     """An earlier client's, for this one to repeat in `resume` until it has its own."""
+    opened: int = 0
+    """As in `acknowledged`."""
 
 
 class Period(_Event):
@@ -314,6 +359,8 @@ class MeasuredPairs(_Pairs):
     outcomes: list[int]
     fidelity: float
     """At measurement, by the link's calibration."""
+    basis_set: tuple[Basis, ...] = ()
+    """To a receiver: its bases, which a lost disk can change before the first pairs."""
 
 
 class LostPairs(_Pairs):
@@ -360,7 +407,7 @@ class Recorded(_Event):
 class Status(_Event):
     """An order as this end knows it. Answers `look_up` (with `ref`), `resume` and a reused ID.
 
-    It also tells a holder that another client has taken its order over.
+    It also tells a holder or a receiver that another client has taken its place.
     """
 
     order: str
@@ -397,6 +444,16 @@ class Status(_Event):
     """Its holder is not connected, but may yet be back. Ask again in 100 ms."""
     last_seen: Landmark | None = None
     """In answer to `resume`, as in `incoming`."""
+    claim: int = 0
+    """That of the `resume` which it answers."""
+    reading: bool = False
+    """The order has ended, and this client, which does not hold it, is sent what is left."""
+    lifeline: str = ""
+    """At the requester's end, with `attended` and `awaited`: the holder's."""
+    released: bool = False
+    """Its holder has let go."""
+    opened: int = 0
+    """As in `acknowledged`."""
 
 
 class Orders(_Event):

@@ -14,7 +14,6 @@ from entlink.client.calls.waiting import (
     after,
     answer_to,
     ask,
-    no_answer,
     patiently,
     pause,
 )
@@ -31,6 +30,7 @@ from entlink.client.order import Order
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
+from entlink.lifeline import is_alive
 from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
@@ -135,7 +135,11 @@ def create(
     If an earlier client of this application placed this `id`, the result is that order.
     """
     session = client.session
-    order = session.place(peer, receiver, terms, now_ns(), id=id, bases=bases)
+    session.show_life()
+    may_repeat = id is not None
+    order = session.place(
+        peer, receiver, terms, now_ns(), id=id, bases=bases, may_repeat=may_repeat
+    )
     reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
     try:
         while order.chance is None and not order.is_over:
@@ -155,45 +159,45 @@ def create(
 def _inherit(
     client: BaseClient, order: Order, status: wire.Status, auto_ack: bool
 ) -> Steps[Reader[Any]]:
-    """Carry on with an earlier client's resumable order. Of another, only the outcome is left."""
-    if order.terms.mode == "measure" and status.bases != order.stream.bases:
-        raise Refused(order.name, Quote(0.0, Reason.ID_IN_USE))
-    while True:  # The node checks again as it acts, since the holder may be back by then.
-        status = yield from _unless_held(client, status)
-        if order.terms.is_resumable and not status.attended:
-            cursor = _start_of(order.name, order.peer, order.terms)
-            try:
-                return (yield from _resume(client, cursor, auto_ack, if_abandoned=True))
-            except HeldElsewhere as held:
-                status = held.status
-                if not (status.attended or status.awaited):
-                    raise
-        elif status.state != "running":
-            break
-        else:
+    """Carry on with an earlier client's resumable order. Of another, only the end is left."""
+    terms, name = order.terms, order.name
+    if terms.mode == "measure" and status.bases != order.stream.bases:
+        raise Refused(name, Quote(0.0, Reason.ID_IN_USE))
+    held_at, give_up_at = after(HANG_UP_S), after(client.timeout_s) + VERDICT_GRACE_NS
+    start, is_cancelled = _start_of(name, order.peer, terms), False
+    while status.state == "running":  # The node checks again as it acts: the holder may be back.
+        is_own = status.lifeline != "" and status.lifeline == client.session.show_life()
+        gone = status.lifeline if is_own or is_alive(status.lifeline) is False else ""
+        if status.attended and not is_own:
+            if now_ns() >= held_at:
+                raise HeldElsewhere(status)
+        elif status.awaited and not gone:
+            pass
+        elif not terms.is_resumable:
             with suppress(NodeBusy):
-                yield from ask(client, wire.Cancel, wire.Ok, order=order.name, if_abandoned=True)
-                break
-            yield from pause(ASK_AGAIN_S)
-            status = yield from _caught_up_status(client, order.name)
-    while status.state == "running":
+                if not is_cancelled:
+                    about = {"order": name, "peer": order.peer, "gone": gone}
+                    yield from ask(client, wire.Cancel, wire.Ok, if_abandoned=True, **about)
+                is_cancelled = True
+        elif not (gone or status.released):
+            raise HeldElsewhere(status)  # It may only be cut off, and would then say `failed`.
+        else:
+            try:
+                return (yield from _resume(client, start, auto_ack, if_gone=gone))
+            except HeldElsewhere as held:
+                if not (held.status.attended or held.status.awaited):
+                    raise
+        if now_ns() >= give_up_at:
+            raise NodeBusy(f"the nodes cannot yet tell what became of {name}")
         yield from pause(ASK_AGAIN_S)
-        status = yield from _caught_up_status(client, order.name)
+        status = yield from _caught_up_status(client, name)
+    has_lost_pairs = status.state != "fulfilled" and status.acknowledged[0] < status.committed
+    if (terms.is_resumable or has_lost_pairs) and status.state != "unknown":
+        with suppress(HeldElsewhere):  # Another client is reading what is left.
+            if not status.attended:
+                return (yield from _resume(client, start, auto_ack, if_gone=""))
     order.recall(status, now_ns())
     return Reader(client.session, order, auto_ack=auto_ack)
-
-
-def _unless_held(client: BaseClient, status: wire.Status) -> Steps[wire.Status]:
-    """The order's status once it has ended, or its node has given its holder up."""
-    held_at, give_up_at = after(HANG_UP_S), after(client.timeout_s) + VERDICT_GRACE_NS
-    while status.state == "running" and (status.attended or status.awaited):
-        if status.attended and now_ns() >= held_at:
-            raise HeldElsewhere(status)
-        if now_ns() >= give_up_at:
-            raise NodeBusy(f"the holder of {status.order} may yet be back")
-        yield from pause(ASK_AGAIN_S)
-        status = yield from _caught_up_status(client, status.order)
-    return status
 
 
 def resume(
@@ -209,22 +213,33 @@ def resume(
             raise InvalidRequest(f"there is no order {status.order} to resume")
         if status.terms and not status.terms.is_resumable:
             raise InvalidRequest(f"{status.order} is for stored pairs, which cannot be resumed")
-        cursor = _start_of(status.order, status.peer, status.terms)
-    elif not isinstance(cursor, Cursor):
+        start = _start_of(status.order, status.peer, status.terms)
+        return (yield from _resume(client, start, auto_ack))
+    if not isinstance(cursor, Cursor):
         raise InvalidRequest(f"expected a cursor or an order's name, not a {type(cursor).__name__}")
-    return (yield from _resume(client, cursor, auto_ack, if_abandoned=False))
+    return (yield from _resume(client, cursor, auto_ack, report_gap=True))
 
 
 def _resume(
-    client: BaseClient, cursor: Cursor, auto_ack: bool, *, if_abandoned: bool
+    client: BaseClient,
+    cursor: Cursor,
+    auto_ack: bool,
+    *,
+    if_gone: str | None = None,
+    report_gap: bool = False,
 ) -> Steps[Reader[Any]]:
-    order = client.session.resume(_on_this_clock(cursor), now_ns(), if_abandoned=if_abandoned)
-    reader: Reader[Block] = Reader(client.session, order, auto_ack=auto_ack)
-    give_up_at = after(client.timeout_s)
+    session, cursor = client.session, _on_this_clock(cursor)
+    session.show_life()
+    order = session.resume(cursor, now := now_ns(), if_gone=if_gone, report_gap=report_gap)
+    reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
+    give_up_at, deadline = after(client.timeout_s), order.cursor.deadline
+    if deadline is not None and deadline > now:
+        give_up_at = min(give_up_at, deadline)
     try:
         while order.resuming and not order.is_over:
             if now_ns() >= give_up_at:
-                raise NodeUnreachable(f"{no_answer(client)}: it or its peer is down")
+                node = client.credential.node
+                raise NodeUnreachable(f"node {node} did not answer in time: it or its peer is down")
             yield reader.wait()[0], give_up_at
     finally:
         if order.resuming and not order.is_over:
@@ -255,8 +270,12 @@ def accept(
     ref = client.session.accept(
         senders, now_ns(), bases=tuple(bases), max_periods=max_periods, **limits
     )
-    client._accepting = bool(senders)
-    yield from answer_to(client, ref, wire.Ok)
+    client._accepting |= bool(senders)
+    try:
+        yield from answer_to(client, ref, wire.Ok)
+    finally:  # Orders can come in until the answer does.
+        client._accepting = client.session.is_accepting
+        client._wake(client)
 
 
 def receive(

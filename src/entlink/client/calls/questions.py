@@ -6,6 +6,7 @@ from typing import Any
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.waiting import ask, patiently
 from entlink.client.reader import BaseOrder, Steps
+from entlink.clock import now_ns
 from entlink.model.orders import Quote, Terms
 from entlink.wire import client_messages as wire
 
@@ -17,7 +18,8 @@ def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
 
 def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.Status]:
     """An order as this node knows it, by its name or by this application's own ID for it."""
-    return ask(client, wire.LookUp, wire.Status, order=_name_of(client, order))
+    name = _name_of(client, order)
+    return ask(client, wire.LookUp, wire.Status, order=name, peer=client.session.peer_of(name))
 
 
 def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wire.Status]]:
@@ -37,8 +39,12 @@ def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[None]:
     """Cancel an order by its name or ID, whichever client holds it.
 
     Nothing happens if it has ended, or is this application's own and was refused or never placed.
+    Raises `NodeBusy` if the other node cannot record the cancel.
     """
-    yield from ask(client, wire.Cancel, wire.Ok, order=_name_of(client, order))
+    session, name = client.session, _name_of(client, order)
+    if (held := session.open_order(name)) and held.holding:
+        session.cancel(held, now_ns())
+    yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=session.peer_of(name))
 
 
 def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:

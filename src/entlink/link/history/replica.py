@@ -5,7 +5,7 @@
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from enum import Enum
 from operator import attrgetter
@@ -34,6 +34,7 @@ from entlink.wire.records import (
     Known,
     Marks,
     Noted,
+    Verdict,
 )
 
 
@@ -82,8 +83,9 @@ class Replica:
         """When both ends last restarted together. Earlier orders may have left no trace."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
-        self.unsafe_verdicts: set[str] = set()
-        """The orders whose verdicts this end has sent, and the peer may not have."""
+        self.unsafe_verdicts: dict[str, Verdict | None] = {}
+        """The orders whose verdicts may not be on both disks, each with the last one that was."""
+        self._syncing_verdicts: Counter[str] = Counter()  # this session's, by order
         self._channel = channel
         self._log = log
         self._own, self._received = _Facts(), _Facts()
@@ -92,6 +94,12 @@ class Replica:
     def is_safe(self, order: Order) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
+
+    def safe_verdict(self, order: Order) -> Verdict | None:
+        """The one that applications may be told of. An order is filed only once it is safe."""
+        if order.name in self.unsafe_verdicts and order.name in self.book.open:
+            return self.unsafe_verdicts[order.name]
+        return order.record.verdict
 
     def is_safely_settled(self, order: Order) -> bool:
         """Whether a client may skip the order's settled runs, which it could never list again."""
@@ -105,7 +113,9 @@ class Replica:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received = _Facts(), _Facts()
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
-        self.unsafe_verdicts.clear()
+        self._syncing_verdicts.clear()
+        for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
+            self.unsafe_verdicts.setdefault(name, order.record.verdict)
         if self._channel.session:
             self.state = CATCHING_UP
             self.catch_up = CatchUp(
@@ -128,10 +138,10 @@ class Replica:
         One that someone waits for is followed by `Synced`, and so can be sent at no pace.
         """
         if not (self.catch_up and self.catch_up.sent_all):
-            return self.save(fact)
+            if type(fact) is Decided:
+                self._keep_safe_verdict(fact.name)
+            return self.save(fact, urgent=type(fact) is Decided)
         self._channel.send(within or fact, pace)
-        if type(fact) is Decided:
-            self.unsafe_verdicts.add(fact.name)
         return self._take(fact, self._own)
 
     def receive(self, fact: Fact) -> Order | None:
@@ -167,9 +177,22 @@ class Replica:
                 _, stamp, fact = unsafe.popleft()
                 if stamp:
                     self.safe_stamp = stamp
-                elif type(fact) is Decided:
-                    self.unsafe_verdicts.discard(fact.name)
+                if type(fact) is Decided:
+                    self._verdict_is_safe(fact.name)
+                elif type(fact) is Epoch:  # and so is all that catching up has carried
+                    syncing, verdicts = self._syncing_verdicts, self.unsafe_verdicts
+                    self.unsafe_verdicts = {name: verdicts[name] for name in syncing}
                 yield stamp, fact
+
+    def _keep_safe_verdict(self, name: str) -> None:
+        if name not in self.unsafe_verdicts:
+            order = self.book.find(name)
+            self.unsafe_verdicts[name] = order.record.verdict if order else None
+
+    def _verdict_is_safe(self, name: str) -> None:
+        self._syncing_verdicts[name] -= 1
+        if not self._syncing_verdicts[name]:
+            del self._syncing_verdicts[name], self.unsafe_verdicts[name]
 
     def _merge(self, entry: Entry) -> Order | None:
         """The lead files only what is safe. The order's reader must hear that before it closes."""
@@ -179,14 +202,14 @@ class Replica:
 
     def _take(self, fact: Fact, facts: _Facts) -> Order | None:
         facts.count += 1
-        kind, stamp, awaited = type(fact), 0, True
+        kind, stamp = type(fact), 0
         if kind in _UNWATCHED or (type(fact) is Acked and fact.settled is None):
-            return self.save(fact)
+            return self.save(fact, urgent=kind is Noted)
         if type(fact) is Decided:
-            awaited = fact.hurry
+            self._keep_safe_verdict(fact.name)
+            self._syncing_verdicts[fact.name] += 1
         elif kind is not Acked:
             stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
-        if awaited:
-            facts.awaited, self.awaits_peer = facts.count, True
-        return self.save(fact, urgent=awaited)
+        facts.awaited, self.awaits_peer = facts.count, True
+        return self.save(fact, urgent=True)

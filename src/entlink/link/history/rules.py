@@ -91,6 +91,9 @@ def merge(one: Record, other: Record) -> Record:
         doubted=one.doubted or other.doubted,
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
+        landmark=newer.landmark
+        if one.revision != other.revision
+        else max(one.landmark, other.landmark),
     )
     if one.revision == other.revision:  # a record of disk format 1 may lack these
         merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
@@ -175,7 +178,12 @@ def _trim(record: Record) -> None:
         _close(record, grant, grant.end)
     if record.settled.position or (record.ended and (requester.told_at or receiver.told_at)):
         record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
+    if record.ended:
+        record.landmark = ()
     if record.commits and record.commits[0].end <= done:
+        if not record.ended:
+            last = [commit for commit in record.commits if commit.end <= done][-1]
+            record.landmark = last.end - 1, last.epoch, last.nonce, last.seqs[-1]
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
 
 

@@ -176,20 +176,26 @@ class Lead:
         elif rules.has_lost_too_much(record):
             order.failing = order.failing or Reason.HANDOVER_MISSED
         attended = order.attended and order.attended_there
-        is_over = order.standing and self._standing.is_over(order, attended, now)
+        has_requester = order.attended if order.side == records.REQUESTER else order.attended_there
+        is_over = order.standing and self._standing.is_over(order, has_requester, now)
         if grant := record.grant:
             if order.failing or is_over or not (attended and self._is_served(order, grant)):
                 self._close(order, grant, now)
             if record.grant or record.ended:
                 return
+        acknowledged = rules.acknowledged(record)
+        if is_over and has_requester and not attended:  # It costs the receiver only its own sets.
+            acknowledged = record.cursors[records.REQUESTER].through
         if order.failing:
             self._decide(records.Ended(order.name, self._epochs.stamp(), order.failing))
-        elif rules.acknowledged(record) == record.committed and (
+        elif acknowledged == record.committed and (
             is_over if order.standing else rules.missing(record) <= 0
         ):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
             if order.vouched or not record.doubted:
                 self._decide(records.Ended(order.name, self._epochs.stamp(), None))
+            elif self._end.clock.known:
+                self._end.alarms[self._expire, order] = self._end.clock.local_after(order.due)
         elif self._epochs.is_equipped():
             self._serve(order, attended and record.receiver_bases is not None, now)
 
@@ -206,7 +212,8 @@ class Lead:
         if not order.stored:
             job.remaining = max(rules.missing(record), 0)
             admissions.guarded(order, now, self._policy.pace, job, attended, link_now)
-            if record.opened <= end.replica.safe_stamp and record.receiver_bases:
+            is_announced = order.side == records.REQUESTER or order.announced_there
+            if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
                 self._streams.update(order, job, now, attended=attended)
             return
         if order.standing:
@@ -284,7 +291,7 @@ class Lead:
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
-            order.attended_there = attendance.present
+            order.attended_there, order.announced_there = attendance.present, True
             order.vouched |= attendance.present and order.side == records.REQUESTER
             self.advance(order, now)
 

@@ -7,7 +7,21 @@ from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
-from entlink.wire.client_messages import Error, GetOrders, LookUp, Orders, Status
+from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
+
+
+def link_of(
+    links: Links, node: str, connection: Connection, request: Ack | Cancel | LookUp
+) -> Link | None:
+    """Two links can have orders of one name, so the client's own comes first."""
+    name = request.order
+    if name in connection.reading:
+        return links.use(connection.reading[name])
+    if not isinstance(request, Ack) and request.peer:
+        link = links.use(link_name(node, request.peer))
+        if link and (link.must_wait(name) or link.end.book.has(name)):
+            return link
+    return links.of_order(name)
 
 
 def look_up(
@@ -15,7 +29,7 @@ def look_up(
 ) -> Status | Error:
     name, ref, node = request.order, request.ref, clients.config.name
     operator = clients.is_operator(connection)
-    if (link := links.of_order(name)) and link.end.replica.caught_up:
+    if (link := link_of(links, node, connection, request)) and link.end.replica.caught_up:
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
             return _found(link, order, connection, ref, now)
@@ -29,8 +43,8 @@ def look_up(
     caught_up = [link for link in possible if link.end.replica.caught_up]
     if operator or flow_of(name) == f"{node}/{connection.app}":
         for link in caught_up:
-            if (refused := link.tally.refusals.get(name)) and name not in link.placing.asked:
-                peer, terms, quote = link.end.config.peer, refused.terms, refused.quote
+            if (refused := link.tally.refusal_of(name)) and name not in link.placing.asked:
+                peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     is_sure = caught_up == possible and all(link.end.book.is_whole for link in possible)
     return Status(name, "unknown" if is_sure else "catching_up", ref)
@@ -56,9 +70,11 @@ def open_orders(
 
 def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
     record, found = order.record, link.holders.status(order, now, ref)
-    if record.verdict and record.verdict.refused:
+    if found.state != "running" and record.verdict and record.verdict.refused:
         quote = Quote(0.0, found.reason)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
+    if record.verdict and link.verdicts.unrecorded.get(order.name) is connection:
+        found.state, found.reason = record.verdict.state, record.verdict.reason  # its own word
     awaits_verdict = record.failure and not (record.verdict or record.doubted)
     if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
         found.state, found.reason = "failed", record.failure

@@ -12,6 +12,8 @@ from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
+from entlink.node.service import statements
+from entlink.node.service.placing import is_same_order
 from entlink.wire import client_messages as client
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import Ticket
@@ -33,18 +35,19 @@ class Ordering:
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         deadline = min(request.submitted, request.now) + request.terms.deadline_ns
         used_on = self._links.asked_on(name) or self._links.of_order(name)
-        if used_on is link and link.end.replica.caught_up and (order := link.end.book.find(name)):
-            _place_again(link, order, connection, ticket, deadline, now)
+        if used_on and link.is_caught_up and (order := link.end.book.find(name)):
+            _place_again(link, order, connection, ticket, request.submitted, deadline, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
-        elif quote := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
-            connection.send(client.Refused(name, quote))
+        elif refused := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
+            connection.send(refused)
         elif _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
             link.tally.refuse(connection, ticket, quote, now)
         else:
             asking = _request(link, connection, ticket, deadline, connection.client, now)
+            asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)
             link.placing.ask(asking, connection, None, deadline, now)
 
     def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
@@ -89,16 +92,21 @@ def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int)
 
 
 def _place_again(
-    link: Link, order: Order, connection: Connection, ticket: Ticket, deadline: int, now: int
+    link: Link,
+    order: Order,
+    connection: Connection,
+    ticket: Ticket,
+    submitted: int,
+    deadline: int,
+    now: int,
 ) -> None:
-    """The link already has an order of this name."""
-    placed = order.record.ticket
-    if replace(placed, weight=ticket.weight) != ticket:
+    """The link already has an order of this name. Only the request that made it is a retry."""
+    if not is_same_order(order.record.ticket, ticket):
         connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
-    elif order.record.holder != connection.client:
+    elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))
     else:
-        order.holder_was_short = True  # it has yet to hear the answer
+        statements.note_short(link.end, order)  # it has yet to hear the answer
         link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection, now)
 

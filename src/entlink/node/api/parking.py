@@ -1,59 +1,122 @@
-"""Requests about an order that its link cannot answer for yet."""
+"""Requests about an order that its link cannot answer for yet. Each link has a queue of its own."""
 
+from collections import Counter
 from collections.abc import Callable
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
+from msgspec import json
+
+from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.node.connection import Connection
 from entlink.wire import client_messages as client
 
-_Request = client.Order | client.Ack | client.Resume | client.Verdict | client.Cancel
+_Request = client.Order | client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
+_OVERHEAD_BYTES = 512
 
 
 class _Link(Protocol):
+    @property
+    def is_caught_up(self) -> bool: ...
+
     def must_wait(self, name: str) -> bool: ...
 
 
 L = TypeVar("L", bound=_Link)
 
 
-class _Parked(NamedTuple, Generic[L]):
-    link: L
-    requests: list[tuple[Connection, _Request]]
+class _Parked(NamedTuple):
+    connection: Connection
+    request: _Request
+    size: int
+
+
+class _Queue:
+    def __init__(self) -> None:
+        self.by_order: dict[str, list[_Parked]] = {}
+        self.by_connection: dict[Connection, Counter[str]] = {}
+        self.counts: Counter[Connection] = Counter()
+        self.bytes: Counter[str] = Counter()  # by application
+        self.last_words: dict[str, dict[str, _Parked]] = {}
+        """The verdicts of clients that have hung up, by application and then by order."""
+
+    def add(self, name: str, parked: _Parked) -> None:
+        connection = parked.connection
+        self.by_order.setdefault(name, []).append(parked)
+        self.by_connection.setdefault(connection, Counter())[name] += 1
+        self.counts[connection] += 1
+        self.bytes[connection.app] += parked.size
+
+    def take(self, name: str, sender: Connection | None = None) -> list[_Parked]:
+        """Those about the order, from one connection or all."""
+        waiting = self.by_order.pop(name, [])
+        if sender and (others := [each for each in waiting if each.connection is not sender]):
+            self.by_order[name] = others
+        taken = [each for each in waiting if sender in (None, each.connection)]
+        for connection, _, size in taken:
+            self.by_connection[connection].pop(name, None)
+            self.counts[connection] -= 1
+            self.bytes[connection.app] -= size
+            if not self.counts[connection]:
+                del self.counts[connection], self.by_connection[connection]
+        return taken
 
 
 class Parking(Generic[L]):
     handle: Callable[[Connection, client.Request, int], None]
 
     def __init__(self) -> None:
-        self.orders: dict[str, _Parked[L]] = {}
+        self.orders: dict[L, _Queue] = {}
 
     def park(self, name: str, link: L, connection: Connection, request: _Request) -> None:
-        self.orders.setdefault(name, _Parked(link, [])).requests.append((connection, request))
-        connection.park()
+        queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
+        queue.add(name, _Parked(connection, request, len(json.encode(request)) + _OVERHEAD_BYTES))
+        if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
+            connection.reject(client.Error("busy", "too many requests are waiting for one link"))
+
+    def link_of(self, name: str, connection: Connection) -> L | None:
+        """Where this connection's requests about the order are waiting."""
+        for link, queue in self.orders.items():
+            if name in queue.by_connection.get(connection, ()):
+                return link
+        return None
 
     def resume(self, link: L, now: int) -> None:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
-        for name, parked in list(self.orders.items()):
-            if parked.link is link and not link.must_wait(name):
-                del self.orders[name]
-                for connection, request in parked.requests:
-                    connection.parked -= 1
-                    if not connection.closed:  # A reload may have taken its application away.
-                        self.handle(connection, request, now)
+        if (queue := self.orders.get(link)) is None or not link.is_caught_up:
+            return
+        last_words, queue.last_words = queue.last_words, {}
+        for app, verdicts in last_words.items():
+            for name, parked in verdicts.items():
+                if link.must_wait(name):
+                    queue.last_words.setdefault(app, {})[name] = parked
+                else:
+                    self.handle(parked.connection, parked.request, now)
+        for name in list(queue.by_order):
+            if not link.must_wait(name):
+                self.retry(link, name, now)
+        if not (queue.by_order or queue.last_words):
+            self.orders.pop(link, None)
+
+    def retry(self, link: L, name: str, now: int) -> None:
+        """Handle those about one order again. Any that must still wait are parked anew."""
+        for connection, request, _ in self.orders[link].take(name) if link in self.orders else ():
+            if not connection.closed:  # A reload may have taken its application away.
+                self.handle(connection, request, now)
 
     def evict(self, link: L) -> list[Connection]:
         """Drop what waits for a link that is gone, lest more join it. Returns who was waiting."""
-        names = [name for name, parked in self.orders.items() if parked.link is link]
-        return [who for name in names for who, _ in self.orders.pop(name).requests]
+        queue = self.orders.pop(link, None)
+        return list(queue.by_connection) if queue else []
 
     def forget(self, connection: Connection) -> list[tuple[L, str]]:
-        """Drop its requests. Returns the orders that they were about."""
+        """Drop its requests, but for its verdicts. Returns the orders that they were about."""
         awaited = []
-        for name, (link, requests) in list(self.orders.items()) if connection.parked else ():
-            others = [(sender, each) for sender, each in requests if sender is not connection]
-            if len(others) < len(requests):
+        for link, queue in self.orders.items():
+            for name in list(queue.by_connection.get(connection, ())):
                 awaited.append((link, name))
-            requests[:] = others
-            if not requests:
-                del self.orders[name]
+                for parked in queue.take(name, connection):
+                    if type(parked.request) is client.Verdict and not connection.rejected:
+                        verdicts = queue.last_words.setdefault(connection.app, {})
+                        if len(verdicts) < MAX_PARKED:
+                            verdicts[name] = parked
         return awaited

@@ -1,6 +1,7 @@
 """Checks each request of a client, and takes it to the link that it concerns."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from entlink.link.order import Order
@@ -9,16 +10,17 @@ from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
 from entlink.node.api import reports
 from entlink.node.api.console import Console
-from entlink.node.api.look_up import look_up, open_orders
+from entlink.node.api.look_up import link_of, look_up, open_orders
 from entlink.node.api.ordering import Ordering
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
+from entlink.node.service import statements
 from entlink.wire import client_messages as client
-from entlink.wire.records import REQUESTER
+from entlink.wire.records import RECEIVER, REQUESTER
 
-_AboutPairs = client.Ack | client.Resume | client.Verdict
+_AboutPairs = client.Ack | client.Resume | client.LetGo | client.Verdict
 
 
 class Requests:
@@ -34,6 +36,7 @@ class Requests:
             client.Ack: self._follow_up,
             client.Verdict: self._follow_up,
             client.Resume: self._follow_up,
+            client.LetGo: self._follow_up,
             client.Release: self._release,
             client.Operate: self._operate,
             client.Pong: self._pong,
@@ -107,10 +110,10 @@ class Requests:
     def _follow_up(self, connection: Connection, request: _AboutPairs, now: int) -> None:
         name = request.order
         if isinstance(request, client.Ack):
-            link = self._link_of(name)
+            link = self._link_of(connection, request)
         else:
             link = self._links.use(link_name(self._node, request.peer))
-        if link and link.must_wait(name) and self._could_be_its_own(connection, name, link):
+        if link and self._must_park(connection, name, link):
             self._parking.park(name, link, connection, request)
             return
 
@@ -123,6 +126,8 @@ class Requests:
                 link.progress.acknowledge(order, connection, request, now)
             case client.Verdict():
                 link.verdicts.decide(order, connection, request, now)
+            case client.LetGo():
+                link.progress.let_go(order, connection, request, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
@@ -134,7 +139,7 @@ class Requests:
         name, ref = request.order, request.ref
         operator = self._clients.is_operator(connection)
         own = self._placed_by(connection, name)
-        link = self._link_of(name)
+        link = self._link_of(connection, request)
         if link is None and (own or operator):
             link = self._link_asked_for(name)
         incoming_on = self._links.use(link_name(self._node, origin_of(name)))
@@ -150,11 +155,12 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link and order and (operator or order.app == connection.app):
-            if request.if_abandoned and not link.holders.is_abandoned(order, now):
+            if request.if_abandoned and not link.holders.is_abandoned(
+                order, connection, request.gone, now
+            ):
                 connection.send(client.Error("busy", "its holder is there, or may be back", ref))
             else:
-                link.end.cancel(order, Reason.CANCELLED, now)
-                connection.send(client.Ok(ref))
+                _cancel(link, order, connection, ref, now)
         elif not own and not (operator and link):
             connection.send(client.Error("invalid", "there is no such order here", ref))
         elif link or all(each.end.replica.caught_up for each in self._links):
@@ -162,21 +168,26 @@ class Requests:
         else:
             connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
 
-    def _could_be_its_own(self, connection: Connection, name: str, link: Link) -> bool:
-        """A request that waits draws those about the same order to its link, whoever sends them."""
-        comes_over_link = origin_of(name) == link.end.config.peer
-        return comes_over_link or self._placed_by(connection, name)
+    def _must_park(self, connection: Connection, name: str, link: Link) -> bool:
+        """Only what could be its own order waits, and never overtakes its earlier requests."""
+        if self._parking.orders and self._parking.link_of(name, connection) is link:
+            return True
+        if not link.must_wait(name):
+            return False
+        return origin_of(name) == link.end.config.peer or self._placed_by(connection, name)
 
     def _placed_by(self, connection: Connection, name: str) -> bool:
         return flow_of(name) == f"{self._node}/{connection.app}"
 
-    def _link_of(self, name: str) -> Link | None:
-        parked = self._parking.orders.get(name)
-        return parked.link if parked else self._links.of_order(name)
+    def _link_of(self, connection: Connection, request: client.Ack | client.Cancel) -> Link | None:
+        may_wait = self._parking.orders and request.order not in connection.reading
+        if may_wait and (link := self._parking.link_of(request.order, connection)):
+            return self._links.use(link.end.link)
+        return link_of(self._links, self._node, connection, request)
 
     def _link_asked_for(self, name: str) -> Link | None:
         """The link that has yet to answer this order, or else one that has refused it."""
-        refused_on = (link for link in self._links if name in link.tally.refusals)
+        refused_on = (link for link in self._links if link.tally.refusal_of(name))
         return self._links.asked_on(name) or next(refused_on, None)
 
     def _pong(self, connection: Connection, _: client.Pong, now: int) -> None:
@@ -198,11 +209,35 @@ class Requests:
         if not _is_valid(connection, _objection_to(request.bases), request.ref):
             return
         connection.accept(request)
-        connection.send(client.Ok(request.ref))
+        self._answer_after_offers(connection, request.ref, now)
         for link in self._links:
             if link.end.book.open and link.end.replica.caught_up:
                 self._links.stirred[link] = None
-                link.receiving.adopt_orphans(now)
+                link.receiving.adopt_orphans(None if request.again else connection, now)
+
+    def _answer_after_offers(self, connection: Connection, ref: int, now: int) -> None:
+        """After `ok`, no order comes in from a sender that is no longer accepted."""
+        owed = {
+            order: link
+            for link, order in self._orders_read_by(connection)
+            if order.side == RECEIVER
+            and link.readers.is_unannounced(order, connection)
+            and not connection.accepts(order.name)
+        }
+
+        def offered(order: Order, in_time: bool, now: int) -> None:
+            link = owed.pop(order)
+            if not in_time:
+                link.end.cancel(order, Reason.NOT_ACCEPTING, now)
+                link.readers.detach(order, now)
+            if not owed:
+                connection.send(client.Ok(ref))
+
+        if not owed:
+            connection.send(client.Ok(ref))
+        for order, link in list(owed.items()):
+            is_offered = partial(_is_offered, link, connection)
+            link.waits.add(order, connection, is_offered, partial(offered, order), now)
 
     def _operate(self, connection: Connection, request: client.Operate, now: int) -> None:
         ref = request.ref
@@ -218,6 +253,26 @@ class Requests:
             now,
         ):
             connection.send(error)
+
+
+def _is_offered(link: Link, connection: Connection, order: Order) -> bool:
+    return not link.readers.is_unannounced(order, connection)
+
+
+def _cancel(link: Link, order: Order, connection: Connection, ref: int, now: int) -> None:
+    """No restart or lost disk undoes a cancel that was answered `ok`."""
+    end = link.end
+
+    def has_ended(order: Order) -> bool:
+        is_safe = order.record.ended and end.replica.is_safe(order)
+        return is_safe or bool(end.replica.safe_verdict(order)) or order.name not in end.book.open
+
+    def answer(in_time: bool, _: int) -> None:
+        trouble = f"node {end.config.peer} has yet to record the cancel: ask again"
+        connection.send(client.Ok(ref) if in_time else client.Error("busy", trouble, ref))
+
+    end.cancel(order, Reason.CANCELLED, now)
+    link.waits.add(order, connection, has_ended, answer, now)
 
 
 def _links_of(pairs: Iterable[str]) -> dict[str, None]:
@@ -246,8 +301,12 @@ def _is_valid(connection: Connection, objection: str | None, ref: int | None) ->
 
 def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
     own, record = order.app == connection.app, order.record
+    if isinstance(request, client.Verdict | client.Resume):
+        own &= request.opened in (0, record.opened)
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
         return own and (connection.client == record.holder or connection.client in record.replaced)
+    if isinstance(request, client.Resume) and request.submitted is not None:
+        return own and statements.is_placing(record, connection.client, request.submitted)
     return own
 
 
@@ -255,6 +314,6 @@ def _answer_unknown(connection: Connection, request: _AboutPairs) -> None:
     """Another application's order gets the same answers as one that does not exist."""
     match request:
         case client.Resume():
-            connection.send(client.Status(request.order, "unknown"))
+            connection.send(client.Status(request.order, "unknown", claim=request.claim))
         case client.Verdict():
             connection.send(client.Recorded(request.order))

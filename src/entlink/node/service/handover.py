@@ -72,22 +72,27 @@ def measured_pairs(
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         link = end.calibration
         fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
-        return MeasuredPairs(*pairs, *readings, fidelity)
+        return MeasuredPairs(
+            *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
+        )
     return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
 
-def lost_pairs(end: End, order: Order, start: int, stop: int) -> Iterator[LostPairs]:
+def lost_pairs(end: End, order: Order, client: str, start: int, stop: int) -> Iterator[LostPairs]:
     """Stored pairs that have been made, or may have been, and that this client will not get."""
     record = order.record
     commits = record.commits
+    if order.side == RECEIVER:
+        is_only_client = record.notes.reader == (0, client)
+    else:
+        is_only_client = record.holder == client and not record.replaced
     if record.grant and stop > record.committed:
         commits += (rules.commit_of(record.grant, stop),)
     for commit in commits:
         if commit.position < stop and start < commit.end:
             pairs = _pairs(end, order, commit, max(start, commit.position), min(stop, commit.end))
             may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
-            may_be_elsewhere = may_be_sent and (order.side == RECEIVER or bool(record.replaced))
-            yield LostPairs(*pairs, commit.in_doubt or may_be_elsewhere)
+            yield LostPairs(*pairs, commit.in_doubt or (may_be_sent and not is_only_client))
 
 
 def _left_ms(end: End, terms: Terms, opens: int, now: int) -> float:

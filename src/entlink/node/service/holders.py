@@ -7,6 +7,7 @@ from entlink.link.order import Order
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.time import MS
 from entlink.node.clients import Clients
+from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.wire.client_messages import Status
@@ -34,16 +35,33 @@ class Holders:
         """With `attended` and `awaited`."""
         found = status(self._end, order, now, ref=ref)
         found.attended = order in self._readers
-        if order.side == REQUESTER and found.state == "running":
-            found.attended |= self._clients.find(order.app, order.record.holder) is not None
-            found.awaited = not found.attended and self._may_be_back(order, now)
+        if order.side == REQUESTER:
+            found.lifeline, found.released = order.record.lifeline, order.is_released
+            if found.state == "running" and not found.released:
+                found.attended |= self._clients.find(order.app, order.record.holder) is not None
+                found.awaited = not found.attended and self._may_be_back(order, now)
         if found.attended:
             self._absences.pop(order, None)
         return found
 
-    def is_abandoned(self, order: Order, now: int) -> bool:
+    def is_abandoned(self, order: Order, asker: Connection, gone: str, now: int) -> bool:
+        """`gone` is the lifeline of a client that is known to be."""
+        if asker.client == order.record.holder:
+            return True
         found = self.status(order, now)
-        return not (found.attended or found.awaited)
+        is_gone = bool(gone) and gone == order.record.lifeline
+        return not found.attended and (is_gone or not found.awaited)
+
+    def may_be_replaced(self, order: Order, asker: Connection, gone: str, now: int) -> bool:
+        """A holder that is only cut off will say `failed` at its deadline, so absence is no proof.
+
+        Of one with no lifeline there can be none, and the new client must know better.
+        """
+        record = order.record
+        if asker.client == record.holder:
+            return True
+        is_sure = order.is_released or record.lifeline in ("", gone) or record.verdict is not None
+        return self.is_abandoned(order, asker, gone, now) and is_sure
 
     def keep_house(self) -> None:
         is_open = self._end.book.open.__contains__

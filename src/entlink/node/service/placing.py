@@ -1,7 +1,10 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.order import Order
@@ -12,8 +15,9 @@ from entlink.model.refusals import refusal, too_busy
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
-from entlink.wire.client_messages import Quoted
-from entlink.wire.peer_messages import Request
+from entlink.wire.client_messages import Quoted, Refused
+from entlink.wire.peer_messages import Attendance, Request
+from entlink.wire.records import Ticket
 
 
 @dataclass(slots=True)
@@ -29,8 +33,17 @@ class _Asked:
     """Whether a follower has yet to send it."""
 
 
+def is_same_order(one: Ticket, other: Ticket) -> bool:
+    """An application's weight may have changed between them."""
+    return replace(one, weight=other.weight) == other
+
+
 class Placing:
-    def __init__(self, end: End, readers: Readers, tally: Tally) -> None:
+    def __init__(
+        self, end: End, readers: Readers, tally: Tally, given_up: Callable[[str, int], None]
+    ) -> None:
+        """`given_up` is told of each order that is refused for want of an answer."""
+        self._given_up = given_up
         self.asked: dict[str, _Asked] = {}
         self._by_flow: Counter[str] = Counter()
         self._end = end
@@ -45,8 +58,12 @@ class Placing:
     ) -> None:
         end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
-        if earlier and (earlier.request.holder, earlier.request.ticket) != (request.holder, ticket):
+        if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
+        elif earlier and not (earlier.connection and _is_retry(request, earlier.request)):
+            # The first request's fate is not yet known, and this one may be made again.
+            is_repeat = not _is_retry(request, earlier.request)
+            connection.send(Refused(ticket.name, refusal(Reason.LINK_DOWN), final=is_repeat))
         elif not earlier and (
             len(self.asked) >= MAX_OPEN_PER_LINK or self._by_flow[flow] >= MAX_OPEN_PER_APPLICATION
         ):
@@ -101,29 +118,33 @@ class Placing:
             return
         end, connection = self._end, asked.connection
         order.stated_deadline = asked.deadline
-        if not end.leads or connection is None:
-            self._close(order.name)
         if connection is None:
+            self._close(order.name)
             end.cancel(order, Reason.LINK_DOWN, now)
         elif connection.closed:
+            order.holder_left = not connection.rejected
             self._readers.detach(order, now)
         elif order not in self._readers:
             self._readers.open(order, connection)
 
-    def acknowledged(self, order: Order) -> None:
+    def acknowledged(self, order: Order, now: int) -> None:
         """Once the order is safe, pairs may be made for it, and it can no longer be refused."""
-        if order.name in self.asked and order.record.opened <= self._end.replica.safe_stamp:
+        end = self._end
+        if order.name in self.asked and order.record.opened <= end.replica.safe_stamp:
             self._close(order.name)
+            if not (end.leads or order.stored):  # A stored order waits for this end to arm.
+                end.role.tell(Attendance(order.name, order.attended), now)
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
-        self._tell(asked, refusal(Reason.LINK_DOWN), now)
+        self._tell(asked, refusal(Reason.LINK_DOWN), now, final=False)
         asked.connection = None
         if asked.ref is not None:
             self._close(name)
         elif order := self._end.book.open.get(name):
             self.admitted(order, now)
             self._readers.detach(order, now)
+        self._given_up(name, now)
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
@@ -131,10 +152,14 @@ class Placing:
         self._by_flow[flow_of(name)] -= 1
         return self.asked.pop(name)
 
-    def _tell(self, asked: _Asked, quote: Quote, now: int) -> None:
+    def _tell(self, asked: _Asked, quote: Quote, now: int, *, final: bool = True) -> None:
         if asked.connection is None:
             return
         if asked.ref is None:
-            self._tally.refuse(asked.connection, asked.request.ticket, quote, now)
+            self._tally.refuse(asked.connection, asked.request.ticket, quote, now, final=final)
         else:
             asked.connection.send(Quoted(asked.ref, quote))
+
+
+def _is_retry(request: Request, earlier: Request) -> bool:
+    return (request.holder, request.submitted) == (earlier.holder, earlier.submitted)

@@ -1,6 +1,7 @@
 """What applications report about one link's orders: cursors and resumptions."""
 
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -8,21 +9,26 @@ from entlink.link.end import End
 from entlink.link.history import deadlines, rules
 from entlink.link.order import Order
 from entlink.model.limits import WINDOW
-from entlink.model.names import origin_of
 from entlink.model.orders import Lost, Reason
 from entlink.model.time import MS
 from entlink.node.connection import Connection
 from entlink.node.service import statements
 from entlink.node.service.holders import Holders
 from entlink.node.service.readers import Readers
-from entlink.node.service.status import status
+from entlink.node.service.status import outcome, status
 from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
 from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
 
-_Claim = tuple[Connection, client.Resume]
+
+@dataclass(slots=True)
+class _Claim:
+    connection: Connection
+    request: client.Resume
+    is_wanted: bool = True
+    """If not, its client has let go, but the lead may yet make it the holder."""
 
 
 class Progress:
@@ -38,34 +44,59 @@ class Progress:
     def connections(self) -> list[Connection]:
         """Those that are waiting for an answer."""
         lines = (self.claims, *self._in_line.values())
-        return [connection for line in lines for connection, _ in line.values()]
+        return [claim.connection for line in lines for claim in line.values()]
 
     def acknowledge(
         self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
     ) -> None:
+        """Measured pairs are not erased under the client that is now reading them."""
+        if not order.stored and self._is_read_by_another(order, connection):
+            return
         if acked := self._believed(order, connection, ack, now):
             self._publish(order, acked, now)
+
+    def let_go(self, order: Order, connection: Connection, request: client.LetGo, now: int) -> None:
+        who, record = connection.client, order.record
+        self._in_line.get(order.name, {}).pop(who, None)
+        if (claim := self.claims.get(order.name)) and claim.connection.client == who:
+            claim.is_wanted = False
+        self._readers.stop_watching(order, connection)
+        if order.side == REQUESTER:
+            is_last = who == record.holder
+        else:
+            is_last = who == record.notes.reader[1] and not request.offer_again
+        if is_last and not order.is_released:
+            order.released_by, order.left_at = who, now
+        elif not is_last and order.released_by == who:
+            order.released_by = ""
+        if self._readers.connection_of(order) is connection:
+            self._readers.detach(order, now)
 
     def resume(
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         """One client at a time, so that each is answered, and by who holds the order by then."""
         first = self.claims.get(order.name)
-        is_first = first is not None and first[0].client == connection.client
-        if first and not (is_first or first[0].closed):
+        is_first = first is not None and first.connection.client == connection.client
+        if first and not (is_first or first.connection.closed):
             waiting = self._in_line.get(order.name, {})
-            line = {who: claim for who, claim in waiting.items() if not claim[0].closed}
-            self._in_line[order.name] = line | {connection.client: (connection, request)}
+            line = {who: claim for who, claim in waiting.items() if not claim.connection.closed}
+            self._in_line[order.name] = line | {connection.client: _Claim(connection, request)}
         elif is_first or not self._must_spare_holder(order, connection, request, now):
             self._claim(order, connection, request, now)
         else:
-            connection.send(self._holders.status(order, now))
+            _answer(connection, request, self._holders.status(order, now))
+
+    def _is_read_by_another(self, order: Order, connection: Connection) -> bool:
+        reader = self._readers.connection_of(order)
+        return reader is not None and reader.client != connection.client
 
     def _must_spare_holder(
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> bool:
-        is_holder = order.record.holder == connection.client
-        return request.if_abandoned and not (is_holder or self._holders.is_abandoned(order, now))
+        if not request.if_abandoned:
+            return False
+        return not self._holders.may_be_replaced(order, connection, request.gone, now)
 
     def _claim(
         self, order: Order, connection: Connection, request: client.Resume, now: int
@@ -75,91 +106,134 @@ class Progress:
             self._end.cancel(
                 order, Reason.HISTORY_LOST if record.doubted else Reason.CANCELLED, now
             )
-            connection.send(client.Status(order.name, "unknown"))
+            _answer(connection, request, client.Status(order.name, "unknown"))
             return
+        if order.side == RECEIVER and self._only_watches(order, connection, request):
+            self.acknowledge(order, connection, request, now)
+            self._readers.watch(order, connection, now, request.claim)
+            self._end.changed(order, now)
+            return
+        if order.released_by == connection.client:
+            order.released_by = ""
         stranger = order.side == REQUESTER and record.holder != connection.client
         if order.side == REQUESTER and (request.take_over or not stranger):
             order.holder_left = stranger  # a take-over is the application's word for that
-        if stranger and not (record.ticket.terms.is_resumable and request.take_over):
-            connection.send(status(self._end, order, now))
+        takes_over = request.take_over and record.ticket.terms.is_resumable
+        if stranger and not (takes_over or self._may_read_the_rest(order, connection, request)):
+            _answer(connection, request, self._holders.status(order, now))
             return
         acked = self._believed(order, connection, request, now)
         seen = 0 if stranger else request.send_from
         is_spent = _may_have_been_fulfilled(order, acked, seen, now)
-        is_barred = is_spent and stranger and not record.verdict
+        is_barred = is_spent and stranger and not (record.verdict or statements.is_complete(order))
         if stranger and not (is_barred or record.ended):  # before the lead can seal it
-            self._end.role.tell(TakeOver(order.name, connection.client), now)
+            self._end.role.tell(TakeOver(order.name, connection.client, request.lifeline), now)
         order = self._publish(order, acked, now) if acked else order
         if is_barred and not order.record.verdict:
-            connection.send(status(self._end, order, now))
+            _answer(connection, request, status(self._end, order, now))
             return
         order.seen_unfulfilled |= not is_spent
-        self.claims[order.name] = (connection, request)
+        self.claims[order.name] = _Claim(connection, request)
         self.answer_claim(order, now)
+
+    def _may_read_the_rest(
+        self, order: Order, connection: Connection, request: client.Resume
+    ) -> bool:
+        """Any client of the requester may fetch what is left of an order that has its outcome."""
+        is_free = not (request.watching or self._is_read_by_another(order, connection))
+        return is_free and request.claim > 0 and outcome(self._end, order)[0] != "running"
+
+    def _only_watches(self, order: Order, connection: Connection, request: client.Resume) -> bool:
+        """A receiver that merely reconnects does not displace the client that has replaced it."""
+        is_reconnecting = request.claim > 0 and not request.take_over
+        return is_reconnecting and self._is_read_by_another(order, connection)
 
     def answer_claim(self, order: Order, now: int) -> None:
         """Answer a resumption, once it is sure who holds the order, and where it goes on."""
-        if order.name not in self.claims:
+        if (claim := self.claims.get(order.name)) is None:
             return
-        connection, request = self.claims[order.name]
-        record = order.record
-        skips = request.send_from < order.cursor.through
-        if skips and not self._end.replica.is_safely_settled(order):
+        connection, request, record = claim.connection, claim.request, order.record
+        replica = self._end.replica
+        if request.send_from < order.cursor.through and not replica.is_safely_settled(order):
             return
         holding = order.side == RECEIVER or record.holder == connection.client
         if request.take_over and order.side == REQUESTER:
             is_over = record.ended or order.name not in self._end.book.open
-            if not (holding or is_over) or not self._end.replica.is_safe(order):
+            is_decided = outcome(self._end, order)[0] != "running"
+            if not (holding or is_over) or not replica.is_safe(order):
                 return
-            if holding and order.expires is None:
+            if holding and order.expires is None and claim.is_wanted and not is_decided:
                 return  # the new holder needs the time to its deadline
-            if not (holding or record.verdict or order.only_holder_knows):
-                self._verdicts.speak_for_holder(order, now)  # which comes back here
-                return
+            if not holding and not self._has_safe_outcome_if_any(order, request, now):
+                return  # it comes back here
         del self.claims[order.name]
-        if not connection.closed:
-            answer = status(self._end, order, now, holding=holding)
-            # The client counts from when it asked, which may be long ago.
-            waited_ns = max(connection.clock.at_least(now) - request.now, 0)
-            remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
-            answer.remaining_ms = remaining_ns / MS
-            answer.last_seen = statements.landmark(self._end.link, order)
-            seen = max(order.cursor.through, request.through, request.send_from)
-            is_short = seen < record.ticket.terms.pairs
-            order.holder_was_short |= holding and (
-                _has_periods_left(order, now) if order.standing else is_short
-            )
-            if holding and request.take_over:
-                order.stated_deadline = request.deadline or request.now + remaining_ns
-            elif holding and not order.stated_deadline:
-                order.stated_deadline = request.deadline or 0
-            connection.send(answer)
-            if holding or record.verdict or not self._readers.has_holder(order):
-                self._readers.attach(order, connection, now, request.send_from)
+        if not claim.is_wanted:
+            if holding and order.side == REQUESTER:
+                order.released_by, order.left_at = connection.client, now
+        elif not connection.closed:
+            self._grant(order, connection, request, holding, now)
         self._take_up(self._in_line.pop(order.name, {}).values(), now)
+
+    def _has_safe_outcome_if_any(self, order: Order, request: client.Resume, now: int) -> bool:
+        """The order ended before it could be taken over. Its node speaks for it, if it can."""
+        record = order.record
+        if record.verdict is None and order.name in self._end.book.open:
+            is_gone = request.if_abandoned or not self._readers.has_holder(order)
+            if not order.only_holder_knows:
+                self._verdicts.speak_for_holder(order, now)
+            elif is_gone:
+                self._verdicts.fulfil_for_lost_holder(order, now)
+        return self._end.replica.safe_verdict(order) == record.verdict
+
+    def _grant(
+        self, order: Order, connection: Connection, request: client.Resume, holding: bool, now: int
+    ) -> None:
+        answer = status(self._end, order, now, holding=holding)
+        # The client counts from when it asked, which may be long ago.
+        waited_ns = max(connection.clock.at_least(now) - request.now, 0)
+        remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
+        answer.remaining_ms = remaining_ns / MS
+        answer.last_seen = statements.landmark(self._end.link, order)
+        answer.reading = not holding and answer.state != "running"
+        if holding and _is_short(order, connection, request, now):
+            statements.note_short(self._end, order)
+        if holding and request.take_over:
+            order.stated_deadline = request.deadline or request.now + remaining_ns
+        elif holding and not order.stated_deadline:
+            order.stated_deadline = request.deadline or 0
+        _answer(connection, request, answer)
+        if holding or answer.reading:
+            self._readers.attach(order, connection, now, request.send_from)
 
     def reconsider(self, now: int) -> None:
         """A new session has caught up, so a take-over that it lacks can still be called off."""
         for name, claim in list(self.claims.items()):
-            if self.claims.get(name) is claim and (claim[0].closed or claim[1].if_abandoned):
+            is_moot = claim.connection.closed or not claim.is_wanted
+            if self.claims.get(name) is claim and (is_moot or claim.request.if_abandoned):
+                order = self._end.book.open.get(name)
+                if order and order.record.holder == claim.connection.client:
+                    continue  # It is not lacking.
                 del self.claims[name]
                 self._take_up([claim, *self._in_line.pop(name, {}).values()], now)
 
     def _take_up(self, claims: Iterable[_Claim], now: int) -> None:
-        for connection, request in claims:
-            if connection.closed:
+        for claim in claims:
+            connection, request = claim.connection, claim.request
+            if connection.closed or not claim.is_wanted:
                 continue
             if order := self._end.book.find(request.order):
                 self.resume(order, connection, request, now)
             else:
-                connection.send(client.Status(request.order, "unknown"))
+                _answer(connection, request, client.Status(request.order, "unknown"))
 
     def ask_again(self, now: int) -> None:
         """A new epoch is safe: repeat the take-overs that the lead may have ignored."""
         end = self._end
-        for name, (connection, request) in list(self.claims.items()):
-            if request.take_over and origin_of(name) != end.config.peer:
-                end.role.tell(TakeOver(name, connection.client), now)
+        for name, claim in list(self.claims.items()):
+            order, who = end.book.open.get(name), claim.connection.client
+            is_stranger = order and order.side == REQUESTER and order.record.holder != who
+            if is_stranger and claim.request.take_over:
+                end.role.tell(TakeOver(name, who, claim.request.lifeline), now)
 
     def _believed(
         self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
@@ -200,6 +274,24 @@ class Progress:
         completes = not self._end.leads and through >= pairs
         unheard = record.committed - order.cursor.through
         return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER
+
+
+def _answer(connection: Connection, request: client.Resume, answer: client.Status) -> None:
+    answer.claim = request.claim
+    connection.send(answer)
+
+
+def _is_short(order: Order, connection: Connection, request: client.Resume, now: int) -> bool:
+    """Whether the client shows that the order cannot have been fulfilled."""
+    record = order.record
+    if not record.doubted:
+        return False
+    if order.standing:
+        return _has_periods_left(order, now)
+    is_new = request.take_over or request.watching or record.notes.reader[1] != connection.client
+    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
+        return False  # Another client may have had the rest.
+    return max(order.cursor.through, request.through, request.send_from) < record.ticket.terms.pairs
 
 
 def _cursor(

@@ -12,11 +12,11 @@ from entlink.model.runs import Runs, covers
 from entlink.node.connection import Connection
 from entlink.node.lags import Lags
 from entlink.node.service import handover, statements
-from entlink.node.service.status import outcome, status
+from entlink.node.service.status import outcome, status, void
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
+from entlink.wire.records import RECEIVER, REQUESTER, Decided, Noted, Notes, Record, Verdict
 
 
 class _Reader(Struct):
@@ -41,9 +41,19 @@ class Readers:
         self._tally = tally
         self._lags = lags
         self._readers: dict[str, _Reader] = {}
+        self._watchers: dict[str, list[_Reader]] = {}
+        """Clients whose place another has taken. They hear only voids and the outcome."""
 
     def __contains__(self, order: Order) -> bool:
         return order.name in self._readers
+
+    def connection_of(self, order: Order) -> Connection | None:
+        reader = self._readers.get(order.name)
+        return reader.connection if reader else None
+
+    def is_unannounced(self, order: Order, connection: Connection) -> bool:
+        reader = self._readers.get(order.name)
+        return reader is not None and reader.connection is connection and not reader.announced
 
     def has_holder(self, order: Order) -> bool:
         reader = self._readers.get(order.name)
@@ -54,7 +64,8 @@ class Readers:
         return reader is not None and reader.connection is connection and reader.concluded
 
     def connections(self) -> list[Connection]:
-        return [reader.connection for reader in self._readers.values()]
+        watchers = (watcher for each in self._watchers.values() for watcher in each)
+        return [reader.connection for reader in (*self._readers.values(), *watchers)]
 
     def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
         """Send the order to this connection. The lead takes a new order to have its readers."""
@@ -66,15 +77,19 @@ class Readers:
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
             order.vouched = True
+            self._note_reader(order, connection)
 
     def attach(
         self, order: Order, connection: Connection, now: int, resume_from: int | None = None
     ) -> None:
         """The same in place of any other connection, for an order that is under way."""
         if (last := self._readers.get(order.name)) and last.connection is not connection:
-            if last.holds and last.connection.client != connection.client:
+            is_another, held = last.connection.client != connection.client, last.holds
+            if is_another and held:
                 self.report(order, now)  # that it is replaced, or how its order ended
             _say_whether_more_may_follow(order, last, False)
+            if is_another and last.announced and not held:
+                self.watch(order, last.connection, now)
         self._unlink(order.name)
         self.open(order, connection, resume_from)
         self._end.attend(order, True, now)
@@ -82,9 +97,28 @@ class Readers:
 
     def detach(self, order: Order, now: int) -> None:
         self._unlink(order.name)
-        order.left_at, order.landmark = now, statements.landmark(self._end.link, order)
+        order.left_at = now
         self._end.attend(order, False, now)
         self._end.changed(order, now)
+
+    def offer_again(self, order: Order) -> None:
+        """It has been accepted anew, perhaps in other bases than its reader was told."""
+        if reader := self._readers.get(order.name):
+            reader.announced = False
+
+    def watch(self, order: Order, connection: Connection, now: int, claim: int = 0) -> None:
+        """Tell a client that another reads the order."""
+        news = status(self._end, order, now)
+        news.attended, news.claim = True, claim
+        connection.send(news)
+        self.stop_watching(order, connection)
+        self._watchers.setdefault(order.name, []).append(_Reader(connection, 0, True, False))
+
+    def stop_watching(self, order: Order, connection: Connection) -> None:
+        watchers = self._watchers.pop(order.name, [])
+        others = (each for each in watchers if each.connection is not connection)
+        if watchers := [each for each in others if not each.connection.closed]:
+            self._watchers[order.name] = watchers
 
     def hand_over(self, order: Order, hold: Hold, now: int) -> None:
         if reader := self._readers.get(order.name):
@@ -103,6 +137,8 @@ class Readers:
 
     def report(self, order: Order, now: int) -> None:
         """Tell the order's reader whatever is safe and new to it."""
+        if self._watchers and order.name in self._watchers:
+            self._report_to_watchers(order)
         if (reader := self._readers.get(order.name)) is None:
             return
         record, is_open = order.record, order.name in self._end.book.open
@@ -114,7 +150,12 @@ class Readers:
             is_behind = reader.sent < record.committed or reader.sent < order.heralded
             send = self._send_stored if order.stored else self._send_measured
             if not is_behind or send(order, reader, now):
-                if record.cursors[1 - order.side].lost or record.settled.position:
+                far = 1 - order.side
+                if (
+                    record.cursors[far].lost
+                    or record.settled.position
+                    or record.notes.forsaken[far]
+                ):
                     self._send_void(order, reader)
                 if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                     self._conclude(order, reader)
@@ -125,6 +166,27 @@ class Readers:
             if not (record.verdict or record.failure):  # the peer has forgotten how it ended
                 reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
+
+    def _note_reader(self, order: Order, connection: Connection) -> None:
+        changes, last = order.record.notes.reader
+        if self._watchers:
+            self.stop_watching(order, connection)
+        if last != connection.client and order.name in self._end.book.open:
+            notes = Notes(reader=(changes + 1, connection.client))
+            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+
+    def _report_to_watchers(self, order: Order) -> None:
+        state, reason = outcome(self._end, order)
+        is_open = order.name in self._end.book.open
+        for watcher in self._watchers[order.name]:
+            self._send_void(order, watcher)
+            if not watcher.concluded and state != "running":
+                watcher.concluded = True
+                watcher.connection.send(client.Ended(order.name, state, reason))
+            elif not (watcher.concluded or is_open):
+                watcher.connection.send(client.Status(order.name, "unknown"))
+        if not is_open:
+            del self._watchers[order.name]
 
     def _dismiss_if_replaced(self, order: Order, reader: _Reader, now: int) -> bool:
         """Tell a holder of a take-over, once that is safe. Returns whether it reads no more."""
@@ -143,9 +205,7 @@ class Readers:
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
-        # A grant may have been served although no disk has the acceptance that came before.
-        is_accepted = record.receiver_bases is not None or (order.stored and record.committed)
-        if given_up or not is_accepted:  # the client may have missed that refusal
+        if given_up or not _is_accepted(record):  # the client may have missed that refusal
             if not (record.ended and replica.is_safe(order)):
                 return False
             if record.committed or (record.doubted and not given_up):
@@ -156,12 +216,13 @@ class Readers:
         if order.side == REQUESTER:
             order.acknowledged = True
             self._tally.counters["acknowledged"] += 1
-            connection.send(client.Acknowledged(order.name, record.chance))
+            connection.send(client.Acknowledged(order.name, record.chance, record.opened))
         else:
             offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
             past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
             last_seen = statements.landmark(self._end.link, order)
-            connection.send(client.Incoming(*offer, *past, order.cursor.period, last_seen))
+            period = order.cursor.period
+            connection.send(client.Incoming(*offer, *past, period, last_seen, record.opened))
             if 0 < order.margin_ns < 4 * (now - connection.heard_at) * connection.clock.drift:
                 connection.ping(now)
         reader.announced = True
@@ -174,10 +235,10 @@ class Readers:
         replica = self._end.replica
         if reason is not Reason.LINK_DOWN and order.record.verdict is None:
             verdict = Verdict("failed", reason, refused=True)
-            replica.publish(Decided(order.name, verdict, hurry=True), Pace.LATER)
+            replica.publish(Decided(order.name, verdict), Pace.LATER)
         recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
         if reason and (recorded or order.name not in self._end.book.open):
-            self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
+            self._tally.refuse(connection, order.record.ticket, refusal(reason), now, final=False)
             self._unlink(order.name)
 
     def _send_period(self, order: Order, reader: _Reader, now: int) -> None:
@@ -216,9 +277,8 @@ class Readers:
         return reader.sent >= order.record.committed
 
     def _send_lost(self, order: Order, reader: _Reader, stop: int) -> None:
-        for pairs in handover.lost_pairs(
-            self._end, order, max(reader.sent, order.cursor.through), stop
-        ):
+        start = max(reader.sent, order.cursor.through)
+        for pairs in handover.lost_pairs(self._end, order, reader.connection.client, start, stop):
             reader.connection.send(pairs)
         reader.sent = stop
 
@@ -246,14 +306,14 @@ class Readers:
 
     def _send_void(self, order: Order, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
-        void, settled = order.far_cursor.lost, order.record.settled
+        runs, settled = void(self._end, order), order.record.settled
         is_safe = reader.sent > settled.committed
         if order.standing and settled.position != reader.settled:  # Its pairs need no commit.
             is_safe = self._end.replica.is_safely_settled(order)
         position = settled.position if is_safe else reader.settled
-        if void != reader.void or position != reader.settled:
-            reader.void, reader.settled = void, position
-            reader.connection.send(client.Void(order.name, void, position, reader.more))
+        if runs != reader.void or position != reader.settled:
+            reader.void, reader.settled = runs, position
+            reader.connection.send(client.Void(order.name, runs, position, reader.more))
 
     def _conclude(self, order: Order, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
@@ -270,7 +330,7 @@ class Readers:
             return  # the holder has spoken, as only it can for a sealed order
         elif reason := record.failure or _reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
-        elif order.far_cursor.through >= record.committed:
+        elif statements.is_complete(order):
             event = client.Complete(order.name, record.committed)
         else:
             return
@@ -284,6 +344,13 @@ class Readers:
             reader.connection.incoming.discard(name)
 
 
+def _is_accepted(record: Record) -> bool:
+    """A lost disk can take the acceptance with it. A stored pair that was surely made shows it."""
+    if record.receiver_bases is not None:
+        return True
+    return record.ticket.terms.mode == "keep" and any(not c.in_doubt for c in record.commits)
+
+
 def _say_whether_more_may_follow(order: Order, reader: _Reader, more: bool) -> None:
     """While a link is down, a failed order stays open for longer than a client would guess."""
     if more != reader.more:
@@ -295,4 +362,4 @@ def _reason_to_give_up(order: Order) -> Reason | None:
     """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
     if order.is_spoilt:
         return Reason.HANDOVER_MISSED
-    return order.cancelled if order.far_cursor.through < order.record.committed else None
+    return None if statements.is_complete(order) else order.cancelled

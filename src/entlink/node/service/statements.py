@@ -6,15 +6,18 @@ sent were taken in time, or what happened before two old disks, is the applicati
 
 from collections.abc import Iterator
 
+from entlink.link.end import End
+from entlink.link.history import deadlines
 from entlink.link.history.rules import commit_of
 from entlink.link.order import Order
-from entlink.model.limits import MAX_RECORDED_LOST_RUNS
+from entlink.model.limits import DEADLINE_SLACK_NS, MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
 from entlink.wire import client_messages as client
-from entlink.wire.records import Record, Verdict
+from entlink.wire.channel import Pace
+from entlink.wire.records import Noted, Notes, Record, Verdict
 
 
 def pair_at(link: str, record: Record, position: int) -> str | None:
@@ -32,8 +35,38 @@ def landmark(link: str, order: Order) -> client.Landmark | None:
     position = order.cursor.through - 1
     if position < 0 or not (order.stored or order.record.doubted):
         return None
-    pair = pair_at(link, order.record, position)
-    return (position, pair) if pair else order.landmark
+    if pair := pair_at(link, order.record, position):
+        return position, pair
+    if not order.record.landmark:
+        return None
+    position, epoch, nonce, seq = order.record.landmark
+    return position, pair_id(pair_prefix(link, epoch, nonce), seq)
+
+
+def is_placing(record: Record, client_id: str, submitted: int) -> bool:
+    """Whether this request made the order, which has stayed with its client."""
+    is_first_holder = record.holder == client_id and not record.replaced
+    return is_first_holder and record.submitted in (submitted, None)  # None before format 3
+
+
+def is_whole(record: Record) -> bool:
+    """Whether a stored order's verdict shows that both applications had every pair."""
+    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
+    return is_fulfilled and not record.ticket.terms.is_resumable
+
+
+def is_complete(order: Order) -> bool:
+    """Whether the requester's end has all that it needs to tell the holder `complete`."""
+    record = order.record
+    has_all = order.standing or order.far_cursor.through >= record.committed
+    return record.ended and record.failure is None and has_all
+
+
+def note_short(end: End, order: Order) -> None:
+    """A client has come back without all its pairs, so no lost disk had the order fulfilled."""
+    if order.record.doubted and order.name in end.book.open and not _was_short(end, order):
+        short = end.book.epoch, end.book.marks.lineage
+        end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
 
 
 def progress(
@@ -50,15 +83,15 @@ def progress(
     runs = union(old.lost, _clipped(ack.lost, old.through, through))
     if len(runs) > MAX_RECORDED_LOST_RUNS:
         through, runs = runs[MAX_RECORDED_LOST_RUNS].position, runs[:MAX_RECORDED_LOST_RUNS]
-    return through, tuple(_named(link, record, run) for run in runs if run.end > old.through)
+    return through, tuple(named(link, record, run) for run in runs if run.end > old.through)
 
 
-def verdict(order: Order, stated: client.Verdict) -> Verdict:
+def verdict(end: End, order: Order, stated: client.Verdict, now: int) -> Verdict:
     """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
     if stated.outcome == "fulfilled":
-        if _can_be_fulfilled(order):
+        if _can_be_fulfilled(end, order):
             return Verdict("fulfilled")
-    elif stated.reason and _can_have_failed(order, stated.reason, stated.now):
+    elif stated.reason and _can_have_failed(order, stated.reason, stated.now, now):
         return Verdict("failed", stated.reason)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
     return Verdict("failed", order.record.failure or missed or Reason.CANCELLED)
@@ -72,7 +105,7 @@ def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
             yield Lost(first, last - first, "", "")
 
 
-def _named(link: str, record: Record, run: Lost) -> Lost:
+def named(link: str, record: Record, run: Lost) -> Lost:
     first = run.first_pair or pair_at(link, record, run.position) or ""
     return Lost(run.position, run.count, first, pair_at(link, record, run.end - 1) or "")
 
@@ -93,28 +126,43 @@ def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
             yield positions.start
 
 
-def _can_be_fulfilled(order: Order) -> bool:
+def _was_short(end: End, order: Order) -> bool:
+    """Since both ends last restarted. What was seen before that may itself be from old disks."""
+    epoch, lineage = order.record.notes.short
+    return epoch > 0 and lineage == end.book.marks.lineage
+
+
+def _can_be_fulfilled(end: End, order: Order) -> bool:
     record = order.record
-    if record.doubted and not order.holder_was_short:
+    if record.doubted and not _was_short(end, order):
         return True
-    sealed = record.ended and record.failure is None
-    complete = sealed and order.far_cursor.through >= record.committed
     unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
-    return complete and not unsent and not order.is_spoilt
+    return is_complete(order) and not unsent and not order.is_spoilt
 
 
-def _can_have_failed(order: Order, reason: Reason, now: int) -> bool:
-    """`now` is on the holder's clock."""
+def _can_have_failed(order: Order, reason: Reason, holders_now: int, now: int) -> bool:
     record, terms = order.record, order.record.ticket.terms
-    if record.doubted or reason in (record.failure, order.cancelled, Reason.CANCELLED):
+    if reason in (record.failure, order.cancelled, Reason.CANCELLED):
         return True
-    match reason:
-        case Reason.DEADLINE | Reason.NODE_UNREACHABLE:
-            early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
-            return now >= order.stated_deadline - early_ns
-        case Reason.HANDOVER_MISSED:
-            unacknowledged = order.cursor.through < record.granted
-            return (unacknowledged and not terms.is_resumable) or order.is_spoilt
-        case Reason.LINK_DOWN:  # the verdict on a refusal
-            return not order.acknowledged
-    return False
+    if reason in (Reason.DEADLINE, Reason.NODE_UNREACHABLE):
+        return _is_at_deadline(order, holders_now, now)
+    if record.doubted:  # Old disks may have lost the nodes' own reason.
+        return True
+    if reason is Reason.HANDOVER_MISSED:
+        may_have_missed = order.cursor.through < record.granted or any(record.notes.forsaken)
+        return (may_have_missed and not terms.is_resumable) or order.is_spoilt
+    # `link_down` is the verdict on a refusal, which comes before any pair.
+    return reason is Reason.LINK_DOWN and not (order.acknowledged or record.committed)
+
+
+def _is_at_deadline(order: Order, holders_now: int, now: int) -> bool:
+    """By the holder's own clock if the node knows its deadline on that, and else by the node's."""
+    record, terms = order.record, order.record.ticket.terms
+    early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
+    deadline = order.stated_deadline
+    if not (deadline or record.replaced) and record.submitted is not None:
+        deadline = record.submitted + terms.deadline_ns
+    if deadline:
+        return holders_now >= deadline - early_ns
+    leeway_ns = early_ns + DEADLINE_SLACK_NS + terms.deadline_ns // 100
+    return bool(order.uncertainty_ns) or deadlines.remaining_ns(order, now) <= leeway_ns

@@ -3,19 +3,30 @@
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import Order
-from entlink.model.orders import Reason
+from entlink.model.orders import Lost, Reason
+from entlink.model.runs import Runs, union
 from entlink.model.time import MS
+from entlink.node.service import statements
 from entlink.wire.client_messages import State, Status
 
 
 def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
-    """Only a verdict is final: two old disks can undo a failure that the holder has not heard."""
+    """Only a safe verdict is final: old disks can undo a failure that the holder has not heard."""
     record = order.record
-    if record.verdict:
-        return record.verdict.state, record.verdict.reason
+    if verdict := end.replica.safe_verdict(order):
+        return verdict.state, verdict.reason
     if record.failure and order.name not in end.book.open:
         return "failed", record.failure  # it was filed with none, past its deadline
     return "running", None
+
+
+def void(end: End, order: Order) -> Runs:
+    """What the other application has lost, and what no client there is left to report."""
+    record, far = order.record, order.far_cursor
+    count = record.notes.forsaken[1 - order.side] - far.through
+    if count <= 0 or statements.is_whole(record):
+        return far.lost
+    return union(far.lost, [statements.named(end.link, record, Lost(far.through, count, "", ""))])
 
 
 def status(
@@ -43,9 +54,10 @@ def status(
         max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
         order.cursor.lost,
-        order.far_cursor.lost,
+        void(end, order),
         doubted=record.doubted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
         period=order.cursor.period,
+        opened=record.opened,
     )

@@ -13,6 +13,7 @@ from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
 from entlink.wire.records import Record, Ticket, Verdict
 
 _REMEMBERED_REFUSALS = 256
+"""Of each application."""
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 
@@ -22,7 +23,7 @@ Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None]
 
 class Refusal(NamedTuple):
     terms: Terms
-    quote: Quote
+    answer: Refused
     client: str
     at: int
     """On that client's clock: after it sent the order, and before it could hear the answer."""
@@ -41,7 +42,7 @@ class Tally:
     def __init__(self) -> None:
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, Series] = {}
-        self.refusals = Recent[str, Refusal](_REMEMBERED_REFUSALS)
+        self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
         self.wait_ms_buckets: Counter[str] = Counter()
         self.wait_ms_sum = 0.0
         self._overloaded_at = -NEVER
@@ -53,20 +54,30 @@ class Tally:
         if quote.reason in (Reason.OVERLOADED, Reason.OVER_SHARE):
             self._overloaded_at = now
 
-    def refuse(self, connection: Connection, ticket: Ticket, quote: Quote, now: int) -> None:
-        connection.send(Refused(ticket.name, quote))
+    def refuse(
+        self, connection: Connection, ticket: Ticket, quote: Quote, now: int, *, final: bool = True
+    ) -> None:
+        """It is `final` unless the order may have been admitted."""
+        answer = Refused(ticket.name, quote, final and quote.reason is Reason.LINK_DOWN)
+        connection.send(answer)
         self.answered(quote, now)
         kind: Kind = connection.app, "refused", quote.reason, quote.cause
         self._note(kind, ticket, quote.chance, now)
         refused_at = connection.clock.at_least(now + US)
-        refusal = Refusal(ticket.terms, quote, connection.client, refused_at)
-        self.refusals.put(ticket.name, refusal, now)
+        if (flow := flow_of(ticket.name)) not in self._refusals:
+            self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
+        refusal = Refusal(ticket.terms, answer, connection.client, refused_at)
+        self._refusals[flow].put(ticket.name, refusal, now)
 
-    def earlier_refusal(self, ticket: Ticket, client: str, submitted: int) -> Quote | None:
+    def refusal_of(self, name: str) -> Refusal | None:
+        refusals = self._refusals.get(flow_of(name))
+        return refusals.get(name) if refusals else None
+
+    def earlier_refusal(self, ticket: Ticket, client: str, submitted: int) -> Refused | None:
         """A client may have acted on a refusal that crossed its retry, so the retry gets it too."""
-        refusal = self.refusals.get(ticket.name)
+        refusal = self.refusal_of(ticket.name)
         if refusal and (refusal.client, refusal.terms) == (client, ticket.terms):
-            return refusal.quote if submitted <= refusal.at else None
+            return refusal.answer if submitted <= refusal.at else None
         return None
 
     def decided(self, record: Record, verdict: Verdict, wait_ns: int | None, now: int) -> None:
@@ -81,7 +92,8 @@ class Tally:
             self.wait_ms_sum += wait_ms
 
     def forget_before(self, at: int) -> None:
-        self.refusals.forget_before(at)
+        for refusals in self._refusals.values():
+            refusals.forget_before(at)
         for series in self.setbacks.values():
             while series.recent and series.recent[0][-1] < at:
                 series.recent.popleft()

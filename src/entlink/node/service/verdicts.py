@@ -29,11 +29,12 @@ class Verdicts:
         self._readers = readers
         self._tally = tally
         self._clients = clients
-        self._unrecorded: dict[str, tuple[Connection, Decided]] = {}  # those not yet safe
+        self.unrecorded: dict[str, Connection] = {}
+        """By order, the holder that is waiting for `recorded`."""
 
     def connections(self) -> list[Connection]:
         """Those that are waiting for an answer."""
-        return [connection for connection, _ in self._unrecorded.values()]
+        return list(self.unrecorded.values())
 
     def decide(
         self, order: Order, connection: Connection, request: client.Verdict, now: int
@@ -45,12 +46,18 @@ class Verdicts:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
             connection.send(client.Recorded(order.name))
             return
+        submitted = request.submitted
+        if submitted is not None and not statements.is_placing(
+            record, connection.client, submitted
+        ):
+            connection.send(client.Recorded(order.name))  # It is about a repeat of the order's ID.
+            return
         if connection.client != record.holder:  # It gave up before it heard that it was replaced.
             if request.outcome == "failed" and not record.verdict:
                 end.cancel(order, Reason.CANCELLED, now)
             connection.send(client.Recorded(order.name))
             return
-        verdict = statements.verdict(order, request)
+        verdict = statements.verdict(end, order, request, now)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
             allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
@@ -60,21 +67,27 @@ class Verdicts:
             self._tally.decided(record, verdict, wait_ns, now)
         elif not record.verdict.refused:
             verdict = record.verdict
-        decided = Decided(order.name, verdict, request.hurry)
-        self._unrecorded[order.name] = (connection, decided)
+        self.unrecorded[order.name] = connection
         end.watch.forget(order)
-        order = end.replica.publish(decided, Pace.TWICE if order.stored else Pace.URGENT) or order
+        if verdict != record.verdict:
+            order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
         end.changed(order, now)
 
-    def recorded(self, decided: Decided) -> None:
-        if decided.verdict.state != "unconfirmed" and decided.name in self._unrecorded:
-            connection, _ = self._unrecorded.pop(decided.name)
-            connection.send(client.Recorded(decided.name))
+    def confirm(self, order: Order) -> None:
+        """Say `recorded` once it is safe. A closing client first hears of its last stored pairs."""
+        end, record = self._end, order.record
+        if order.name not in self.unrecorded or end.replica.safe_verdict(order) != record.verdict:
+            return
+        is_over = order.name not in end.book.open or (record.ended and end.replica.is_safe(order))
+        if is_over or not order.stored:
+            self.unrecorded.pop(order.name).send(client.Recorded(order.name))
 
-    def publish_again(self) -> None:
-        """A new session has caught up, and the peer may have missed these."""
-        for _, decided in self._unrecorded.values():
-            self._end.replica.publish(decided, Pace.URGENT)
+    def fulfil_for_lost_holder(self, order: Order, now: int) -> None:
+        """Both applications have every pair, and the holder was gone before it could time out."""
+        record = order.record
+        is_in_time = deadlines.remaining_ns(order, now) > 0 and not order.uncertainty_ns
+        if is_in_time and statements.is_complete(order) and not record.verdict:
+            self._speak(order, Verdict("fulfilled"), now)
 
     def recall(self, now: int) -> None:
         """A holder repeats a verdict that two old disks have lost, when told that its order runs.
@@ -113,15 +126,19 @@ class Verdicts:
 
     def speak_for_holder(self, order: Order, now: int) -> None:
         """Where only the holder could know the outcome, say that nobody does."""
-        verdict = Verdict("unconfirmed")
-        if not order.only_holder_knows:
-            verdict = Verdict("failed", order.record.failure)
+        failed = Verdict("failed", order.record.failure)
+        self._speak(order, Verdict("unconfirmed") if order.only_holder_knows else failed, now)
+
+    def _speak(self, order: Order, verdict: Verdict, now: int) -> None:
+        if verdict.state != "unconfirmed":
             self._tally.decided(order.record, verdict, None, now)
         self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
         self._end.changed(order, now)
 
     def _holder_lost_at(self, order: Order, silent_since: int) -> int:
-        """A holder that this process has not seen hang up may only be paused, so it gets longer."""
-        if order.holder_left and not self._readers.has_holder(order):
-            return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
+        """A holder that may only be paused or cut off gets longer than one that seems gone."""
+        if not self._readers.has_holder(order):
+            is_alive = self._end.host.is_alive(order.record.lifeline)
+            if order.is_released or (order.holder_left if is_alive is None else not is_alive):
+                return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
         return max(silent_since, self.listening_since) + SILENT_HOLDER_NS

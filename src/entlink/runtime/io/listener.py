@@ -301,3 +301,5 @@ def _probe_silent_clients(listener: socket.socket) -> None:
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 2)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 5)
+    # No probe is sent while data is unacknowledged.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 20_000)

@@ -1,0 +1,16 @@
+# An order that nobody accepted was acknowledged
+
+**Found by.** Model-run testing of the outcomes.
+
+**How it showed.** After a power cut of all parts, an order for an absent receiver was acknowledged, with its pairs lost
+and in doubt.
+
+**Cause.** The receiver's refusal was only in memory, and any committed pair counted as proof of an acceptance.
+
+**Fix.** Only a pair that was surely made counts. A node refuses anew an order that is still unaccepted 3 s after it has
+caught up.
+
+**Cost.** None.
+
+**Test.** `test_an_order_that_no_receiver_took_is_not_acknowledged_after_a_power_cut` in
+tests/virtual/test_told_is_safe.py.

@@ -1,0 +1,72 @@
+"""Answers that wait for one link's disks, each for a limited time."""
+
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from entlink.link.end import End
+from entlink.link.order import Order
+from entlink.model.limits import MAX_OPEN_PER_APPLICATION
+from entlink.model.time import SECOND
+from entlink.node.connection import Connection
+
+PATIENCE_NS = 3 * SECOND
+"""Less than a client's usual time-out."""
+
+
+@dataclass(slots=True, eq=False)
+class _Wait:
+    name: str
+    connection: Connection
+    is_done: Callable[[Order], bool]
+    answer: Callable[[bool, int], None]
+    until: int
+
+
+class Waits:
+    def __init__(self, end: End) -> None:
+        self.by_order: dict[str, list[_Wait]] = {}
+        self._end = end
+        self._by_age: deque[_Wait] = deque()  # with those that are over
+        self._by_app: Counter[str] = Counter()
+
+    def connections(self) -> list[Connection]:
+        return [wait.connection for waits in self.by_order.values() for wait in waits]
+
+    def add(
+        self,
+        order: Order,
+        connection: Connection,
+        is_done: Callable[[Order], bool],
+        answer: Callable[[bool, int], None],
+        now: int,
+    ) -> None:
+        """`answer` is called once, and is told whether `is_done` came true in time."""
+        if (done := is_done(order)) or self._by_app[connection.app] >= MAX_OPEN_PER_APPLICATION:
+            answer(done, now)
+            return
+        wait = _Wait(order.name, connection, is_done, answer, now + PATIENCE_NS)
+        self.by_order.setdefault(order.name, []).append(wait)
+        self._by_age.append(wait)
+        self._by_app[connection.app] += 1
+        self._end.alarms[self._give_up, None] = self._by_age[0].until
+
+    def review(self, order: Order, now: int) -> None:
+        for wait in list(self.by_order.get(order.name, ())):
+            if wait.is_done(order):
+                self._finish(wait, True, now)
+
+    def _give_up(self, _: None, now: int) -> None:
+        waits = self._by_age
+        while waits and waits[0].until <= now:
+            self._finish(waits.popleft(), False, now)
+        if waits:
+            self._end.alarms[self._give_up, None] = waits[0].until
+
+    def _finish(self, wait: _Wait, done: bool, now: int) -> None:
+        if wait in (waits := self.by_order.get(wait.name, [])):
+            waits.remove(wait)
+            if not waits:
+                del self.by_order[wait.name]
+            self._by_app[wait.connection.app] -= 1
+            wait.answer(done, now)

@@ -1,0 +1,206 @@
+"""A client says `failed` only when that must stay true, and skips no position in silence."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from entlink import lifeline
+from entlink.client import events
+from entlink.client.errors import InvalidRequest
+from entlink.client.reader import Reader
+from entlink.client.stream import Cursor
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.time import MS, SECOND
+from entlink.wire import client_messages as wire
+from tests.support.scripted_node import (
+    INCOMING,
+    KEEP,
+    MEASURE,
+    OWN,
+    Script,
+    lost,
+    lost_run,
+    measured,
+    stored,
+)
+
+LONG = Terms("measure", 6, 0.9, 60_000)
+STANDING = Terms.standing(2, 0.9, 100, 50)
+RESUMABLE = pytest.mark.parametrize("terms", [LONG, STANDING], ids=["measured", "standing"])
+
+
+@pytest.fixture
+def script():
+    return Script()
+
+
+@pytest.fixture
+def reading(script, monkeypatch):
+    """Makes a reader that goes by the script's clock."""
+    monkeypatch.setattr("entlink.client.reader.now_ns", lambda: script.now)
+    return lambda order: Reader(script.session, order, auto_ack=True)
+
+
+def next_block(reader):
+    with pytest.raises(StopIteration) as stop:
+        next(reader.next_block())
+    return stop.value.value
+
+
+def running(terms, **fields):
+    return wire.Status(OWN, "running", holding=True, terms=terms, remaining_ms=5e4, **fields)
+
+
+@RESUMABLE
+def test_closing_without_a_node_fails_no_order_that_another_client_can_fulfil(script, terms):
+    order = script.acknowledged(terms)
+    script.disconnect()
+    script.session.close(script.now)
+    script.wait(SECOND)
+    assert script.outcomes() == [] and order.detached and script.session.settled
+
+
+@RESUMABLE
+def test_closing_fails_it_once_the_nodes_have(script, terms):
+    script.acknowledged(terms)
+    script.session.close(script.now)
+    assert [type(line) for line in script.sent()] == [wire.Cancel] and not script.session.settled
+    script.say(wire.Ended(OWN, "failed", Reason.CANCELLED), wire.Recorded(OWN))
+    assert script.outcomes() == ["failed: cancelled"] and script.session.settled
+
+
+@RESUMABLE
+def test_a_cancel_without_a_node_does_not_fail_it_before_the_deadline(script, terms):
+    order = script.acknowledged(terms)
+    script.disconnect()
+    script.session.cancel(order, script.now)
+    script.wait(terms.deadline_ns - 100 * MS)
+    assert script.outcomes() == []
+    script.wait(100 * MS)
+    assert script.outcomes() == ["failed: cancelled"]
+
+
+@RESUMABLE
+def test_a_client_that_is_denied_leaves_it_running(script, terms):
+    order = script.acknowledged(terms)
+    script.say(wire.Error("denied", "wrong token"))
+    assert script.outcomes() == [] and order.detached
+
+
+def test_a_request_that_may_repeat_an_id_has_no_outcome_without_an_answer(script):
+    order = script.session.place("b", "bob", KEEP, script.now, id="1", may_repeat=True)
+    script.wait(SECOND)
+    assert script.outcomes() == [] and len(script.told(events.OrderUnanswered)) == 1
+    assert script.sent()[-1].submitted == order.submitted_ns
+
+
+def test_pairs_that_come_after_the_loop_has_ended_are_not_acknowledged(script, reading):
+    reader = reading(script.acknowledged(MEASURE))
+    script.wait(SECOND)
+    assert next_block(reader) is None
+    script.say(measured(OWN, 0, 4))
+    reader.collect_late()
+    assert wire.Ack not in map(type, script.sent()) and reader.cursor.through == 0
+    assert len(next_block(reader)) == reader.cursor.through == 4
+
+
+def test_a_cursor_stops_short_of_lost_blocks_that_were_not_given(script, reading):
+    reader = reading(script.acknowledged(LONG))
+    script.say(lost(OWN, 0, 2), lost(OWN, 2, 2))
+    assert (reader.cursor.through, reader.cursor.lost) == (0, ())
+    next_block(reader)
+    assert reader.cursor.through == reader.cursor.lost[0].end == 2
+
+
+@pytest.mark.parametrize("were_lost", [False, True])
+def test_positions_between_a_cursor_and_the_nodes_come_as_lost(script, were_lost):
+    order = script.session.resume(Cursor(OWN, "b", 1), script.now, report_gap=True)
+    runs = (lost_run(1, 3),) * were_lost
+    script.say(running(LONG, acknowledged=(4, 4), lost=runs), measured(OWN, 4, 2))
+    gap, rest = script.take(order), script.take(order)
+    assert (gap.position, gap.end, gap.lost, gap.in_doubt) == (1, 4, True, not were_lost)
+    assert rest.position == 4
+
+
+def test_periods_between_a_cursor_and_the_nodes_come_as_missed(script):
+    order = script.session.resume(Cursor(OWN, "b", 2, period=1), script.now, report_gap=True)
+    script.say(running(STANDING, acknowledged=(6, 6), period=3))
+    blocks = list(iter(lambda: script.take(order), None))
+    assert [(b.period, b.lost, b.in_doubt) for b in blocks] == [(1, True, True), (2, True, True)]
+
+
+def test_a_cursor_times_the_periods_while_the_node_has_no_clock(script):
+    script.session._clock = "boot"
+    order = script.acknowledged(STANDING)
+    script.say(wire.Period(OWN, 0, 100))
+    cursor = order.cursor
+    script.session.detach(order, script.now)
+    script.session.resume(cursor, script.now)
+    script.say(running(STANDING))
+    script.wait(SECOND)
+    assert script.told(events.PeriodsMissed)[-1].periods.stop == 9
+
+
+def test_the_answer_to_a_resumption_that_was_given_up_is_not_taken_for_a_later_ones(script):
+    first = script.session.resume(Cursor(OWN, "b"), script.now)
+    script.session.detach(first, script.now)
+    second = script.session.resume(Cursor(OWN, "b"), script.now)
+    script.say(running(LONG, claim=first.claim), measured(OWN, 0, 2))
+    assert second.resuming and not second.has_blocks
+
+
+def test_a_receiver_that_was_away_for_the_retention_time_says_so(script):
+    script.incoming(MEASURE)
+    script.disconnect()
+    script.wait(3 * SECOND)
+    script.session.connection_made(script.now)
+    script.say(wire.Welcome("a", wire.VERSION, 2000), wire.Status(INCOMING, "unknown"))
+    assert script.outcomes() == ["unconfirmed: forgotten"]
+
+
+def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():
+    own = lifeline.Lifeline()
+    assert lifeline.is_alive(own.text) is True
+    own.cut()
+    assert lifeline.is_alive(own.text) is False
+    show = "from entlink.lifeline import *; x = Lifeline(); print(x.text, flush=True); input()"
+    with subprocess.Popen([sys.executable, "-c", show], stdin=-1, stdout=-1, text=True) as child:
+        text = child.stdout.readline().strip()
+        assert lifeline.is_alive(text) is True
+        child.kill()
+    assert lifeline.is_alive(text) is False
+
+
+def test_a_lifeline_from_elsewhere_proves_nothing_but_one_from_before_a_reboot_does(monkeypatch):
+    monkeypatch.setattr(lifeline, "_place", lambda: ("aa", "bb", "1"))
+    name = os.urandom(8).hex()
+    places = ["ab.bc.1", ".bc.1", "aa.bb.2", "junk", "aa.bc.1"]
+    assert [lifeline.is_alive(f"{place}.{name}") for place in places] == [*[None] * 4, False]
+
+
+def test_a_refusal_does_not_bar_a_resumption(script):
+    script.place(LONG)
+    script.say(wire.Refused(OWN, Quote(0.0, Reason.LINK_DOWN)))
+    assert script.session.resume(Cursor(OWN, "b"), script.now).resuming
+
+
+def test_a_position_that_is_no_whole_number_is_the_callers_mistake(script):
+    order = script.acknowledged(LONG)
+    script.say(measured(OWN, 0, 4))
+    script.take(order)
+    with pytest.raises(InvalidRequest):
+        script.session.acknowledge(order, 4.0, script.now)
+
+
+def test_a_set_that_was_held_up_does_not_put_off_later_misses(script):
+    order = script.acknowledged(STANDING)
+    began = script.now
+    script.say(wire.Period(OWN, 0, 100))
+    script.wait(80 * MS)
+    script.say(replace(stored(OWN, 0, 2, script.now), period=0, left_ms=100))
+    assert not script.take(order).lost
+    script.wait(SECOND)
+    assert script.told(events.PeriodsMissed)[0].at_ns <= began + 251 * MS
