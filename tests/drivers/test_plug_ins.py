@@ -78,7 +78,7 @@ def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_ord
     supervisor.wait_ready()
     assert supervisor.pids().keys() >= {"station.0", "station.1", "device.0", "device.1"}
     assert sense(cluster, 40) > 0.88  # At a fidelity of 0.9 it is 0.93.
-    assert (cluster.layout.driver_files("tabletop") / "a:b.table").exists()
+    assert (cluster.layout.driver_files("tabletop") / "a:b.tables").exists()
     for part in ("device.1", "a:b", "a"):
         cluster.kill_and_restart(part)
         sense(cluster, 3)

@@ -1,12 +1,24 @@
 """The example driver, with one mistake each."""
 
+import math
 from types import SimpleNamespace
 
 from msgspec.structs import replace
 from tabletop.device import Device
 from tabletop.station import Station
 
-from entlink.hardware.device import Begin, Keep, Operate, Release, Rotate, Rule, Sampled
+from entlink.hardware.device import (
+    Begin,
+    Keep,
+    Kept,
+    Operate,
+    Release,
+    Rotate,
+    Rule,
+    Sample,
+    Sampled,
+    Streams,
+)
 from entlink.model.time import MS, SECOND
 
 
@@ -34,6 +46,43 @@ def _forgetful_obey(self, command, now):
     with self._table(now) as table:
         table.ends[self._end].done.clear()
     Device.obey(self, command, now)
+
+
+def _forgetful_start(self, site):
+    Device.__init__(self, site)
+    with self._table(self.now()) as table:
+        table.ends[self._end].done.clear()
+
+
+def _correcting(*, before):
+    """It corrects apart from the operation, and so also for a repeat."""
+
+    def operate(self, table, command, now):
+        def correct():
+            for half, pauli in command.corrections.items():
+                if pauli:
+                    self._act(table, Rotate(half, " zxy"[pauli], math.pi), now)
+
+        if before:
+            correct()
+        done = Device._operate(self, table, replace(command, corrections={}), now)
+        if not before:
+            correct()
+        return done
+
+    return device(_operate=operate)
+
+
+def _answering(alter):
+    def replies(self):
+        answers = [alter(r) if isinstance(r, Kept) else r for r in Device.replies(self)]
+        return [answer for answer in answers if answer]
+
+    return device(replies=replies)
+
+
+def _unweighted(command):
+    return replace(command, bases=[[replace(b, weight=1) for b in each] for each in command.bases])
 
 
 def _flipped_tests(self):
@@ -76,6 +125,17 @@ roomy = _with_link(qubits=21)
 dim = _with_link(success_prob=4e-4)
 mislabelled_batches = station(next_batch=_mislabelled_batch)
 flipped_tests = device(replies=_flipped_tests)
+reversed_labels = station(claim=lambda *a: Station.claim(*a)[::-1])
+forgetful_when_restarted = device(__init__=_forgetful_start)
+corrected_afterwards = _correcting(before=False)
+corrected_twice = _correcting(before=True)
+first_kept = misreading(Keep, lambda command: replace(command, halves=command.halves[:1]))
+first_released = misreading(Release, lambda command: replace(command, halves=command.halves[:1]))
+no_kept = _answering(lambda _: None)
+always_kept = _answering(lambda kept: replace(kept, has_all=True))
+unweighted = misreading(Streams, _unweighted)
+undercounting = station(attempts=lambda self, _: (self._attempts[0], self._attempts[1] // 3))
+no_expiring = misreading(Sample, lambda command: replace(command, expiring=0))
 crashing = station(claim=lambda *_: 1 / 0)
 incomplete = SimpleNamespace(open_station=Device.__base__, open_device=Device)
 unplugged = device(__init__=lambda *_: {}["port"])

@@ -31,7 +31,7 @@ CORRECT = """\
                 if pauli:
                     self._act(table, Rotate(half, _PAULIS[pauli], math.pi), now)
 """
-ONCE = "        if key not in self._done:\n"
+ONCE = "        if key not in done:\n"
 RUN = {
     "order": ("device.py", CORRECT + ACT, ACT + CORRECT),
     "labels": ("station.py", "for half in halves)", "for half in halves[::-1])"),

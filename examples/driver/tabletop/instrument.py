@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
 from zlib import crc32
@@ -14,7 +15,8 @@ from entlink.model.time import MS
 from tabletop.table import Table
 
 _DECODER = msgpack.Decoder(Table)
-_SIZE_BYTES = 4
+_HEADER = struct.Struct("!II")
+"""Where in the file the latest table is, and its size."""
 
 
 class Instrument:
@@ -32,7 +34,7 @@ class Instrument:
         self._link = site.calibration
         self._poll_ns = int(poll_ms * MS)
         site.folder.mkdir(parents=True, exist_ok=True)
-        self._file = os.open(site.folder / f"{site.link}.table", os.O_RDWR | os.O_CREAT, 0o600)
+        self._file = os.open(site.folder / f"{site.link}.tables", os.O_RDWR | os.O_CREAT, 0o600)
 
     def now(self) -> int:
         return now_ns()
@@ -45,14 +47,22 @@ class Instrument:
         """As it is now, and for this process alone."""
         fcntl.flock(self._file, fcntl.LOCK_EX)
         try:
-            size = int.from_bytes(os.pread(self._file, _SIZE_BYTES, 0))
-            table = _DECODER.decode(os.pread(self._file, size, _SIZE_BYTES)) if size else None
+            header = os.pread(self._file, _HEADER.size, 0)
+            start, size = _HEADER.unpack(header.ljust(_HEADER.size, b"\0"))
+            table = _DECODER.decode(os.pread(self._file, size, start)) if size else None
             if not table or table.clock_name != self.clock_name:
                 table = Table(self._link, self.clock_name, now)
             table.link = self._link  # The stored halves outlive a new calibration.
             table.run(now)
             yield table
-            data = msgpack.encode(table)
-            os.pwrite(self._file, len(data).to_bytes(_SIZE_BYTES) + data, 0)
+            self._save(msgpack.encode(table), start, start + size)
         finally:
             fcntl.flock(self._file, fcntl.LOCK_UN)
+
+    def _save(self, data: bytes, old_start: int, old_end: int) -> None:
+        """Beside the old table, which so stays whole if a kill cuts the write short."""
+        fits_before = _HEADER.size + len(data) <= old_start
+        start = _HEADER.size if fits_before else max(old_end, _HEADER.size)
+        if os.pwrite(self._file, data, start) < len(data):
+            raise DriverError("the disk has no room for the table")
+        os.pwrite(self._file, _HEADER.pack(start, len(data)), 0)

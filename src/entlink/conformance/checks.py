@@ -14,6 +14,7 @@ from entlink.hardware import device
 from entlink.hardware.device import Measure, Rotate, Rule, Stream, Streams
 from entlink.model.physics import Basis, Measurements, X, Y, Z, werner_fidelity
 from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
+from entlink.station.rate_meter import TICK_NS
 from entlink.station.sampler import PAIRS_A_PERIOD, YARDSTICK_LOSS
 from entlink.wire import station_messages as station
 
@@ -67,10 +68,12 @@ def _judge(readings: Iterable[_Reading], what: str) -> None:
     )
 
 
-def _read(probe: Probe, half: int, bases: Iterable[Basis], differ: int) -> _Reading:
+def _read(probe: Probe, half: int, bases: Iterable[Basis], differ: int, pauli: int = 0) -> _Reading:
+    """The lead's measurement comes with the correction `pauli`."""
     bits = []
     for end, basis in enumerate(bases):
-        (bit,) = probe.operate(end, [Measure(half, basis)])
+        corrections = {half: pauli} if pauli and not end else None
+        (bit,) = probe.operate(end, [Measure(half, basis)], corrections)
         _expect(bit in (0, 1), f"measuring a heralded half gave {bit}")
         bits.append(bit)
     age_ns = probe.clock()[1] - half
@@ -84,6 +87,14 @@ def _expect_halves(probe: Probe, half: int, wanted: tuple[bool, bool], when: str
         _expect(
             probe.holds(index, half) == wanted[index], f"{when}, the half at {end.node} is {found}"
         )
+
+
+def _expect_until(probe: Probe, halves: list[int], reset: int, what: str) -> None:
+    """Look shortly before the halves' time. A look that turns out too late shows nothing."""
+    probe.sleep(reset - _TIMER_NS // 4 - probe.clock()[1])
+    for end in BOTH:
+        is_whole = None not in probe.operate(end, [Rotate(half, "z", 0) for half in halves])
+        _expect(is_whole or probe.clock()[1] >= reset, f"a half was reset before {what}")
 
 
 def _sleep_past(probe: Probe, reading: int) -> None:
@@ -138,6 +149,16 @@ def _stored_pairs(probe: Probe) -> None:
         _judge(each, f"pairs measured in {name}")
 
 
+@_check("a set's labels are in the order of its halves")
+def _sets(probe: Probe) -> None:
+    readings: list[_Reading] = []
+    bases = cycle((X, Y, Z))
+    while len(readings) < _PAIRS:
+        for (half, bell), basis in zip(probe.stored_set(), bases, strict=False):
+            readings.append(_read(probe, half, (basis, basis), _differ(bell, basis)))
+    _judge(readings, "pairs of sets")
+
+
 @_check("rotations are right-handed")
 def _rotations(probe: Probe) -> None:
     for end in BOTH:
@@ -166,14 +187,44 @@ def _repeats(probe: Probe) -> None:
         _expect(not probe.holds(end, half), "a half is still there after it was measured")
 
 
-@_check("a correction changes the Bell label as it says")
+@_check("a device keeps its halves and its results through a restart")
+def _restarts(probe: Probe) -> None:
+    for end in BOTH:
+        first, *others = (half for half, _ in probe.stored_set())
+        probe.keep([first, *others], first + LONG_NS)
+        probe.operate(end, [Measure(first, Z)], twice=True, restart=True)
+        _expect(all(probe.holds(end, half) for half in others), "a restart has reset a half")
+
+
+@_check("a correction changes the Bell label as it says, once, before the actions")
 def _corrections(probe: Probe) -> None:
-    readings = []
+    at_once, repeated = [], []
     for count, basis in enumerate(islice(cycle((X, Y, Z)), _PAIRS)):
         (half, bell), pauli = probe.stored(), count % 4
-        probe.operate(0, [Rotate(half, "z", 0)], {half: pauli})
-        readings.append(_read(probe, half, (basis, basis), _differ(bell ^ pauli, basis)))
-    _judge(readings, "corrected pairs")
+        at_once.append(_read(probe, half, (basis, basis), _differ(bell ^ pauli, basis), pauli))
+        half, bell = probe.stored()
+        probe.operate(0, [Rotate(half, "z", 0)], {half: pauli}, twice=True)
+        repeated.append(_read(probe, half, (basis, basis), _differ(bell ^ pauli, basis)))
+    _judge(at_once, "corrected pairs")
+    _judge(repeated, "pairs with a repeated correction")
+
+
+@_check("Keep is answered, and it and Release act on a whole set")
+def _keeps(probe: Probe) -> None:
+    halves = [half for half, _ in probe.stored_set()]
+    until = probe.clock()[1] + _TIMER_NS
+    has_all = probe.keep(halves, until)
+    _expect(all(has_all), "Kept says that a half is gone, which is not")
+    _expect_until(probe, halves, until, "the time in its Keep")
+    _sleep_past(probe, until)
+    for half in halves:
+        _expect_halves(probe, half, (False, False), "after the time in its set's Keep")
+    halves = [half for half, _ in probe.stored_set()]
+    probe.command(device.Release(halves[1:] or halves, by_application=True))
+    for half in halves[1:]:
+        _expect_halves(probe, half, (False, False), "after its set's Release")
+    has_all = probe.keep(halves, halves[0] + LONG_NS)
+    _expect(not any(has_all), "Kept does not say that a half is gone")
 
 
 @_check("a half is reset at its cut-off, or when Keep says")
@@ -181,6 +232,7 @@ def _timers(probe: Probe) -> None:
     for kept in BOTH:
         half, _ = probe.stored(_TIMER_NS)
         probe.command(device.Keep([half], half + LONG_NS), [kept])
+        _expect_until(probe, [half], half + _TIMER_NS, "its cut-off")
         _sleep_past(probe, half + _TIMER_NS)
         _expect_halves(
             probe,
@@ -287,6 +339,20 @@ def _streams(probe: Probe) -> None:
     _expect(not any(served[: served.count(0)]), "the stream that goes first did not")
 
 
+@_check("a stream's bases are drawn by their weights")
+def _weights(probe: Probe) -> None:
+    stream, bases = Stream(1, _STREAMED // 2, 1, NEVER // 4), (Basis(weight=9), X)
+    probe.begin()
+    probe.command(Streams((stream,), [bases]))
+    probe.command(Rule(first=1))
+    for end in BOTH:
+        drawn = probe.take(end, device.Outcomes, stream.until).bases
+        _expect(
+            drawn.count(1) < 0.3 * len(drawn),
+            f"a basis with a tenth of the weight was drawn {drawn.count(1)} of {len(drawn)} times",
+        )
+
+
 @_check("pairs come at the calibration's rate")
 def _rate(probe: Probe) -> None:
     setting = 1.0 if probe.link.best_fidelity is None else 0.5
@@ -296,6 +362,16 @@ def _rate(probe: Probe) -> None:
     pair_ns = (last.first_at - earlier[0].first_at) / (_STREAMED - len(last.bells))
     found, wanted = SECOND / max(pair_ns, 1), SECOND / probe.pair_ns * setting
     _expect(0.7 < found / wanted < 1.5, f"{found:.3g} pairs came a second, and not {wanted:.3g}")
+    probe.sleep(3 * TICK_NS)
+    rate = probe.ends[0].light.rate
+    _expect(rate > 0.6, f"`attempts` makes the link seem to run at {rate:.0%} of its rate")
+
+
+def _call_for_tests(probe: Probe) -> None:
+    probe.begin()
+    probe.command(Rule(device.MIN_CUTOFF_NS))
+    doubt = Measurements(fidelity=probe.link.fidelity - _DOUBT, fidelity_loss=_DOUBT)
+    probe.ends[0].station.send(station.Remind(station.Light(measurements=doubt)))
 
 
 @_check("test pairs reach the station, and show the calibration's fidelity")
@@ -304,10 +380,7 @@ def _test_pairs(probe: Probe) -> None:
         lights = [light for light in probe.unread(0, station.Light) if light.is_reminded]
         return lights[-1].measurements if lights else None
 
-    probe.begin()
-    probe.command(Rule(device.MIN_CUTOFF_NS))
-    doubt = Measurements(fidelity=probe.link.fidelity - _DOUBT, fidelity_loss=_DOUBT)
-    probe.ends[0].station.send(station.Remind(station.Light(measurements=doubt)))
+    _call_for_tests(probe)
     probe.wait(latest, PATIENCE_NS)
     before, within_ns = latest(), probe.time_for(PAIRS_A_PERIOD // 2)
     assert before is not None
@@ -322,3 +395,18 @@ def _test_pairs(probe: Probe) -> None:
     _expect(is_news, "`sampled` gave none of the devices' test pairs in time")
     found = (latest() or before).fidelity or probe.link.fidelity
     _expect(found > probe.link.fidelity - YARDSTICK_LOSS, f"test pairs show a fidelity of {found}")
+
+
+@_check("a sample takes halves as they expire")
+def _expiring(probe: Probe) -> None:
+    def has_some(end: int) -> bool:
+        asked = {sample.number for sample in probe.unread(end, device.Sample)}
+        return any(s.halves and s.number in asked for s in probe.unread(end, device.Sampled))
+
+    for end in probe.ends:
+        end.may_share = False
+    _call_for_tests(probe)
+    _expect(
+        probe.wait(lambda: all(map(has_some, BOTH)), probe.time_for(PAIRS_A_PERIOD // 2)),
+        "a Sample with no share gave no test pairs, though halves expired",
+    )

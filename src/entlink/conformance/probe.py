@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from entlink.clock import now_ns
 from entlink.hardware import device
@@ -35,6 +36,7 @@ PATIENCE_NS = 3 * SECOND
 """For an answer, besides the time that photons take."""
 LONG_NS = 60 * SECOND
 _MAX_UNREAD = 10_000
+_SET = 4
 
 
 class Nonconforming(Exception):
@@ -77,6 +79,9 @@ class End:
             ),
         )
         self.inbox: deque[object] = deque(maxlen=_MAX_UNREAD)
+        self.light = station.Light()
+        self.may_share = True
+        """If not, the device is asked only for test pairs that expire."""
 
     def transmit(self) -> int:
         out: list[Datagram] = []
@@ -93,17 +98,24 @@ class End:
                 channel.receive(data, now_ns()) if channel_id(data) == channel.id else ()
             ):
                 if isinstance(message, device.Sample):
-                    self.device.send(message)
+                    self.device.send(message if self.may_share else replace(message, share=0))
+                elif isinstance(message, station.Light):
+                    self.light = message
                 elif isinstance(message, device.Sampled):
                     self.station.send(message)
                 self.inbox.append(message)
 
 
 class Probe:
-    """`watch` is called during each wait, and raises if a part has died."""
+    """`watch` is called during each wait, and raises if a part has died. `restart` takes a part."""
 
     def __init__(
-        self, layout: Layout, link: str, stack: ExitStack, watch: Callable[[], None]
+        self,
+        layout: Layout,
+        link: str,
+        stack: ExitStack,
+        watch: Callable[[], None],
+        restart: Callable[[str], None],
     ) -> None:
         network = load_network(layout)
         self.link = network.links[link].calibration
@@ -119,6 +131,8 @@ class Probe:
         self._numbers = itertools.count(1)
         self._stamp = 0
         self._watch = watch
+        self._restart = restart
+        self._parts = network.links[link]
 
     def wait(self, done: Callable[[], object], within_ns: int) -> bool:
         until, ports = now_ns() + within_ns, {end.port: end for end in self.ends}
@@ -148,6 +162,14 @@ class Probe:
         ):
             silent = [part for part, channel in parts.items() if not channel.agreed]
             raise Nonconforming(f"no answer from {' or '.join(silent) or 'the station'}")
+
+    def restart_device(self, end: int) -> None:
+        node, channel = self.ends[end].node, self.ends[end].device
+        session = channel.session
+        self._restart(self._parts.devices.get(node, self._parts.station))
+        if not self.wait(lambda: channel.agreed > session, 10 * PATIENCE_NS):
+            raise Nonconforming(f"no answer from the device at {node} after its restart")
+        self.connect()
 
     def clock(self, channel: Channel | None = None, at: int = 0) -> tuple[int, int]:
         """The least and the most that a part's clock reads. By default the station's, now."""
@@ -184,12 +206,14 @@ class Probe:
             self.operate(index, [])
             end.inbox.clear()
 
-    def ask_for(self, pairs: int, cutoff_ns: int = LONG_NS, ends: Iterable[int] = BOTH) -> None:
-        """Have these ends store pairs, and the station herald each at once."""
+    def ask_for(
+        self, pairs: int, cutoff_ns: int = LONG_NS, ends: Iterable[int] = BOTH, batch: int = 1
+    ) -> None:
+        """Have these ends store pairs, and the station herald each batch at once."""
         self.command(device.Rule(cutoff_ns), ends)
         self._stamp = next(self._numbers)
         grant = Grant(self._stamp, 0, self.nonce, self.nonce, 1, bytes(pairs))
-        arm = station.Arm(grant, Slot(0, NEVER, Recipe(cutoff_ns, 0, 0, 1, NEVER, NEVER)))
+        arm = station.Arm(grant, Slot(0, NEVER, Recipe(cutoff_ns, 0, 0, batch, NEVER, NEVER)))
         for end in self.ends:
             end.station.send(arm)
 
@@ -208,6 +232,25 @@ class Probe:
         self.command(device.Rule())
         return pair
 
+    def stored_set(self) -> list[Stored]:
+        """As `stored`, but a few pairs in one herald."""
+        count = min(self.link.qubits, _SET)
+        self.begin()
+        self.ask_for(count, batch=count)
+        pairs = self.heralded(count, slowness=count * _SET)
+        self.command(device.Rule())
+        return pairs
+
+    def keep(self, halves: list[int], until: int, ends: Iterable[int] = BOTH) -> list[bool]:
+        """Whether each of these ends says that it still had them all."""
+        answers = []
+        for end in ends:
+            self.command(device.Keep(halves, until), [end])
+            if (kept := self.take(end, device.Kept)).first != halves[0]:
+                raise Nonconforming(f"a Keep for {halves} was answered with {kept}")
+            answers.append(kept.has_all)
+        return answers
+
     def operate(
         self,
         end: int,
@@ -215,10 +258,14 @@ class Probe:
         corrections: dict[int, int] | None = None,
         *,
         twice: bool = False,
+        restart: bool = False,
     ) -> list[int | None]:
+        """With `restart`, the device is restarted between the two times."""
         command = device.Operate(next(self._numbers), actions, corrections or {})
         answers = []
-        for _ in range(1 + twice):
+        for is_repeat in range(1 + twice):
+            if is_repeat and restart:
+                self.restart_device(end)
             self.command(command, [end])
             answers.append(self.take(end, device.Done))
         first, last = answers[0], answers[-1]

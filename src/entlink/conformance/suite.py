@@ -59,7 +59,7 @@ def conform(
             serve_orders(layout, link, calibration)
 
         ports = stack.enter_context(ExitStack())
-        probe = Probe(layout, link, ports, watch)
+        probe = Probe(layout, link, ports, watch, supervisor.restart)
         checks: dict[str, Callable[[], None]] = {
             claim: partial(check, probe) for claim, check in CHECKS.items()
         }
