@@ -1,6 +1,11 @@
 """What the calls say of qubits that their application no longer has."""
 
+import pytest
+
 from entlink import Client
+from entlink.wire import client_messages as wire
+from tests.support import scripted_node
+from tests.support.scripted_node import Script
 
 KEEP = {"pairs": 8, "min_fidelity": 0.8, "deadline_ms": 20_000, "together": True, "hold_ms": 30_000}
 
@@ -17,3 +22,13 @@ def test_correct_is_false_for_a_qubit_that_is_gone_even_if_it_needed_no_turn(clu
             assert client.correct(block)
             client.release(block)
             assert not any(client.correct(pair) for pair in block)
+
+
+@pytest.mark.parametrize("detach", [False, True])
+def test_only_a_plain_close_releases_a_client_s_qubits(detach):
+    script = Script()
+    order = script.acknowledged(scripted_node.KEEP)
+    script.say(scripted_node.stored(scripted_node.OWN, 0, 2, script.now))
+    assert not script.take(order).lost
+    script.session.close(script.now, detach=detach)
+    assert any(isinstance(line, wire.Release) for line in script.sent()) != detach

@@ -326,7 +326,7 @@ class Session:
     def close(self, now: int, *, detach: bool = False) -> None:
         """Cancel this client's orders and free its qubits. The host then lingers until `settled`.
 
-        With `detach`, the measured and standing ones are left running.
+        With `detach`, measured and standing orders are left running, and qubits for their hold.
         """
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
