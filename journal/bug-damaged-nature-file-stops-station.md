@@ -7,6 +7,7 @@
 **Cause.** A link that could not open ended the process, and any unknown header counted as another version.
 
 **Fix.** See bug-failed-reload-closes-links.md: only that link waits, and the log says why.
+A header that names no other version is mended.
 
 **Cost.** None.
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from entlink.model.time import MS, NEVER
 from entlink.runtime import linux
-from entlink.runtime.config import changes
+from entlink.runtime.config import changes, files
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import save_network
@@ -166,7 +166,7 @@ def test_a_node_starts_with_the_number_of_nodes_as_it_is_now(loop, make_fleet, t
     assert parts.deaths()[0].status == 4
 
 
-def test_a_network_survives_a_parent_that_ignores_its_children(tmp_path):
+def test_a_network_survives_an_early_reload_and_a_parent_that_ignores_its_children(tmp_path):
     layout = create_network(tmp_path, {("a", "b"): FAST}, {"a": ["alice"], "b": ["bob"]})
     ignoring = (
         "import os, signal, sys; signal.signal(signal.SIGCHLD, signal.SIG_IGN); "
@@ -174,6 +174,8 @@ def test_a_network_survives_a_parent_that_ignores_its_children(tmp_path):
     )
     with subprocess.Popen([sys.executable, "-c", ignoring, tmp_path], stdout=subprocess.PIPE) as up:
         try:
+            assert up.stdout.readline().startswith(b"Starting")
+            up.send_signal(signal.SIGHUP)
             assert any(line.startswith(b"Ready") for line in up.stdout)
             os.kill(old := locks.holder(layout, "b"), signal.SIGKILL)
             eventually(lambda: locks.holder(layout, "b") not in (None, old))
@@ -190,3 +192,37 @@ def test_a_links_clock_starts_from_no_date_past_the_end_of_time(was_saved):
         store.save(Snapshot(LinkClock("boot", 0, far.wall_ns), far.wall_ns, 1, False, {}, ({}, {})))
     Midpoint(config, store, seed=1, host=far, random_bytes=os.urandom, now=MS)
     assert 0 <= store.load().saved_at < NEVER // 2
+
+
+def test_a_damaged_header_of_a_nature_file_is_mended(tmp_path):
+    snapshot = Snapshot(LinkClock("boot", 0, 0), 7, 1, False, {}, ({}, {}))
+    with contextlib.closing(NatureStore.open(tmp_path, link_config())) as store:
+        store.save(snapshot)
+    path = tmp_path / "a:b.nature"
+    path.write_bytes(b"E" + path.read_bytes()[1:])
+    with contextlib.closing(NatureStore.open(tmp_path, link_config())) as store:
+        assert store.load() == snapshot
+
+
+def test_a_log_that_nobody_reads_stops_no_part():
+    code = (
+        "import logging; from entlink.runtime.logs import start_logging; start_logging('a', None); "
+        "[logging.error('x' * 1500) for _ in range(100)]"
+    )
+    with subprocess.Popen([sys.executable, "-c", code], stderr=subprocess.PIPE) as part:
+        try:
+            assert part.wait(PATIENCE_S) == 0
+            assert b"x" * 1500 in part.stderr.readline()
+        finally:
+            part.kill()
+
+
+def test_a_node_that_was_stopped_as_it_was_started_does_not_serve(tmp_path):
+    layout = create_network(tmp_path, CHAIN)
+    files.write(layout.hold("a", "stopped"), b"", files.PRIVATE)
+    code = (
+        "import pathlib, sys; from entlink.runtime.parts.part import *; "
+        "run_part(Layout(pathlib.Path(sys.argv[1])), 'a', PartOptions())"
+    )
+    subprocess.run([sys.executable, "-c", code, tmp_path], check=True, timeout=PATIENCE_S)
+    assert not layout.node_disk("a").exists()

@@ -16,7 +16,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import listed
+from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Answer, Question
 
@@ -46,9 +46,16 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     """Whether any process runs here. One part's trouble keeps no other from reloading."""
     linux.raise_open_file_limit()
     network, problems = load_network(layout), []
-    if moved := changes.follow_addresses(layout):
+    running, moved = locks.running(layout), []
+    try:
+        moved = changes.follow_addresses(layout)
+    except (NetworkError, OSError) as error:
+        if not running:
+            raise
+        problems.append(f"cannot rewrite the credentials of a node that has moved: {error}")
+    if moved:
         print(f"The credentials of {', '.join(moved)} now have the new address: hand them out.")
-    if not (running := locks.running(layout)):
+    if not running:
         return False
     supervisors = [*filter(locks.is_supervisor, running)]
     answers = _ask_all(layout, dict.fromkeys(supervisors, Question("reload")), timeout_s)

@@ -44,8 +44,9 @@ def run(args: argparse.Namespace) -> int:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, no status can be read
     started_s = time.monotonic()
     layout = _find_or_create(args)
-    print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})  # until it can be passed on
     try:
+        print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
         with Supervisor(
             layout, args.host, args.seed, record_truth=args.truth, pin=args.pin
         ) as supervisor:
@@ -60,6 +61,8 @@ def run(args: argparse.Namespace) -> int:
                 raise CommandError(f"the launcher process ended with status {status}")
     except KeyboardInterrupt:
         pass
+    finally:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP})
     print("Stopped.")
     return 0
 
@@ -73,6 +76,7 @@ def _reload_on_sighup(supervisor: Supervisor) -> None:
         supervisor.reload_soon()
 
     signal.signal(signal.SIGHUP, hang_up)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP})
 
 
 def _await_links(supervisor: Supervisor) -> None:

@@ -3,8 +3,11 @@
 import datetime
 import logging
 import logging.handlers
+import os
+import select
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,6 +21,7 @@ MAX_MESSAGE_CHARS = 2000
 LINES_PER_S = 20
 BURST_LINES = 500
 
+_STANDARD_ERROR = 2
 _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 
 
@@ -67,9 +71,21 @@ class RateLimit(logging.Filter):
         return True
 
 
+class _ErrorStream(logging.Handler):
+    """Standard error may be a full pipe, which must not stop the event loop."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        line = f"{self.format(record)}\n".encode()
+        poller = select.poll()
+        poller.register(_STANDARD_ERROR, select.POLLOUT)
+        with suppress(OSError):
+            while line and poller.poll(0):
+                line = line[os.write(_STANDARD_ERROR, line[: select.PIPE_BUF]) :]
+
+
 def start_logging(part: str, path: Path | None, skew_ns: Callable[[], int] = lambda: 0) -> None:
     """Send this process's log to `path`, or to standard error."""
-    handler: logging.Handler = logging.StreamHandler()
+    handler: logging.Handler = _ErrorStream()
     if path:
         make_private_directory(path.parent)
         handler = logging.handlers.RotatingFileHandler(

@@ -83,7 +83,9 @@ class NatureStore:
                 fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise StoreError(f"{path} is in use: is the link's station running?") from None
-            if os.pread(fd, len(_HEADER), 0).strip(b"\0") not in (_HEADER, b""):
+            header = os.pread(fd, len(_HEADER), 0)
+            # Any other header is damage, which the snapshots' checksums deal with.
+            if header[:-1] == _HEADER[:-1] and header[-1:].isdigit() and header != _HEADER:
                 raise StoreError(f"{path} is not a nature file of this version; move it away")
             _grow(fd, _size(config))
             os.pwrite(fd, _HEADER, 0)

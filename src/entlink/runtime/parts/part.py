@@ -125,6 +125,8 @@ class _Part:
         log_file = self._layout.log(self._name) if self._options.log_to_file else None
         start_logging(self._name, log_file, self._skew_ns)
         locks.claim(self._layout, self._name)
+        if self._layout.hold(self._name, "stopped").exists():
+            return  # `stop` came after its starter had looked, and found no process to end.
         desk = Desk(loop, self._layout, self._name, partial(self._signals.add, _ASKED))
         self._host = host = self._make_host(loop)
         self._read_schedule(host)
