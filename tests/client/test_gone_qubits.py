@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink import Client
+from entlink import Client, Terms
 from entlink.wire import client_messages as wire
 from tests.support import scripted_node
 from tests.support.scripted_node import Script
@@ -27,7 +27,7 @@ def test_correct_is_false_for_a_qubit_that_is_gone_even_if_it_needed_no_turn(clu
 @pytest.mark.parametrize("detach", [False, True])
 def test_only_a_plain_close_releases_a_client_s_qubits(detach):
     script = Script()
-    order = script.acknowledged(scripted_node.KEEP)
+    order = script.acknowledged(Terms("keep", 2, 0.9, 200, hold_ms=5000))
     script.say(scripted_node.stored(scripted_node.OWN, 0, 2, script.now))
     assert not script.take(order).lost
     script.session.close(script.now, detach=detach)
