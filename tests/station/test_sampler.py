@@ -11,7 +11,6 @@ from entlink.hardware.device import Rule, Sample, Sampled
 from entlink.model.slot import Ramp
 from entlink.model.time import MS, SECOND
 from entlink.station import fidelity_meter
-from entlink.station.sampler import BUDGET
 from tests.support.midpoint import FOLLOWER, HOUR, Rig
 
 ERROR_RATE = 0.02
@@ -31,7 +30,7 @@ def test_noise_and_recovery_are_noticed_in_time_and_the_loss_is_never_understate
         (noise.idle, 0, 0),
         (noise.warm, 0, 0),
         (noise.gathering, 0, 0.002),
-        (noise.measuring, 0.003, BUDGET),
+        (noise.measuring, 0.003, 0.005),
     ],
 )
 def test_pairs_that_would_expire_go_first(load, least, most):
@@ -95,13 +94,13 @@ def samples(meter, rng, count, size, loss=0.0):
 
 
 def test_a_week_of_honest_luck_raises_no_alarm():
-    assert not any(samples(fidelity_meter.FidelityMeter(15), Random(1), 20_000, 24))
+    assert not any(samples(fidelity_meter.FidelityMeter(15, 0.97), Random(1), 20_000, 24))
 
 
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("noisy_for", [60, 600])
 def test_a_small_loss_is_stated_ever_more_closely_and_is_over_when_it_ends(seed, noisy_for):
-    meter, rng = fidelity_meter.FidelityMeter(15), Random(seed)
+    meter, rng = fidelity_meter.FidelityMeter(15, 0.97), Random(seed)
     stated = [*filter(None, samples(meter, rng, noisy_for, 100, 0.05))]
     assert 0.05 <= min(stated) <= stated[-1] <= 0.13
     assert not [*samples(meter, rng, 80, 100)][-1]

@@ -14,8 +14,9 @@ from entlink.hardware import device
 from entlink.hardware.device import Measure, Rotate, Rule, Stream, Streams
 from entlink.model.physics import Basis, Measurements, X, Y, Z, werner_fidelity
 from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
+from entlink.station.fidelity_meter import YARDSTICK_LOSS
 from entlink.station.rate_meter import TICK_NS
-from entlink.station.sampler import PAIRS_A_PERIOD, YARDSTICK_LOSS
+from entlink.station.sampler import PAIRS_A_PERIOD
 from entlink.wire import station_messages as station
 
 CHECKS: dict[str, Callable[[Probe], None]] = {}

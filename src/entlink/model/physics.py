@@ -9,10 +9,12 @@ from hashlib import sha256
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS, NEVER, SECOND
 
 FIBRE_NS_PER_KM = 4_897
 """Light in silica at 1550 nm, whose group index is 1.468."""
+MAX_LOSS = 0.75
+"""With this loss of fidelity, nothing at all is claimed of a link's pairs."""
 
 
 class Bell(IntEnum):
@@ -156,6 +158,12 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
         fastest = min(1 / self.success_prob, MAX_PAIRS_PER_S / self.emitters / self.emitter_rate)
         cost = best - self.fidelity
         return 0.0 if best <= fresh else min((best - fresh) / cost if cost else fastest, fastest)
+
+    @property
+    def vouching_ns(self) -> int:
+        """For how long test pairs vouch for the fidelity. A slower link needs longer for them."""
+        slowness = max(200 / (self.emitters * self.emitter_rate), 1)
+        return int(min(145 * SECOND * slowness, NEVER / 8))
 
     def lowered(self, fidelity_loss: float) -> "Calibration":
         """With new pairs that much worse, at every setting."""

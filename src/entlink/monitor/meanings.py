@@ -9,7 +9,7 @@ _REASONS = {
     Reason.OVERLOADED: "the link could not serve it in time just then",
     Reason.OVER_SHARE: "it would have taken more than this application's share of the link",
     Reason.LINK_DARK: "the station was heralding no photons",
-    Reason.LINK_NOISY: "test pairs had shown the link's fidelity to be too far below calibration",
+    Reason.LINK_NOISY: "test pairs had shown too low a fidelity, or there had been too few of late",
     Reason.LINK_DOWN: "the other end or the station could not be reached",
     Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
     Reason.DISK_TROUBLE: "a node could not write to its disk",

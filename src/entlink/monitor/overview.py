@@ -171,6 +171,9 @@ def _link_state(
         if isinstance(reading := readings[node], Report) and reading.draining:
             return "draining", f"{node} refuses new orders"
     decisive = next(iter(states.values()))
+    measured = next(report.measured for report in ends.values() if report)
+    if decisive == "noisy" and measured and measured.fidelity is None:
+        return decisive, "it has had too few test pairs of late, so it vouches for no fidelity"
     return decisive, _WHY.get(decisive)
 
 

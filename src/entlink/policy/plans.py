@@ -46,6 +46,8 @@ FRESH_DECAYS = 1 / 8
 """Pairs are not used past this part of the decay time, unless the order needs them to be."""
 FILLINGS = 30
 """Nor for longer than the link needs to fill its memory this often. A full one cannot be tested."""
+FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
+"""Or this often, where that takes longer than this: a fall in the rate must show within 2 s."""
 _EITHER = 0.15
 """How often either end is slow, when each is one time in ten."""
 _ACK_RIDES_NS = 25 * MS
@@ -318,7 +320,8 @@ def _slow_filling_ns(source: Emitters, pairs: int) -> float:
 
 
 def _testable_ns(source: Emitters) -> float:
-    return FILLINGS * source.qubits / source.rate_beside(0)
+    filling_ns = source.qubits / source.rate_beside(0)
+    return min(FILLINGS * filling_ns, max(FEW_FILLINGS * filling_ns, WATCHFUL_NS))
 
 
 @lru_cache(maxsize=256)

@@ -10,6 +10,10 @@ from bisect import bisect
 from itertools import accumulate
 from typing import NamedTuple
 
+from entlink.model.physics import MAX_LOSS
+from entlink.model.time import NEVER
+from entlink.wire.station_messages import Evidence
+
 CONFIDENCE = 14
 """A stated loss is so high that the tests give this much evidence against any higher one."""
 SUSPICION = 2.5
@@ -17,7 +21,12 @@ AGREEMENT = 2.0
 """Tests that give less evidence than this against the calibration are in keeping with it."""
 STEP = 0.01
 """Losses are stated in these. Each change costs the link its stored pairs."""
-MAX_LOSS = 0.75
+YARDSTICK_LOSS = 0.17
+"""The fall that is to be noticed in the promised time."""
+ASSURANCE = 5
+"""The link vouches for its pairs only while recent tests give this much evidence against that."""
+_LEAST_RULED_OUT = 4 * STEP
+"""A loss ends once the tests rule out the one that they showed, or this if that was less."""
 _MAX_BLOCKS = 26
 _SHOWN = 1000
 _WORTH_OF_A_REMINDER = 200
@@ -63,68 +72,112 @@ class Tests(NamedTuple):
         return min(max(rate, _LEAST_ERROR_RATE), 0.5)
 
 
+class Block(NamedTuple):
+    samples: int
+    since: int
+    tests: Tests
+
+    def plus(self, older: "Block") -> "Block":
+        return Block(self.samples + older.samples, older.since, self.tests.plus(older.tests))
+
+
 class FidelityMeter:
     """It tests spans of the latest samples, each about half as long again as the one before."""
 
-    def __init__(self, alarm: float) -> None:
-        """`alarm` is the evidence that rules the stated loss out."""
+    def __init__(self, alarm: float, fidelity: float) -> None:
+        """`alarm` is the evidence that rules the stated loss out. `fidelity` is the calibrated."""
         self.loss = 0.0
         """New pairs lack no more than this of their calibrated fidelity."""
         self.is_suspicious = False
+        self.is_hopeful = False
+        """The latest tests suggest that the loss is over."""
         self.latest = Tests()
         """Enough of them for an estimate, if there are so many since the last change."""
-        self._alarm = alarm
-        self._blocks: list[tuple[int, Tests]] = []  # so many samples and their sum, newest first
+        self.trusted_at = -NEVER
+        """A link counts as tested when it first starts."""
+        self._assured_at = -NEVER
+        self._alarm, self._fidelity = alarm, fidelity
+        self._blocks: list[Block] = []  # newest first
         self._clearest = (
             0.0,
             0.0,
         )  # the most evidence of a loss since the last change, and that loss
 
-    def assume(self, stated: float, likeliest: float, error_rate: float) -> None:
-        """An earlier run of the station found this, on a link with that calibrated error rate."""
-        if stated > self.loss:
-            count = _WORTH_OF_A_REMINDER
-            self._change(Tests(count, 0, count * error_rate, count * 2 / 3).with_loss(likeliest))
+    @property
+    def tested_at(self) -> int:
+        return max(self.trusted_at, self._assured_at)
+
+    @property
+    def evidence(self) -> Evidence:
+        return Evidence(self.tested_at, [*self._blocks], self._clearest)
+
+    def assume(self, stated: float, measured: float | None, earlier: Evidence | None) -> None:
+        """An earlier run of the station found this. Of its evidence, the disks keep only a loss."""
+        if earlier:
+            self.trusted_at = earlier.tested_at
+        if stated < self.loss or (stated and stated == self.loss):
+            return
+        if earlier and earlier.blocks:
+            older = (Block(size, since, Tests(*sums)) for size, since, sums in earlier.blocks)
+            self._blocks = [*self._blocks, *older][:_MAX_BLOCKS]
+            self.loss, self._clearest = stated, earlier.clearest
+            self._judge()
+        elif stated and measured is not None:
+            count, error_rate = _WORTH_OF_A_REMINDER, 2 * (1 - self._fidelity) / 3
+            usual = Tests(count, 0, count * error_rate, count * 2 / 3)
+            self._change(Block(1, -NEVER, usual.with_loss(self._fidelity - measured)))
             self.loss = stated
 
-    def read(self, sample: Tests) -> None:
-        self._add(sample)
-        spans = list(accumulate((tests for _, tests in self._blocks), Tests.plus))
-        self.latest = next((span for span in spans if span.pairs >= _SHOWN), spans[-1])
-        evidence, worst = max((span.against(self.loss), span) for span in spans)
-        self.is_suspicious = evidence > SUSPICION
+    def read(self, sample: Tests, began: int = 0) -> None:
+        self._add(Block(1, began, sample))
+        self._judge()
+
+    def _judge(self) -> None:
+        spans = list(accumulate(self._blocks, Block.plus))
+        self.latest = next((span for span in spans if span.tests.pairs >= _SHOWN), spans[-1]).tests
+        evidence, worst = max((span.tests.against(self.loss), span) for span in spans)
+        self.is_suspicious, self.is_hopeful = evidence > SUSPICION, False
         if evidence > self._alarm:
             self._change(worst)
-            self.loss = max(worst.highest_loss(), self.loss)
+            self.loss = max(worst.tests.highest_loss(), self.loss)
         elif self.loss and len(spans) > 1:
-            self._review(spans[:-1], spans[-1])
+            self._review(spans[:-1], spans[-1].tests)
+        fallen = self.loss + YARDSTICK_LOSS
+        can_fall = self._fidelity - fallen >= 1 - MAX_LOSS
+        for span in spans:
+            if not can_fall or span.tests.against(fallen) < -ASSURANCE:
+                self._assured_at = max(self._assured_at, span.since)
+                break
 
-    def _review(self, spans: list[Tests], whole: Tests) -> None:
+    def _review(self, spans: list[Block], whole: Tests) -> None:
         """The oldest block raised the alarm, and may have begun before the change."""
         self._clearest = max(self._clearest, (whole.against(0), whole.loss))
+        shown = max(self._clearest[1], _LEAST_RULED_OUT)
         for span in spans:
-            misfit = span.against(0)
-            if misfit < AGREEMENT and span.against(self._clearest[1]) < -CONFIDENCE - abs(misfit):
+            misfit = span.tests.against(0)
+            relief = -span.tests.against(shown) - abs(misfit) if misfit < AGREEMENT else 0
+            self.is_hopeful |= relief > SUSPICION
+            if relief > CONFIDENCE:
                 self._change(span)
-                self.loss = 0.0
+                self.loss, self.is_hopeful = 0.0, False
                 return
-        highest = min(map(Tests.highest_loss, spans))
+        highest = min(span.tests.highest_loss() for span in spans)
         if highest < self.loss - 2.5 * STEP or (
-            highest > self.loss and spans[-1].pairs >= whole.pairs / 2
+            highest > self.loss and spans[-1].tests.pairs >= whole.pairs / 2
         ):
             self.loss = highest + STEP
 
-    def _add(self, sample: Tests) -> None:
+    def _add(self, sample: Block) -> None:
         """At most two blocks are of one size."""
         blocks = self._blocks
-        blocks.insert(0, (1, sample))
+        blocks.insert(0, sample)
         at = 0
-        while at + 2 < len(blocks) and blocks[at][0] == blocks[at + 2][0]:
-            (size, newer), (_, older) = blocks[at + 1 : at + 3]
-            blocks[at + 1 : at + 3] = [(2 * size, newer.plus(older))]
+        while at + 2 < len(blocks) and blocks[at].samples == blocks[at + 2].samples:
+            blocks[at + 1 : at + 3] = [blocks[at + 1].plus(blocks[at + 2])]
             at += 1
         del blocks[_MAX_BLOCKS:]
 
-    def _change(self, since: Tests) -> None:
-        self._blocks, self.latest, self.is_suspicious = [(1, since)], since, False
-        self._clearest = since.against(0), since.loss
+    def _change(self, span: Block) -> None:
+        tests = span.tests
+        self._blocks, self.latest, self.is_suspicious = [span._replace(samples=1)], tests, False
+        self._clearest = tests.against(0), tests.loss

@@ -1,8 +1,8 @@
 """When a station has test pairs measured, how many, and of which kind.
 
-Pairs that expire unused cost nothing. A share of the attempts makes up for too few of those, as far
-as a budget allows. One sample a period does on an idle link, and a busy one takes one small sample
-after another. A sample that looks bad is followed at once by a larger one.
+Pairs that expire unused cost nothing. A share of the attempts makes up for too few of those. One
+sample a period does on an idle link, and a busy one takes one small sample after another. A sample
+that looks bad is followed at once by a larger one, and so is any while the evidence grows old.
 """
 
 import math
@@ -16,23 +16,27 @@ from entlink.hardware.device import MAX_TEST_PAIRS, Sample, Sampled
 from entlink.hardware.optics import Optics, SampledPairs
 from entlink.model.physics import STALE_DECAYS, Calibration, Measurements
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.station.fidelity_meter import FidelityMeter, Tests
+from entlink.station.fidelity_meter import YARDSTICK_LOSS, FidelityMeter, Tests
 from entlink.station.rate_meter import FEWEST_SHOWN, TICK_NS
+from entlink.wire.station_messages import Light
 
 PAIRS_A_PERIOD = 6000
 """A period is the time in which the link could make this many: 30 s at 200 a second."""
 LOOKS_A_SAMPLE, LOOKS_A_PERIOD = 5, 20
-YARDSTICK_LOSS = 0.17
-"""A sample's worth is the evidence that it would give of this loss, on average."""
 USUAL_WORTH, URGENT_WORTH = 3.5, 14.0
-"""For each period, and for each sample while the link is suspect or noisy."""
+"""For each period, and for each urgent sample: its evidence of the yardstick's loss, on average."""
+LEAST_WORTH = 0.03
+"""Of a new pair, for sizing a share. One that is worth less has little fidelity left to lose."""
+OVERDUE = 0.8
+"""Of the time for which test pairs vouch. From then on samples are urgent, and short."""
 FREE_FACTOR = 2
 """Of expiring pairs, it asks for that many times the worth."""
-BUDGET = 0.005
-"""Of a busy link's time, for the shares. What is not used is saved,"""
-PERIODS_SAVED = 10
-"""up to this many periods' worth, with which a station starts."""
 MAX_SHARE = 0.05
+"""Of the attempts that the link could make."""
+HOPEFUL_SHARE = 0.15
+"""While a noisy link seems to have recovered, which takes more pairs to show than a fall."""
+_MOST_BOOST = 8
+"""While its qubits are mostly held, a share is up to so many times `MAX_SHARE`."""
 _YEAR_NS = 365 * 86_400 * SECOND
 _FEWEST_EXPIRING = 24
 _SHORTEST_LOOK_NS = 10 * MS
@@ -54,15 +58,17 @@ class Sampler:
         self._look_ns = max(round(look_ns / self._tick_ns), 1) * self._tick_ns
         self._slack_ns = 0  # for slow messages
         self._length_ns = self._look_ns * LOOKS_A_SAMPLE
+        self._idle_ns = max(self._length_ns, SECOND)  # while the ends have no epoch
         self._period_ns = self._look_ns * LOOKS_A_PERIOD
         self._oldest_ns = int(calibration.decay_ms * MS * STALE_DECAYS)  # would drown the rest
         self._phase_ns = crc32(link.encode()) * TICK_NS
-        self.meter = FidelityMeter(math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5)
+        self._overdue_ns = int(OVERDUE * calibration.vouching_ns)
+        alarm = math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5
+        self.meter = FidelityMeter(alarm, calibration.fidelity)
         fresh = SampledPairs([0], b"", [1.0], [0])
         self._fresh_worth = self._free_worth = _worth(self._sum(fresh, [True]))  # of one pair
         self._free_rate = math.inf  # the worth that expires in a nanosecond
-        self._savings_ns = self._most_saved_ns = PERIODS_SAVED * BUDGET * self._period_ns
-        self._saved_at = 0
+        self._boost = 1
         self._is_unanswered = False
         self._sample: Sample | None = None  # while the devices take it; its number is its start
         self._pairs: tuple[int, SampledPairs, list[bool]] | None = None  # and which are young
@@ -74,21 +80,21 @@ class Sampler:
         shown = round(fidelity, 4) if latest.pairs >= FEWEST_SHOWN or self.meter.loss else None
         return Measurements(pairs_per_s, shown, latest.pairs, round(self.meter.loss, 2))
 
-    def assume(self, found: Measurements, now: int) -> None:
+    def assume(self, earlier: Light, now: int) -> None:
         """An earlier run of the station found this."""
-        fidelity = self._calibration.fidelity
-        if found.fidelity_loss and found.fidelity is not None:
-            self.meter.assume(found.fidelity_loss, fidelity - found.fidelity, _errors(fidelity))
-            self.due_at = min(self.due_at, now) or now
+        self._start(now)
+        found = earlier.measurements
+        self.meter.assume(found.fidelity_loss, found.fidelity, earlier.evidence)
+        self.due_at = min(self.due_at, now if self._is_urgent(now) else self._next_sample(now))
 
     def advance(self, now: int, *, busy_at: int) -> Sample | None:
         """Returns a new sample for both ends' devices, if it is time for one."""
         if not self.due_at:
-            self.due_at = self._next_period(now)
+            self._start(now)
         elif sample := self._sample:
             self._look(sample, now)
         elif self._optics.nonce is None:
-            self.due_at = self._after(max(self._length_ns, SECOND), now)
+            self.due_at = self._after(SECOND if self._is_urgent(now) else self._idle_ns, now)
         else:
             return self._begin(now, is_busy=now - busy_at < self._length_ns)
         return None
@@ -110,29 +116,43 @@ class Sampler:
             errors=sum(compress(map(xor, perfect, seen), counted))
         )
         if tests.pairs:
-            meter.read(tests)
-        if meter.is_suspicious or _worth(tests) < (URGENT_WORTH if meter.loss else USUAL_WORTH):
+            meter.read(tests, sampled.number)
+        is_too_small = _worth(tests) < (URGENT_WORTH if meter.loss else USUAL_WORTH)
+        if is_too_small or meter.is_suspicious or meter.is_hopeful or self.is_overdue(now):
             self.due_at = self._after(0, now)
         else:
             self.due_at = (
-                self._after(2 * self._look_ns, now) if meter.loss else self._next_period(now)
+                self._after(2 * self._look_ns, now) if meter.loss else self._next_sample(now)
             )
         return True
+
+    def _start(self, now: int) -> None:
+        if not self.due_at:
+            self.meter.trusted_at = now
+            self.due_at = self._next_sample(now)
+
+    def is_overdue(self, now: int) -> bool:
+        return now >= self.meter.tested_at + self._overdue_ns
+
+    def _is_urgent(self, now: int) -> bool:
+        return bool(self.meter.is_suspicious or self.meter.loss or self.is_overdue(now))
 
     def _begin(self, now: int, *, is_busy: bool) -> Sample:
         if self._is_unanswered:
             self._slack_ns = min(2 * self._slack_ns + TICK_NS, _MOST_SLACK_NS)
-        length_ns = self._length_ns + self._slack_ns
-        is_urgent = self.meter.is_suspicious or self.meter.loss
+        length_ns = (self._look_ns if self.is_overdue(now) else self._length_ns) + self._slack_ns
+        is_urgent = self._is_urgent(now)
         worth, within_ns = (
             (URGENT_WORTH, length_ns) if is_urgent else (USUAL_WORTH, self._period_ns)
         )
         expiring = max(FREE_FACTOR * worth / self._free_worth, _FEWEST_EXPIRING)
-        saved_ns = self._savings_ns + BUDGET * (now - self._saved_at)
-        saved_ns, self._saved_at = min(saved_ns, self._most_saved_ns), now
-        share = max(worth / within_ns - self._free_rate, 0) / self._fresh_worth / self._rate
-        share = min(share, MAX_SHARE, saved_ns / length_ns) if is_busy else MAX_SHARE * (share > 0)
-        self._savings_ns = saved_ns - share * length_ns * is_busy
+        share = max(worth / within_ns - self._free_rate, 0) / self._rate
+        share /= max(self._fresh_worth, LEAST_WORTH)
+        share = min(share, MAX_SHARE) if is_busy else MAX_SHARE * (share > 0)
+        self._boost = self._boost if is_urgent else 1
+        if share and self.meter.is_hopeful and self._boost == 1:
+            share = HOPEFUL_SHARE
+        share *= self._boost
         self._sample = Sample(
             now, min(int(expiring), MAX_TEST_PAIRS), share, self._after(length_ns, now)
         )
@@ -158,6 +178,16 @@ class Sampler:
             worth = _worth(expired)
             self._free_rate = worth / (now - sample.number)
             self._free_worth = worth / expired.pairs if expired.pairs else self._fresh_worth
+            if sample.share and self._is_urgent(now) and self._optics.lit:
+                self._follow_yield(sample, pairs.ages_ns.count(0))
+
+    def _follow_yield(self, sample: Sample, taken: int) -> None:
+        """Held qubits do not attempt, so a share of the others' attempts can bring far too few."""
+        wanted = sample.share / self._boost * (sample.until - sample.number) * self._rate
+        if taken < wanted / 2 - math.sqrt(wanted):
+            self._boost = min(2 * self._boost, _MOST_BOOST)
+        elif taken > wanted:
+            self._boost = max(int(self._boost * wanted / taken), 1)
 
     def _sum(self, pairs: SampledPairs, chosen: Iterable[int]) -> Tests:
         """With no errors."""
@@ -168,16 +198,13 @@ class Sampler:
             excess += (link.fresh(setting) - 0.25) * kept
         return Tests(kinds.total(), 0, kinds.total() / 2 - excess * 2 / 3, left * 2 / 3)
 
-    def _next_period(self, now: int) -> int:
-        return now + self._period_ns - (now - self._phase_ns) % self._period_ns
+    def _next_sample(self, now: int) -> int:
+        next_period = now + self._period_ns - (now - self._phase_ns) % self._period_ns
+        return min(next_period, self._after(self.meter.tested_at + self._overdue_ns - now, now))
 
     def _after(self, ns: int, now: int) -> int:
         """On a tick, so that all of a process's links share a wake-up."""
         return now - now % self._tick_ns + max(ns, self._tick_ns)
-
-
-def _errors(fidelity: float) -> float:
-    return 2 * (1 - fidelity) / 3
 
 
 def _worth(tests: Tests) -> float:

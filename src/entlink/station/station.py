@@ -164,8 +164,12 @@ class Station:
 
     def _send_light(self, pace: Pace) -> None:
         meter = self._meter
-        measured = self._sampler.measurements(meter.pairs_per_s)
-        self._light = Light(self._optics.lit, meter.rate, self._run, measured, self._is_reminded)
+        measured, evidence = (
+            self._sampler.measurements(meter.pairs_per_s),
+            self._sampler.meter.evidence,
+        )
+        lit = self._optics.lit
+        self._light = Light(lit, meter.rate, self._run, measured, self._is_reminded, evidence)
         self.channels[LEAD].send(self._light, pace)
 
     def _sample(self, now: int) -> None:
@@ -176,9 +180,10 @@ class Station:
 
     def _sampled(self, end: int, sampled: Sampled, now: int) -> None:
         sampler, loss = self._sampler, self._sampler.meter.loss
+        is_awaited = sampler.is_overdue(now) or sampler.meter.is_suspicious
         if sampler.take(end, sampled, now):
             self._meter.show(self._optics.attempts(now))
-            if self._light and sampler.meter.loss == loss:
+            if self._light and sampler.meter.loss == loss and not is_awaited:
                 self._send_light(Pace.LATER)
             else:
                 self._light = None
@@ -186,7 +191,7 @@ class Station:
 
     def _remind(self, earlier: Light, now: int) -> None:
         self._meter.assume(earlier.rate, self._optics.attempts(now))
-        self._sampler.assume(earlier.measurements, now)
+        self._sampler.assume(earlier, now)
         self._is_reminded, self._light, self.serve_at = True, None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:

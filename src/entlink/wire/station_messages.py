@@ -77,8 +77,18 @@ class Measured(Struct, frozen=True, array_like=True, tag=7):
     seq: int
 
 
+class Evidence(Struct, frozen=True, array_like=True):
+    """What a station's test pairs have shown, for a later run of it to go on from."""
+
+    tested_at: int
+    """The test pairs since then rule out a marked fall. With none, it is the station's start."""
+    blocks: list[tuple[int, int, tuple[int, float, float, float]]] = []
+    """Runs of samples, newest first: how many, since when, and their sums."""
+    clearest: tuple[float, float] = (0.0, 0.0)
+
+
 class Light(Struct, frozen=True, array_like=True, tag=8):
-    """To the lead, when a session starts and on each change."""
+    """To the lead, when a session starts, and after each change or sample."""
 
     lit: bool = True
     rate: float = 1.0
@@ -87,10 +97,11 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
     """Names this run of the station."""
     measurements: Measurements = Measurements()
     is_reminded: bool = False
+    evidence: Evidence | None = None
 
 
 class Remind(Struct, frozen=True, array_like=True, tag=12):
-    """From the lead: an earlier run of the station had found the link off its calibration."""
+    """From the lead: what an earlier run of the station had found."""
 
     light: Light
 

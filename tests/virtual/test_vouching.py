@@ -1,0 +1,152 @@
+"""A link vouches only for what it has lately tested, whatever its traffic and its faults."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.physics import MAX_LOSS
+from entlink.station.fidelity_meter import FidelityMeter
+from entlink.virtual.cluster import Cluster
+from tests.station.test_sampler import samples
+from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
+from tests.virtual.test_off_calibration import at_lead
+
+NOTICE_S = 150
+
+
+def metro_link(seed, **hardware):
+    return Cluster([link(success_prob=1e-4, **hardware)], seed=seed)
+
+
+def loss(cluster):
+    return at_lead(cluster).measured.fidelity_loss
+
+
+def seconds_until(cluster, condition, limit_s, each_second=lambda second: None):
+    for second in range(limit_s):
+        if condition():
+            return second
+        each_second(second)
+        cluster.run(1)
+    return limit_s
+
+
+def answer(cluster, terms=ONE_PAIR):
+    order = cluster.app("a").order("b", terms)
+    run_to_end(cluster, order)
+    return order.declined.reason if order.declined else str(order.outcome)
+
+
+def long_key(min_fidelity):
+    return replace(key(200_000, 9_000_000), min_fidelity=min_fidelity)
+
+
+@pytest.mark.parametrize(("seed", "is_noisy"), [(0, False), (0, True), (1, True), (2, True)])
+def test_a_link_whose_qubits_are_held_is_tested_in_time(seed, is_noisy):
+    cluster = metro_link(seed, decay_ms=5000)
+    cluster.app("a").order("b", Terms("keep", 8000, 0.9, 9_000_000, hold_ms=900))
+    cluster.run(5)
+    if is_noisy:
+        cluster.inject("noisy", "a:b", 1000, 0.17)
+    noticed_s = seconds_until(cluster, lambda: loss(cluster), 170)
+    assert noticed_s < NOTICE_S if is_noisy else noticed_s == 170
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_each_fall_and_recovery_of_a_busy_link_is_noticed_in_time(seed):
+    cluster = metro_link(seed)
+    cluster.app("a").order("b", long_key(0.25))
+    for _ in range(3):
+        cluster.inject("noisy", "a:b", NOTICE_S + 40, 0.17)
+        cluster.run(NOTICE_S)
+        assert 0 < loss(cluster) < MAX_LOSS
+        cluster.run(40)
+        assert seconds_until(cluster, lambda: not loss(cluster), 30) < 30
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_busy_link_of_a_poorer_calibration_notices_in_time(seed):
+    cluster = metro_link(seed, fidelity=0.8)
+    cluster.app("a").order("b", long_key(0.75))
+    assert seconds_until(cluster, lambda: loss(cluster), 200) == 200
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    assert seconds_until(cluster, lambda: loss(cluster), NOTICE_S) < NOTICE_S
+
+
+@pytest.mark.parametrize("is_noisy", [False, True])
+@pytest.mark.parametrize(("action", "target"), [("kill_station", "a:b"), ("kill", "a")])
+def test_evidence_outlives_a_part_that_keeps_restarting(action, target, is_noisy):
+    cluster = metro_link(1)
+    cluster.app("a").order("b", long_key(0.25))
+    if is_noisy:
+        cluster.inject("noisy", "a:b", 1000, 0.17)
+    for _ in range(NOTICE_S // 5):
+        cluster.inject(action, target, 0.05)
+        cluster.run(5)
+    assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
+    assert loss(cluster) < MAX_LOSS
+    audited(cluster)
+
+
+@pytest.mark.parametrize(
+    "fault", [("loss", "*", 200, 0.97), ("dark", "a:b", 200), ("kill_station", "a:b", 200)]
+)
+@pytest.mark.parametrize("is_noisy", [False, True])
+def test_a_link_that_has_gone_untested_serves_again_once_it_is_tested(fault, is_noisy):
+    cluster = metro_link(1)
+    cluster.inject(*fault)
+    if is_noisy:
+        cluster.inject("noisy", "a:b", 1000, 0.17)
+    cluster.run(NOTICE_S)
+    assert loss(cluster) == MAX_LOSS
+    cluster.run(50)
+    for _ in range(40 if fault[0] == "loss" else 8):  # Samples have grown long, to get through.
+        assert answer(cluster) != "fulfilled" or not is_noisy
+        cluster.run(0.5)
+    assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
+    assert loss(cluster) < MAX_LOSS
+
+
+def test_going_untested_outlives_the_station_and_the_lead_together():
+    cluster = metro_link(1)
+    cluster.inject("dark", "a:b", 200)
+    cluster.run(NOTICE_S)
+    cluster.inject("kill_station", "a:b", 0.1)
+    cluster.inject("kill", "a", 0.1)
+    cluster.run(5)
+    assert loss(cluster) == MAX_LOSS
+    cluster.run(50)
+    assert answer(cluster) == "fulfilled"
+
+
+@pytest.mark.xfail(reason="only the station and the lead have the evidence, and only in memory")
+def test_evidence_outlives_the_station_and_the_lead_together():
+    cluster = metro_link(1)
+    cluster.app("a").order("b", long_key(0.25))
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    for _ in range(NOTICE_S // 5):
+        cluster.inject("kill_station", "a:b", 0.05)
+        cluster.inject("kill", "a", 0.05)
+        cluster.run(5)
+    assert answer(cluster) == Reason.LINK_NOISY
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_loss_that_was_recalled_as_nearly_none_still_ends(seed):
+    meter = FidelityMeter(15, 0.97)
+    meter.assume(0.2, 0.969, None)
+    assert not [*samples(meter, Random(seed), 60, 100)][-1]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_long_lived_warm_memory_leaves_attempts_enough_to_show_half_the_rate(seed):
+    cluster = metro_link(seed, decay_ms=30_000)
+    assert answer(cluster, Terms("keep", 1, 0.8, 2000)) == "fulfilled"
+    cluster.run(1)
+    cluster.inject("dim", "a:b", 100, 0.5)
+    cluster.run(4)
+    order = cluster.app("a").order("b", Terms("measure", 600, 0.8, 4000))
+    run_to_end(cluster, order)
+    assert order.declined and order.declined.cause is Cause.DIM
