@@ -15,7 +15,7 @@ import qlink_interface as qlink
 
 from entlink import AsyncClient, Client, Lost
 from entlink.cli.printer import Printer
-from entlink.client.qlink import QlinkAdapter, _Voids
+from entlink.client.qlink import QlinkAdapter, _bases, _Voids
 from entlink.model.runs import union
 from tests.client.test_examples import ENTLINK, EXAMPLES, example, output_of, started
 from tests.client.test_qlink import NODES, flatten, with_adapters
@@ -182,3 +182,22 @@ def test_the_adapter_expires_each_void_pair_once_and_only_after_giving_it(seed):
         given += random.randint(0, 12)
         expired += [number for span in voids.due(known[-1:], given) for number in span]
         assert expired == [n for run in known for n in range(run.position, min(run.end, given))]
+
+
+def test_an_error_in_the_caller_s_loop_cancels_its_request(cluster, bob):
+    async def main():
+        async with AsyncClient(cluster.credential("a", "alice")) as alice:
+            request = qlink.ReqMeasureDirectly(2, minimum_fidelity=0.9, number=500_000)
+            responses = QlinkAdapter(alice, NODES, remote_app="bob").create(request)
+            async for _ in responses:
+                raise OSError("the key store is full")
+
+    with pytest.raises(OSError, match="key store"):
+        asyncio.run(main())
+    order = bob.receive()
+    assert eventually(lambda: bob.look_up(order).reason) == "cancelled"
+
+
+@pytest.mark.parametrize(("given", "drawn"), [((0, 1), "Z"), ((1, 0), "X"), ((0, 0), "XZ")])
+def test_a_basis_with_a_probability_of_0_is_never_drawn(given, drawn):
+    assert [*_bases("XZ", probabilities=given)] == [*drawn]

@@ -99,6 +99,8 @@ class AsyncClient(BaseClient):
         on_event: Callable[[Event], object] | None = None,
     ) -> None:
         super().__init__(credential, timeout_s, on_event)
+        self._never_detached: set[AsyncOrder[Any]] = set()
+        """Orders that no later client could carry on with."""
 
     async def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -117,6 +119,8 @@ class AsyncClient(BaseClient):
         """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
         if self._session:
             try:
+                while self._never_detached:
+                    self._never_detached.pop().cancel()
                 await self._connection.close(detach=detach)
             finally:
                 self._wake_all()

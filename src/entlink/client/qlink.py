@@ -179,6 +179,7 @@ class QlinkAdapter:
         recent: deque[StoredBlock | MeasuredBlock] = (
             deque()
         )  # the other end has reported on all before these
+        self._client._never_detached.add(order)  # A caller's error does not end this generator.
         try:
             async for block in order:
                 recent.append(block)
@@ -195,6 +196,7 @@ class QlinkAdapter:
                 responses += expiries(voids.due(order.take_void(forget=True), given))
                 yield responses
         finally:
+            self._client._never_detached.discard(order)
             order.cancel()  # in case the caller stopped reading
         responses = expiries(voids.due(order.take_void()))
         outcome = await order.outcome()
@@ -310,7 +312,7 @@ def _bases(
     """A named set of bases, as seen by a qubit that is first turned about X, Y and X."""
     names = _BASIS_SETS[set_name]
     weights = [1.0] * len(names)
-    if any(given := probabilities[: len(names) - 1]):
+    if any(probabilities[: len(names)]) and (given := probabilities[: len(names) - 1]):
         weights = [*given, 1 - sum(given)]
         if min(weights) < -1e-12:
             raise InvalidRequest(f"{given} are not the probabilities of bases")
