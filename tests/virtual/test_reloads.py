@@ -107,11 +107,11 @@ def test_a_restart_revives_no_order_that_ended_with_its_link(requester, receiver
     cluster = Cluster([link()], seed=1)
     order = acknowledged(cluster, requester, receiver, key(10_000))
     remove_link(cluster)
-    assert run_to_end(cluster, order) == ["failed: history_lost"]
+    assert run_to_end(cluster, order) == ["failed: no_such_link"]
     add_link(cluster)
     cluster.inject("kill", node, for_s=0.1)
     cluster.run(3)
-    assert states(cluster, order) == ["unknown"] * 2
+    assert states(cluster, order) == ["failed"] * 2
 
 
 def test_an_application_is_removed_while_its_request_waits():

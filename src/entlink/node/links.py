@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from entlink.link.history.book import Book, link_of_filed
+from entlink.link.history.book import link_of_filed
+from entlink.link.history.removal import RemovedLinks
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import link_name
@@ -10,7 +11,7 @@ from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import Link
 from entlink.wire.channel import Channel
-from entlink.wire.records import Entry, Filed, Forgotten
+from entlink.wire.records import Entry
 
 
 class Links:
@@ -20,6 +21,7 @@ class Links:
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
         self.parking = Parking[Link]()
+        self.removed = RemovedLinks(host.node, host.log)
         self._by_name: dict[str, Link] = {}
         self._host = host
         self._clients = clients
@@ -38,6 +40,10 @@ class Links:
         if (link := self._host.link_of_order.get(name)) is None:
             link = link_of_filed(self._host.log.ledger, name)
         return self.use(link)
+
+    def is_in_use(self, name: str) -> bool:
+        """Whether an order of this name is open, or is being placed."""
+        return name in self._host.link_of_order or name in self._host.link_of_request
 
     def asked_on(self, name: str) -> Link | None:
         """The link whose lead has yet to answer for an order of this name."""
@@ -61,19 +67,24 @@ class Links:
         for name, entry in self._host.log.recover():
             if link := self._by_name.get(name):
                 link.end.book.apply(entry)
-            elif isinstance(entry, Filed):  # the link has been removed, and may be added again
-                Book(name, self._host.node, self._host.log.ledger, {}).apply(entry)
+            elif name:
+                self.removed.book(name).apply(entry)
+        for name in sorted({*self.removed.books, *self._host.log.ledger.links} - {*self._by_name}):
+            self.removed.add(name)
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
             for entry in link.end.book.snapshot():
                 yield name, entry
+        yield from self.removed.snapshot()
 
     def configure(self, config: NodeConfig, now: int) -> None:
         wanted = {link_name(config.name, end.peer): end for end in config.links}
         for name in [name for name in self._by_name if name not in wanted]:
-            for order in self._by_name[name].end.book.open:
-                self._host.log.append(name, Forgotten(order), True)  # or a restart revives it
+            gone = self._by_name[name].end
+            self.removed.inherit(
+                gone.book, gone.replica.safe_stamp if gone.replica.caught_up else None
+            )
             self._remove(name, now)
         for name, end in wanted.items():
             if link := self._by_name.get(name):
@@ -84,6 +95,8 @@ class Links:
 
     def _add(self, config: LinkEnd) -> None:
         link = Link(self._host, config, self._clients, self.parking)
+        for entry in self.removed.take(link.end.link):
+            link.end.book.apply(entry)
         self._by_name[link.end.link] = link
         self.by_channel.update({channel.id: (link, channel) for channel in link.end.channels})
 

@@ -253,6 +253,7 @@ class Node:
                     self._links.stirred[link] = None
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)
+        self._links.removed.keep_house(retention_ns)
         self._log.keep_house(now)
 
     def _note_deafness(self, now: int) -> None:

@@ -35,6 +35,10 @@ class Ledger(Protocol):
         It is always the same object. Of damage that was found at the start, `find` knows no names.
         """
 
+    @property
+    def links(self) -> Iterable[str]:
+        """Those that have ever had an entry in the archive's files."""
+
     def recover(self) -> list[bytes]:
         """The last checkpoint's records and a prefix of those since, with all that were synced."""
 

@@ -94,6 +94,10 @@ class DiskLedger:
         """Release the disk. What was not synced is lost, as in a crash."""
         self._disk.close()
 
+    @property
+    def links(self) -> Iterable[str]:
+        return self._archive.extent.forgotten
+
     def recover(self) -> list[bytes]:
         """The records found at start. They are handed over once, and not kept."""
         records, self._recovered = self._recovered, []

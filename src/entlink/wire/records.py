@@ -323,6 +323,8 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     through: int = 0
     lineage: int = 0
     """The history in which stamps compare with that one."""
+    safe: int = 0
+    """The decisions up to this stamp were known to be on both disks."""
 
 
 Entry = Fact | Forgotten | Outcomes | Marks | Lacks | Removed

@@ -27,6 +27,7 @@ from entlink.wire.records import (
     Marks,
     Outcomes,
     Record,
+    Removed,
 )
 
 _MAX_ANCESTRY = 32
@@ -63,6 +64,7 @@ class Book:
         """The latest epoch, if it has a fidelity loss."""
         self.lacking = ledger.lacking
         self.lacks = Lacks()
+        self.removed = Removed()
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
@@ -153,6 +155,8 @@ class Book:
                 return self._close(name)
             case Lacks():
                 self.lacks = entry
+            case Removed():
+                self.removed = entry
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 self.noisy = entry if entry.fidelity_loss else None
@@ -177,6 +181,8 @@ class Book:
         yield self.marks
         if not self.is_whole:
             yield self.lacks
+        if self.removed.through:
+            yield self.removed
         for order in self.open.values():
             yield Known(order.record)
             yield from order.outcomes.values()

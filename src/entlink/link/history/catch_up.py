@@ -188,7 +188,9 @@ class CatchUp:
         # A running peer that has seen every filing is right: this end has lost a long order.
         theirs, mine = self._theirs.marks, self._book.marks
         missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
-        return mine.forgotten_through if self._theirs.restarted or missed_some else 0
+        forgotten = mine.forgotten_through if self._theirs.restarted or missed_some else 0
+        removed = self._book.removed
+        return max(forgotten, removed.through if removed.lineage == theirs.lineage else 0)
 
     def _finish(self, gap_after: int) -> None:
         """Their archive is all here now, or forgotten. Only a running end's lineage is sure."""

@@ -44,6 +44,8 @@ class Log:
         self._checkpointed_at = now
         self._changed_since_checkpoint = False
         self._has_unsynced = False
+        self._followers: list[Callable[[], None]] = []
+        self._followers_taken = 0
         self._counted_at = now
         self._paused_ns = 0
         """The ledger's time leaves this out, so that nothing expires while the node is paused."""
@@ -64,6 +66,14 @@ class Log:
             self._unarchived += 1
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
+
+    def once_synced(self, link: str, then: Callable[[], None]) -> None:
+        """Call `then` when the disk has all of the link's records so far, and in turn."""
+        if self._followers or link in self.links or link in self._taken:
+            self._followers.append(then)
+            self.hurry()
+        else:
+            then()
 
     def hurry(self) -> None:
         self._sync_at = 0
@@ -94,6 +104,7 @@ class Log:
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links = self.links, {}
+        self._followers_taken = len(self._followers)
         self._began_at, self._sync_at = now, NEVER
         return self.ledger.begin_sync()
 
@@ -103,10 +114,14 @@ class Log:
         took_ns, self._began_at = now - self._began_at, None
         self.ledger.end_sync(error is None)
         self._has_unsynced = error is not None
+        taken, self._taken = self._taken, {}
         if error:
-            self.links |= self._taken
+            self.links |= taken
             self.report(error, now)
             return False
+        for then in self._followers[: self._followers_taken]:
+            then()
+        del self._followers[: self._followers_taken]
         if self.trouble is not None:
             _logger.warning("the disk works again")
         self.trouble = None

@@ -12,6 +12,7 @@ from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.look_up import link_of, look_up, open_orders
 from entlink.node.api.ordering import Ordering
+from entlink.node.api.removed import RemovedOrders
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
@@ -31,6 +32,7 @@ class Requests:
         self._parking = links.parking
         self._parking.handle = self.handle
         self._ordering = Ordering(links, clients)
+        self._removed = RemovedOrders(links, clients)
         self._handlers: dict[type, Callable[[Connection, Any, int], None]] = {
             client.Order: self._order,
             client.Ack: self._follow_up,
@@ -53,7 +55,8 @@ class Requests:
 
     def handle(self, connection: Connection, request: client.Request, now: int) -> None:
         if connection.app:
-            self._handlers[type(request)](connection, request, now)
+            if not (self._links.removed.books and self._removed.answer(connection, request)):
+                self._handlers[type(request)](connection, request, now)
             return
         if replaced := self._clients.greet(connection, request):
             self.hang_up(replaced, now)

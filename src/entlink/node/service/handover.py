@@ -67,7 +67,7 @@ def measured_pairs(
     end: End, order: Order, commit: Commit, start: int
 ) -> MeasuredPairs | LostPairs | None:
     """The commit's pairs from position `start`, or None if the device has yet to give them."""
-    skip, pairs = start - commit.position, _pairs(end, order, commit, start, commit.end)
+    skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         link = end.calibration
@@ -90,7 +90,9 @@ def lost_pairs(end: End, order: Order, client: str, start: int, stop: int) -> It
         commits += (rules.commit_of(record.grant, stop),)
     for commit in commits:
         if commit.position < stop and start < commit.end:
-            pairs = _pairs(end, order, commit, max(start, commit.position), min(stop, commit.end))
+            pairs = pairs_of(
+                end.link, order, commit, max(start, commit.position), min(stop, commit.end)
+            )
             may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
             yield LostPairs(*pairs, commit.in_doubt or (may_be_sent and not is_only_client))
 
@@ -99,9 +101,9 @@ def _left_ms(end: End, terms: Terms, opens: int, now: int) -> float:
     return round((opens + terms.period_ns - end.clock.at_least(now)) / MS, 3)
 
 
-def _pairs(
-    end: End, order: Order, commit: Commit, start: int, stop: int
+def pairs_of(
+    link: str, order: Order, commit: Commit, start: int, stop: int
 ) -> tuple[str, int, str, list[int], list[int]]:
     part = slice(start - commit.position, stop - commit.position)
-    prefix = pair_prefix(end.link, commit.epoch, commit.nonce)
+    prefix = pair_prefix(link, commit.epoch, commit.nonce)
     return order.name, start, prefix, commit.seqs[part], list(commit.bells[part])

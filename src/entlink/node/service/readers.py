@@ -306,7 +306,7 @@ class Readers:
 
     def _send_void(self, order: Order, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
-        runs, settled = void(self._end, order), order.record.settled
+        runs, settled = void(self._end.link, order), order.record.settled
         is_safe = reader.sent > settled.committed
         if order.standing and settled.position != reader.settled:  # Its pairs need no commit.
             is_safe = self._end.replica.is_safely_settled(order)

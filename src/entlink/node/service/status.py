@@ -20,13 +20,13 @@ def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
     return "running", None
 
 
-def void(end: End, order: Order) -> Runs:
+def void(link: str, order: Order) -> Runs:
     """What the other application has lost, and what no client there is left to report."""
     record, far = order.record, order.far_cursor
     count = record.notes.forsaken[1 - order.side] - far.through
     if count <= 0 or statements.is_whole(record):
         return far.lost
-    return union(far.lost, [statements.named(end.link, record, Lost(far.through, count, "", ""))])
+    return union(far.lost, [statements.named(link, record, Lost(far.through, count, "", ""))])
 
 
 def status(
@@ -37,24 +37,31 @@ def status(
     ref: int | None = None,
     holding: bool = False,
 ) -> Status:
+    found = described(end.link, end.config.peer, order, *outcome(end, order), ref)
+    found.holding, found.remaining_ms = holding, deadlines.remaining_ns(order, now) / MS
+    return found
+
+
+def described(
+    link: str, peer: str, order: Order, state: State, reason: Reason | None, ref: int | None
+) -> Status:
     record = order.record
-    state, reason = outcome(end, order)
     return Status(
         order.name,
         state,
         ref,
         reason,
-        holding,
-        end.config.peer,
+        False,
+        peer,
         record.ticket.receiver,
         record.ticket.terms,
         order.bases,
         record.chance,
-        deadlines.remaining_ns(order, now) / MS,
+        0.0,
         max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
         order.cursor.lost,
-        void(end, order),
+        void(link, order),
         doubted=record.doubted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
