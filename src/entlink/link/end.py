@@ -17,6 +17,7 @@ from entlink.link.hardware.qubits import Hold, Qubits
 from entlink.link.hardware.readout import Readout
 from entlink.link.history import deadlines
 from entlink.link.history.book import Book
+from entlink.link.history.disks import Disks
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.host import Applications, Host
 from entlink.link.order import Order
@@ -102,6 +103,7 @@ class End:
         self.alarms = Alarms()
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.replica = Replica(self.book, self.peer, host.log)
+        self.disks = Disks(host.log, self.peer)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
@@ -154,6 +156,7 @@ class End:
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
+            peer.Disk: self.disks.peer_says,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
             **dict.fromkeys((records.Accepted, records.Filed, records.Noted), self._on_news),
@@ -227,10 +230,14 @@ class End:
 
     def trouble(self, now: int) -> Reason | None:
         """Why this end would refuse any order now."""
+        if self.disks.stop_orders(now):  # which also keep a link from catching up
+            return Reason.DISK_TROUBLE
         if not self.replica.caught_up:
             return Reason.CATCHING_UP if self.peer.session else Reason.LINK_DOWN
         if self.replica.state is not SERVING or self.peer.is_silent(now):
             return Reason.LINK_DOWN
+        if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.
+            return Reason.CATCHING_UP
         if (own := self.own_trouble(now)) is Reason.DRAINING:  # which must hide no fault
             return self.role.trouble() or own
         return own or self.role.trouble()
@@ -251,6 +258,7 @@ class End:
         self.grants.end_epoch()
         if old_peer != to_peer.session:
             self.replica.restart(now)
+            self.disks.new_session()
             self.watch.forget_sync()
             self.role.new_session()
         if old_station != to_station.agreed:

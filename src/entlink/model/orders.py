@@ -173,7 +173,7 @@ class Reason(StrEnum):
 
 
 class Cause(StrEnum):
-    """What lies behind `overloaded`, `over_share` or `too_many_orders`."""
+    """What lies behind `overloaded`, `over_share`, `too_many_orders` or `link_down`."""
 
     QUEUE = "queue"
     """Admitted orders take the link's time."""

@@ -60,6 +60,7 @@ class Links:
     def tell_condition(self, now: int) -> None:
         """Something that all links share has changed."""
         for link in self:
+            link.end.disks.tell()
             link.end.role.new_condition(now)
             self.stirred[link] = None
 

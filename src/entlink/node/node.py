@@ -73,6 +73,10 @@ class Node:
                 return True
         return bool(self._host.turns.new)
 
+    @property
+    def may_block_on_sync(self) -> bool:
+        return self._log.is_quick and not self.is_handing_over
+
     def datagram_received(self, data: bytes, now: int) -> None:
         if self._heralded:
             self._note_herald(self._heralded, now)

@@ -45,6 +45,14 @@ class Synced(Struct, frozen=True, array_like=True, tag=33):
     received: int
 
 
+class Disk(Struct, frozen=True, array_like=True, tag=34):
+    """The state of the sender's disk, whenever it changes. A session starts with the default."""
+
+    is_failing: bool = False
+    sync_ns: int = 0
+    """Only if a sync takes a large part of the time that an order has to be answered."""
+
+
 # To the lead
 
 
@@ -164,4 +172,4 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
 
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing
 FromLead = Answer | Serve | Fence | Table | Retime | Warm
-PeerMessage = Occupied | Fact | Summary | Backlog | Merged | Synced | Notice | FromLead
+PeerMessage = Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Notice | FromLead

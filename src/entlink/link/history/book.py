@@ -31,6 +31,7 @@ from entlink.wire.records import (
 )
 
 _MAX_ANCESTRY = 32
+_NOTHING = Lacks()
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Record).decode
@@ -84,7 +85,7 @@ class Book:
     @property
     def is_whole(self) -> bool:
         """Whether it knows of nothing that its peer has yet to send."""
-        return self.lacks == Lacks()
+        return self.lacks == _NOTHING
 
     @property
     def next_epoch(self) -> int:

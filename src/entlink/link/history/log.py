@@ -5,10 +5,17 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
-from entlink.model.delays import Samples
-from entlink.model.limits import CHECKPOINT_NS, DISK_RETRY_NS, HOUSEKEEPING_NS, LAZY_SYNC_NS
+from entlink.model.delays import Samples, coarse
+from entlink.model.limits import (
+    ANSWER_PATIENCE_NS,
+    CHECKPOINT_NS,
+    DISK_RETRY_NS,
+    HOUSEKEEPING_NS,
+    LAZY_SYNC_NS,
+)
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
+from entlink.wire.peer_messages import Disk
 from entlink.wire.records import Entry, Filed, Marks
 
 _MAX_UNARCHIVED = 256
@@ -17,6 +24,10 @@ _QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
 """A checkpoint blocks the node, so it waits this long for a moment with no hand-over."""
 _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
+_BLOCKING_NS = 20 * MS
+"""A slower sync must not run on the node's own thread, or its peers take it for silent."""
+_DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
+SOUND_DISK = Disk()
 _NOTHING = Marks(0, 0, 0)
 
 _logger = logging.getLogger("entlink.node")
@@ -32,6 +43,9 @@ class Log:
         """Those with records that no sync has taken."""
         self.trouble: str | None = None
         """Why the disk cannot be trusted with new work."""
+        self.disk = SOUND_DISK
+        """As its peers are told."""
+        self.is_quick = True
         self.retry_at = 0
         self.syncs = 0
         self._times = times
@@ -74,6 +88,9 @@ class Log:
             self.hurry()
         else:
             then()
+
+    def is_stuck(self, now: int) -> bool:
+        return self._began_at is not None and now - self._began_at >= _DELAYS_ORDERS_NS
 
     def hurry(self) -> None:
         self._sync_at = 0
@@ -130,9 +147,12 @@ class Log:
         self._times.add(took_ns, now)
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             self._sync_at = min(self._sync_at, now + max(_RETIME_NS, 4 * took_ns))
+        self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
+        sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
+        self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
-            return False
+            return self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
 
@@ -156,7 +176,7 @@ class Log:
         """Refuse work until a later sync succeeds."""
         if self.trouble != str(error):
             _logger.error("refusing orders: %s", error)
-        self.trouble = str(error)
+        self.trouble, self.disk = str(error), Disk(is_failing=True)
         self.retry_at = now + DISK_RETRY_NS
 
     def _running_ns(self, now: int) -> int:

@@ -137,7 +137,8 @@ class Placing:
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
-        self._tell(asked, refusal(Reason.LINK_DOWN), now, final=False)
+        quote = replace(refusal(Reason.LINK_DOWN), cause=self._end.disks.cause_of_delay(now))
+        self._tell(asked, quote, now, final=False)
         asked.connection = None
         if asked.ref is not None:
             self._close(name)

@@ -70,7 +70,7 @@ class NodeHost:
                 listener.close(connection)
             if out.checkpoint:
                 node.checkpoint(now)
-            elif out.sync and not node.is_handing_over:
+            elif out.sync and node.may_block_on_sync:
                 self._syncer.run(out.sync)
             elif not out.more:
                 if out.sync:

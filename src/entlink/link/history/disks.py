@@ -1,0 +1,45 @@
+"""What one end knows of both ends' disks, so that a refusal can name them."""
+
+from entlink.link.history.log import SOUND_DISK, Log
+from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.orders import Cause
+from entlink.wire.channel import Channel
+from entlink.wire.peer_messages import Disk
+
+_SYNCS_OF_SILENCE = 8
+"""A checkpoint blocks its node for several syncs, in which that is not taken for dead."""
+
+
+class Disks:
+    def __init__(self, log: Log, channel: Channel) -> None:
+        self._log = log
+        self._channel = channel
+        self._told = self._theirs = SOUND_DISK
+
+    def new_session(self) -> None:
+        self._told = self._theirs = SOUND_DISK
+        self.tell()
+
+    def tell(self) -> None:
+        """It needs no sync, and so gets through when a catch-up cannot."""
+        if self._channel.session and self._log.disk != self._told:
+            self._told = self._log.disk
+            self._channel.send(self._told)
+
+    def peer_says(self, disk: Disk, now: int) -> None:
+        self._theirs = disk
+
+    def stop_orders(self, now: int) -> bool:
+        """Whether either is failing, or too slow for any order to be answered."""
+        if self._log.disk is SOUND_DISK is self._theirs:
+            return False
+        return any(d.is_failing or d.sync_ns >= ANSWER_PATIENCE_NS for d in self._known(now))
+
+    def cause_of_delay(self, now: int) -> Cause | None:
+        """Of an order that has not reached both in time."""
+        is_sound = all(disk == SOUND_DISK for disk in self._known(now))
+        return None if is_sound and not self._log.is_stuck(now) else Cause.DISK
+
+    def _known(self, now: int) -> list[Disk]:
+        is_gone = self._channel.is_silent(now - _SYNCS_OF_SILENCE * self._theirs.sync_ns)
+        return [self._log.disk] if is_gone else [self._log.disk, self._theirs]
