@@ -3,7 +3,6 @@
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
 from entlink.audit import records
 from entlink.model.orders import Terms
@@ -11,6 +10,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
+from entlink.wire.records import Forgotten
 from tests.support.raw_client import RawClient
 from tests.support.virtual import (
     ONE_PAIR,
@@ -67,10 +67,10 @@ def test_an_end_that_lacks_an_order_older_than_the_retention_time_does_not_end_i
     cluster = Cluster([link(success_prob=2e-5)], retention_s=1, checkpoint_bytes=2000)
     order = cluster.app("a").order("b", key(1500, deadline_ms=200_000))
     outlast_retention(cluster, "b")
-    node = cluster.nodes["b"]
-    reconfigure(node, replace(node.config, links=()))
-    cluster.run(0.1)
-    reconfigure(node, node.config)
+    (only,) = cluster.nodes["b"].node._links
+    only.end.replica.save(Forgotten(order.name), urgent=True)
+    cluster.nodes["b"].node.checkpoint(cluster.nodes["b"].now())
+    cluster.inject("kill", "b", for_s=0.1)
     assert run_to_end(cluster, order, within_s=200) == ["fulfilled"]
 
 
