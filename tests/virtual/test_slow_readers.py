@@ -46,6 +46,7 @@ def test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them(cluster):
     assert not any(order.declined for order in admitted)
     assert last.declined.reason == "over_receiver_limit"
     assert others_order(cluster) == ["fulfilled"]
+    assert run_to_end(cluster, cluster.app("b").order("a", key(10))) == ["fulfilled"]
     reader.send("ack", order=admitted[0].name, through=WINDOW)
     cluster.run(3)
     assert not leave_unsaved(cluster, 1).declined

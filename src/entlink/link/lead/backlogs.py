@@ -15,7 +15,7 @@ from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import refusal
 from entlink.model.time import NEVER
-from entlink.wire.records import RECEIVER, Ticket
+from entlink.wire.records import RECEIVER, REQUESTER, Ticket
 
 _USUAL_LAG = WINDOW // 4
 """The lead may be so many pairs late in hearing of a prompt reader."""
@@ -24,13 +24,13 @@ _USUAL_LAG = WINDOW // 4
 class Backlogs:
     def __init__(self, book: Book) -> None:
         self._book = book
-        self._charged: defaultdict[str, list[tuple[Order, int]]] = defaultdict(list)
-        """By application, the orders that may have a backlog, each with its side."""
+        self._charged: defaultdict[tuple[str, int], list[Order]] = defaultdict(list)
+        """By application and its side, the orders that may have a backlog."""
         self._listed_at = -NEVER
 
     def admitted(self, order: Order) -> None:
         for side, app in enumerate(self._applications(order.record.ticket)):
-            self._charged[app].append((order, side))
+            self._charged[app, side].append(order)
 
     def objection(self, ticket: Ticket, now: int) -> Quote | None:
         """A receiver's backlog bars only the senders that have a part in it."""
@@ -40,23 +40,24 @@ class Backlogs:
             return None
         requester, receiver = self._applications(ticket)
         is_measured = ticket.terms.mode == "measure"
-        waiting = self._backlog(receiver)
+        waiting = self._backlog(receiver, RECEIVER)
         if _is_too_much(waiting, is_measured) and any(
             order.flow == requester and (_is_over(order) or pairs > _USUAL_LAG)
             for order, pairs in waiting
         ):
             return replace(refusal(Reason.TOO_MANY_ORDERS), reason=Reason.OVER_RECEIVER_LIMIT)
-        if is_measured and sum(pairs for _, pairs in self._backlog(requester)) >= MAX_UNSAVED_PAIRS:
+        own = self._backlog(requester, REQUESTER) if is_measured else []
+        if sum(pairs for _, pairs in own) >= MAX_UNSAVED_PAIRS:
             return refusal(Reason.TOO_MANY_ORDERS)
         return None
 
-    def _backlog(self, app: str) -> list[tuple[Order, int]]:
+    def _backlog(self, app: str, side: int) -> list[tuple[Order, int]]:
         """The orders of which it has unsaved pairs, each with their number."""
-        charged, is_open = self._charged.get(app, []), self._book.open.get
-        charged[:] = [(order, side) for order, side in charged if is_open(order.name) is order]
+        charged, is_open = self._charged.get((app, side), []), self._book.open.get
+        charged[:] = [order for order in charged if is_open(order.name) is order]
         return [
             (order, unsaved)
-            for order, side in charged
+            for order in charged
             if (unsaved := order.record.committed - order.record.cursors[side].through) > 0
         ]
 
