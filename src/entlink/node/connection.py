@@ -1,5 +1,6 @@
 """One client's connection: its lines, its limits, and what this node knows of its clock."""
 
+import logging
 from collections.abc import Iterator
 
 import msgspec
@@ -20,6 +21,7 @@ from entlink.wire.client_messages import (
 _decode = msgspec.json.Decoder(Request).decode
 _COST_NS = SECOND // REQUESTS_PER_S
 _REMEMBERED_SENDERS = 1024
+_log = logging.getLogger("entlink.clients")
 
 
 class Connection:
@@ -49,6 +51,7 @@ class Connection:
         self._outbox = outbox
         self._partial = b""
         self._paid_until = now  # each request costs time, of which it may owe a second
+        self._stamp, self._sent_at = 0, now  # its latest request's time, on its clock and on ours
 
     def send(self, event: Event) -> None:
         if not self.closed:
@@ -56,6 +59,10 @@ class Connection:
 
     def reject(self, error: Error) -> None:
         """Say why, and close."""
+        if not self.closed:
+            # Only this kind of message quotes the client, whose line may hold a secret.
+            why = "cannot read the request" if error.code == "malformed" else error.message
+            _log.warning("dropped a client of %s as %s: %s", self.app or "nobody", error.code, why)
         self.send(error)
         self.closed = self.rejected = True
 
@@ -91,6 +98,9 @@ class Connection:
                     self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
                 continue
             self.heard_at, self.pinged = now, False
+            if request.now > self._stamp:
+                self._sent_at = min(self._sent_at + request.now - self._stamp, now)
+                self._stamp = request.now
             is_suspect = self.clock.heard(request.now, now)
             if type(request) is Pong:
                 self.clock.ponged(request.now)
@@ -102,7 +112,8 @@ class Connection:
             self._partial = b""
 
     def _within_limits(self, line: bytes, now: int) -> bool:
-        self._paid_until = max(self._paid_until, now) + _COST_NS
+        """The rate goes by when lines were sent, as a pause or a cut delivers many at once."""
+        self._paid_until = max(self._paid_until, self._sent_at) + _COST_NS
         if len(line) > MAX_REQUEST_BYTES:
             self.reject(Error("too_large", f"a request is at most {MAX_REQUEST_BYTES} bytes"))
         elif self._paid_until > now + SECOND:

@@ -10,7 +10,7 @@ from entlink.model.recent import Recent
 from entlink.model.time import NEVER
 from entlink.simulator.streams import Progress, Turns
 from entlink.simulator.successes import Successes
-from entlink.simulator.werner import Readings, are_usable, statistics_of
+from entlink.simulator.werner import Readings, StreamStatistics, are_usable
 
 _REMEMBERED_ACCOUNTS = 256
 
@@ -47,9 +47,11 @@ class Measuring:
         """Both ends have the same streams, each with its own bases."""
         earlier, self._streams = self._streams, {}
         for terms, a, b in zip(lead.streams, lead.bases, follower.bases, strict=False):
-            if terms.stream in self._streams or not (are_usable(a) and are_usable(b)):
+            known = earlier.get(terms.stream)
+            is_checked = known is not None and known.statistics.bases == (a, b)
+            if terms.stream in self._streams or not (is_checked or all(map(are_usable, (a, b)))):
                 continue
-            statistics = statistics_of(self._fidelity(terms.setting), a, b)
+            statistics = StreamStatistics(self._fidelity(terms.setting), (a, b))
             progress = earlier.pop(terms.stream, None) or Progress(terms, statistics, self._close)
             progress.revise(terms, statistics, now)
             self._streams[terms.stream] = progress
@@ -59,7 +61,7 @@ class Measuring:
     def follow_fidelity(self, now: int) -> None:
         for progress in self._streams.values():
             fidelity = self._fidelity(progress.terms.setting)
-            statistics = statistics_of(fidelity, *progress.statistics.bases)
+            statistics = StreamStatistics(fidelity, progress.statistics.bases)
             progress.revise(progress.terms, statistics, now)
 
     def choose(self, rule: Rule, table: Streams) -> None:

@@ -41,7 +41,7 @@ class Progress:
     def revise(self, terms: Stream, statistics: StreamStatistics, now: int) -> None:
         self.terms = terms if terms.batch_ns >= 0 else replace(terms, batch_ns=0)
         self.share.set_weight(terms.weight)
-        if self.room <= 0 or self.ripe_at <= now or statistics is not self.statistics:
+        if self.room <= 0 or self.ripe_at <= now or statistics != self.statistics:
             self.close(now)
         self.statistics = statistics
 

@@ -78,30 +78,33 @@ class Readings(NamedTuple):
     bits_b: bytes
 
 
-class StreamStatistics:
+class StreamStatistics(NamedTuple):
     """The joint distribution of a fresh pair's label, bases and bits. One draw picks all five."""
 
-    def __init__(self, fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]) -> None:
-        self.fidelity = fidelity
-        self.bases = a, b
-        self._cases: list[bytes] = []
-        weights = []
-        for bell, (i, axis_a, weight_a), (j, axis_b, weight_b) in product(
-            Bell, _choices(a), _choices(b)
-        ):
-            same = min(max(agreement(bell, visibility(fidelity), axis_a, axis_b), 0), 1)
-            for bit_a, bit_b in product((0, 1), repeat=2):
-                self._cases.append(bytes((bell, i, bit_a, j, bit_b)))
-                weights.append(weight_a * weight_b * (same if bit_a == bit_b else 1 - same))
-        self._cumulative = list(accumulate(weights))
+    fidelity: float
+    bases: tuple[tuple[Basis, ...], tuple[Basis, ...]]
 
     def draw(self, count: int, random: Random) -> Readings:
-        rows = b"".join(random.choices(self._cases, cum_weights=self._cumulative, k=count))
+        cases, cumulative = _table(self.fidelity, *self.bases)
+        rows = b"".join(random.choices(cases, cum_weights=cumulative, k=count))
         width = len(Readings._fields)
         return Readings(*(rows[column::width] for column in range(width)))
 
 
-statistics_of = lru_cache(maxsize=256)(StreamStatistics)
+@lru_cache(maxsize=256)
+def _table(
+    fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]
+) -> tuple[list[bytes], list[float]]:
+    """Up to 4,096 cases, so only a stream that gets pairs has them worked out."""
+    cases, weights = [], []
+    for bell, (i, axis_a, weight_a), (j, axis_b, weight_b) in product(
+        Bell, _choices(a), _choices(b)
+    ):
+        same = min(max(agreement(bell, visibility(fidelity), axis_a, axis_b), 0), 1)
+        for bit_a, bit_b in product((0, 1), repeat=2):
+            cases.append(bytes((bell, i, bit_a, j, bit_b)))
+            weights.append(weight_a * weight_b * (same if bit_a == bit_b else 1 - same))
+    return cases, list(accumulate(weights))
 
 
 def _choices(bases: tuple[Basis, ...]) -> list[tuple[int, Vector, float]]:

@@ -1,7 +1,7 @@
 """A node's client connections.
 
-Each application gets a bounded share of a turn and of the buffers, however many connections it
-opens. All strangers together count as one more, and give way when there is no room.
+Each application gets a bounded share of the node's time and of the buffers, however many
+connections it opens. All strangers together count as one more, and give way when there is no room.
 """
 
 import contextlib
@@ -14,11 +14,13 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from select import EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT
+from select import EPOLLERR, EPOLLET, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP
+from time import thread_time_ns
 from typing import Protocol
 
+from entlink.model.allowance import Allowance
 from entlink.model.config import Address
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER, SECOND, US
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.tls import TlsFilter
@@ -31,11 +33,13 @@ RESERVED_FILES = 128
 ACCEPTS_PER_TURN = 8
 READ_BYTES_PER_TURN = 8 * 1024
 READS_PER_TURN = 8
-"""From the connections of one party."""
+TURN_NS = 500 * US
+"""A party's turn ends after so many reads, or with the step that takes it past this time."""
 MAX_UNSENT_BYTES = 16 << 20
 MAX_UNSENT_BYTES_IN_ALL = 128 << 20
 LINGER_NS = SECOND
 """Closing at once would reset the connection, and the client might never read why."""
+_HUNG_UP = EPOLLRDHUP | EPOLLHUP | EPOLLERR
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +70,9 @@ class _Party:
     """Those with input that waits for a later turn."""
     turn: int = 0
     reads: int = 0
+    took_ns: int = 0
+    """Both in that turn."""
+    allowance: Allowance = field(default_factory=Allowance)
     unsent_bytes: int = 0
 
 
@@ -76,8 +83,10 @@ class _Connection:
     tls: TlsFilter | None
     party: _Party
     unsent: bytearray = field(default_factory=bytearray)
-    called: bool = False
-    """It has come to the head of its party's queue."""
+    unread: bytes = b""
+    """What its turn ended before."""
+    is_new: bool = True
+    """Nothing has been read from it."""
     closing: bool = False
     """The service is done with it: nothing more is read."""
 
@@ -137,22 +146,20 @@ class Listener:
             self.wake_at = min(self.wake_at, self._lingering[0][0])
 
     def tidy(self, now: int) -> None:
-        """Tell the service of lost connections, which it may not hear of while it writes."""
+        """Give the service the input that waited, and the losses that came while it wrote."""
         while self._lingering and self._lingering[0][0] <= now:
             self._drop(self._lingering.popleft()[1])
+        for party in list(self._queued):
+            while party.queue and self._has_turn(party):
+                self._take_turn(next(iter(party.queue)))
+            if not party.queue:
+                del self._queued[party]
         for number in self._gone:
             self._service.client_closed(number, now)
         self._gone.clear()
         self.wake_at = self._lingering[0][0] if self._lingering else NEVER
-        for party in list(self._queued):
-            for connection in list(itertools.islice(party.queue, READS_PER_TURN)):
-                del party.queue[connection]
-                connection.called = True
-                self._rewatch(connection)
-            if party.queue:
-                self.wake_at = 0
-            else:
-                del self._queued[party]
+        for party in self._queued:
+            self.wake_at = min(self.wake_at, party.allowance.ready_at)
 
     def _accept(self, _events: int) -> None:
         # When full, go slowly enough for a newcomer to be heard before it is the oldest stranger.
@@ -182,29 +189,58 @@ class Listener:
         if connection.closing:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
-        elif events & (EPOLLHUP | EPOLLERR) or (events & EPOLLIN and self._may_read(connection)):
-            self._read(connection)
+        elif connection in connection.party.queue:
+            if connection.is_new and connection.tls and events & _HUNG_UP:
+                self._drop(connection)  # It has tired of waiting, and needs no handshake.
+        elif events & (EPOLLIN | _HUNG_UP):
+            if not connection.party.queue and self._has_turn(connection.party):
+                self._take_turn(connection)
+            else:
+                self._enqueue(connection)
 
-    def _may_read(self, connection: _Connection) -> bool:
-        """If not, it joins its party's queue."""
-        party = connection.party
+    def _has_turn(self, party: _Party) -> bool:
         if party.turn != self._loop.turns:
-            party.turn, party.reads = self._loop.turns, 0
-        if connection.called or not (party.queue or party.reads >= READS_PER_TURN):
-            connection.called = False
-            party.reads += 1
-            return True
+            party.turn, party.reads, party.took_ns = self._loop.turns, 0, 0
+        is_left = party.reads < READS_PER_TURN and party.took_ns < TURN_NS
+        return is_left and party.allowance.ready_at <= now_ns()
+
+    def _enqueue(self, connection: _Connection) -> None:
+        party = connection.party
         party.queue[connection] = self._queued[party] = None
-        self.wake_at = 0
+        self.wake_at = min(self.wake_at, party.allowance.ready_at)
         self._rewatch(connection)
-        return False
+
+    def _take_turn(self, connection: _Connection) -> None:
+        """It is charged for CPU time, so that a pause of the node is held against nobody."""
+        party, began = connection.party, thread_time_ns()
+        if connection in party.queue:
+            del party.queue[connection]
+            self._rewatch(connection)
+        data, start = connection.unread or self._read(connection), 0
+        while start < len(data):
+            end = data.find(b"\n", start) + 1 or len(data)
+            self._service.client_data(connection.number, data[start:end], now_ns())
+            start = end
+            if start < len(data) and party.took_ns + thread_time_ns() - began >= TURN_NS:
+                break
+        connection.unread, took_ns = data[start:], thread_time_ns() - began
+        party.reads += 1
+        party.took_ns += took_ns
+        party.allowance.charge(took_ns, now_ns())
+        is_open = connection.number in self._connections
+        if is_open and (connection.unread or (connection.tls and connection.tls.ended)):
+            self._enqueue(connection)
 
     def _move(self, connection: _Connection, party: _Party) -> None:
+        was_queued = connection in connection.party.queue
         self._leave_party(connection)
         connection.party = party
         party.members[connection] = None
         party.unsent_bytes += len(connection.unsent)
-        self._rewatch(connection)
+        if was_queued and not connection.closing:
+            self._enqueue(connection)
+        else:
+            self._rewatch(connection)
 
     def _leave_party(self, connection: _Connection) -> None:
         party = connection.party
@@ -212,26 +248,24 @@ class Listener:
         party.queue.pop(connection, None)
         party.unsent_bytes -= len(connection.unsent)
 
-    def _read(self, connection: _Connection) -> None:
+    def _read(self, connection: _Connection) -> bytes:
+        connection.is_new, tls = False, connection.tls
         try:
-            data = connection.stream.recv(READ_BYTES_PER_TURN)
-            if not data:
-                self._drop(connection)
-            elif connection.tls:
-                data, answer = connection.tls.decrypt(data)
-                ended = connection.tls.ended
+            if tls and tls.ended:
+                data = b""
+            elif (data := connection.stream.recv(READ_BYTES_PER_TURN)) and tls:
+                plain, answer = tls.decrypt(data)
                 self._send(connection, answer)
-                if ended:
-                    self._drop(connection)
+                return plain
         except BlockingIOError:
-            return
+            return b""
         except OSError as error:
             if isinstance(error, ssl.SSLError):
                 log.info("dropped a client whose TLS failed: %s", error)
+            data = b""
+        if not data:
             self._drop(connection)
-            return
-        if data:
-            self._service.client_data(connection.number, data, now_ns())
+        return data
 
     def _send(self, connection: _Connection, data: bytes) -> None:
         waiting = bool(connection.unsent)
@@ -273,8 +307,9 @@ class Listener:
             return len(data)
 
     def _rewatch(self, connection: _Connection) -> None:
-        held = connection.closing or connection in connection.party.queue
-        reading = 0 if held else EPOLLIN
+        reading = 0 if connection.closing else EPOLLIN
+        if connection in connection.party.queue:
+            reading = EPOLLET | EPOLLRDHUP  # or else a hang-up would be reported at every turn
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
         if connection.closing and not writing:

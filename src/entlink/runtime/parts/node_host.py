@@ -2,6 +2,7 @@
 
 import os
 
+from entlink import lifeline
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.node.api import reports
@@ -43,6 +44,7 @@ class NodeHost:
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
+        self._node.use_lifelines(lifeline.is_alive)
         if machine:
             self._node.load.machine = machine
         self._syncer = Syncer(loop, self._node.synced)
@@ -59,6 +61,7 @@ class NodeHost:
             now = now_ns()
             if listener.wake_at <= now:
                 listener.tidy(now)
+                now = now_ns()
             out = node.advance(now)
             if out.commands:
                 udp.send(out.commands, now)
