@@ -4,6 +4,10 @@ import pytest
 
 from entlink.cli import main
 from entlink.conformance.checks import CHECKS
+from entlink.conformance.service import orders_for
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import USUAL
+from tests.support.virtual import link, run_to_end
 
 MISTAKES = {
     "clock_ahead": ("steady clock", "ms apart"),
@@ -50,6 +54,14 @@ def test_a_mistake_is_named(mistake, install, links_csv, capsys):
     install("faulty", faulty=f"tests.support.faulty_drivers:{mistake}")
     assert main(["driver", "check", "faulty", links_csv, "--only", only]) == 1
     assert complaint in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("decay_ms", [0.5, 2, 10, 700])
+def test_a_sound_link_can_serve_the_last_check_however_short_its_memory(decay_ms):
+    hardware = link(decay_ms=decay_ms)
+    cluster = Cluster([hardware], timing=USUAL)
+    for terms in orders_for(hardware.calibration):
+        assert run_to_end(cluster, cluster.app("a").order("b", terms)) == ["fulfilled"]
 
 
 def test_a_driver_says_what_is_wrong_with_its_options(links_csv, capsys):

@@ -10,20 +10,24 @@ from entlink.client.events import Outcome
 from entlink.conformance.probe import Nonconforming
 from entlink.model.names import ends_of
 from entlink.model.orders import Terms
-from entlink.model.physics import Calibration
+from entlink.model.physics import Calibration, werner_fidelity
+from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.runtime.config.layout import Layout
 
 APP = "app"
 _RETRIES, _PAUSE_S = 60, 0.5
 
 
-def serve_orders(layout: Layout, link: str, calibration: Calibration) -> None:
-    fidelity = 0.25 + 0.7 * (calibration.fidelity - 0.25)
+def orders_for(calibration: Calibration) -> tuple[Terms, Terms]:
+    """Their minimum is one that no hand-over can take long enough to miss."""
+    decayed = werner_fidelity(calibration.fidelity, calibration.decay_ms, 2 * HANDOVER_LIMIT_NS)
+    fidelity = min(0.25 + 0.7 * (calibration.fidelity - 0.25), decayed)
     deadline_ms = 10_000 + 200_000 / calibration.emitters / calibration.emitter_rate
-    for terms in (
-        Terms("keep", 8, fidelity, deadline_ms),
-        Terms("measure", 50, fidelity, deadline_ms),
-    ):
+    return Terms("keep", 8, fidelity, deadline_ms), Terms("measure", 50, fidelity, deadline_ms)
+
+
+def serve_orders(layout: Layout, link: str, calibration: Calibration) -> None:
+    for terms in orders_for(calibration):
         try:
             asyncio.run(_order(layout, link, terms))
         except EntlinkError as error:
