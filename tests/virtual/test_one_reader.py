@@ -8,7 +8,7 @@ from entlink.client.stream import Cursor
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
-from tests.support.disks import ENDS, acknowledged
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import key, link, run_to_end
 
@@ -203,12 +203,20 @@ def test_a_standing_order_runs_to_its_end_without_its_receiver(cluster, requeste
 
 
 @ENDS
-def test_a_set_that_a_lost_requester_never_reported_is_void(cluster, requester, receiver):
+@pytest.mark.parametrize("is_known_dead", [False, True])
+def test_a_set_that_a_lost_requester_never_reported_is_void(requester, receiver, is_known_dead):
+    cluster = Cluster([link()], seed=1, retention_s=100)
+    if is_known_dead:
+        cluster.nodes[requester].node.use_lifelines({"first": False}.get)
     seen = cluster.app(receiver).watch()
-    holder = raw_holder(cluster, requester, receiver, **SET)
+    holder = raw_holder(cluster, requester, receiver, "first", **SET)
     cluster.run_until(lambda: holder.of_type("stored_pairs"))
     holder.close()
-    cluster.run(65)
+    cluster.run(1)
+    if not is_known_dead:
+        cluster.run(90)
+        assert not told(seen, events.PairsVoided)  # It may only be cut off, and have them.
+        cluster.run(20)
     assert [each.positions for each in told(seen, events.PairsVoided)] == [range(4)]
     heir = RawClient(cluster, requester, "app")
     take_over(heir, receiver, claim=1)
@@ -256,3 +264,33 @@ def test_a_receiver_tells_a_new_order_from_a_forgotten_one_of_its_name(cluster):
         cluster.inject("wipe", "*", for_s=0.1)
         cluster.inject("kill_app", "a", for_s=0.1)
         cluster.run(2)
+
+
+@ENDS
+def test_an_heir_that_has_every_pair_waits_for_the_receiver_after_both_nodes_restart(
+    cluster, requester, receiver
+):
+    cluster.inject("pause_app", receiver, for_s=6)
+    holder, app = raw_holder(cluster, requester, receiver), cluster.app(requester)
+    cluster.run_until(lambda: holder.of_type("measured_pairs"))
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(1)
+    cursor = Cursor(f"{requester}/app/k", receiver, 10, (), app.now() + 50 * 10**9, app.name)
+    order = app.session.resume(cursor, app.now())
+    app.nudge()
+    cluster.run(1)
+    app.disconnect(0)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_pairs_whose_acknowledgement_two_old_disks_lost_are_not_void(cluster):
+    seen = cluster.app("b").watch()
+    order = acknowledged(cluster, "a", "b", Terms("keep", 600, 0.9, 10_000))
+    cluster.run(0.3)
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.inject("kill_app", "a", for_s=1000)
+    restart(cluster, disks)
+    cluster.run(150)
+    assert not cluster.operator("b").ask(wire.LookUp, order=order.name).void
+    assert not told(seen, events.PairsVoided)

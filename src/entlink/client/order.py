@@ -209,7 +209,8 @@ class Order(Struct, eq=False):
         stream = self.stream
         place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
         past = stream.last_seen, stream.settled
-        claim = wire.Resume(*place, self.resuming, self._known_deadline, *past, now=now)
+        deadline = self._known_deadline if self.holding or self.resuming else None
+        claim = wire.Resume(*place, self.resuming, deadline, *past, now=now)
         claim.claim, claim.opened, claim.watching = self.claim, self.opened, self.displaced
         if self._request:
             claim.submitted = self._request.submitted
@@ -570,6 +571,5 @@ class Order(Struct, eq=False):
 
 def _is_closed_to_us(status: wire.Status) -> bool:
     """A client that does not hold an order may still read what is left of it."""
-    is_anothers = status.state == "running" or status.attended
     is_stored = status.terms is not None and not status.terms.is_resumable
-    return is_anothers or (is_stored and not status.reading)
+    return not status.reading and (status.state == "running" or status.attended or is_stored)

@@ -11,6 +11,7 @@ from entlink.link.host import Host
 from entlink.link.lead.lead import Lead
 from entlink.link.order import Order
 from entlink.model.config import LinkEnd
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
@@ -89,12 +90,14 @@ class Link:
         if self.progress.claims:
             self.progress.answer_claim(order, now)
         self.readers.report(order, now)
+        if order.record.doubted:
+            self.verdicts.fulfil_for_waiting_heir(order, now)
         if self.verdicts.unrecorded:
             self.verdicts.confirm(order)
         if self.waits.by_order:
             self.waits.review(order, now)
         if not order.attended:
-            self._forsake_if_unread(order, now)
+            self._forsake_if_unread(order, is_last_chance=False)
         if order.record.failure:
             self.verdicts.await_verdict(order, now)
 
@@ -113,9 +116,9 @@ class Link:
         self._parking.resume(self, now)
         self.receiving.adopt_orphans(None, now)
 
-    def _forsake_if_unread(self, order: Order, now: int) -> None:
+    def _forsake_if_unread(self, order: Order, *, is_last_chance: bool) -> None:
         if order.stored and order not in self.readers and order.name in self.end.book.open:
-            forsake(self.end, order, max(order.left_at, self.verdicts.listening_since), now)
+            forsake(self.end, order, is_last_chance=is_last_chance)
 
     # What its node asks
 
@@ -142,7 +145,9 @@ class Link:
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
-            self._forsake_if_unread(order, now)
+            quiet_ns = now - (order.quiet_since or now)
+            is_last_chance = quiet_ns > max(retention_ns - 2 * HOUSEKEEPING_NS, 0)
+            self._forsake_if_unread(order, is_last_chance=is_last_chance)
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)

@@ -447,7 +447,7 @@ class Status(_Event):
     claim: int = 0
     """That of the `resume` which it answers."""
     reading: bool = False
-    """The order has ended, and this client, which does not hold it, is sent what is left."""
+    """This client does not hold the order, but is sent what is left of it, and its outcome."""
     lifeline: str = ""
     """At the requester's end, with `attended` and `awaited`: the holder's."""
     released: bool = False

@@ -126,11 +126,19 @@ class Progress:
         seen = 0 if stranger else request.send_from
         is_spent = _may_have_been_fulfilled(order, acked, seen, now)
         is_barred = is_spent and stranger and not (record.verdict or statements.is_complete(order))
-        if stranger and not (is_barred or record.ended):  # before the lead can seal it
+        if (
+            stranger and takes_over and not (is_barred or record.ended)
+        ):  # before the lead can seal it
             self._end.role.tell(TakeOver(order.name, connection.client, request.lifeline), now)
         order = self._publish(order, acked, now) if acked else order
         if is_barred and not order.record.verdict:
-            _answer(connection, request, status(self._end, order, now))
+            if request.claim and not (record.failure or self._readers.has_holder(order)):
+                self._grant(order, connection, request, False, now, reading=True)
+            else:
+                _answer(connection, request, status(self._end, order, now))
+            return
+        if stranger and not takes_over and outcome(self._end, order)[0] == "running":
+            self._grant(order, connection, request, False, now, reading=True)
             return
         order.seen_unfulfilled |= not is_spent
         self.claims[order.name] = _Claim(connection, request)
@@ -139,9 +147,16 @@ class Progress:
     def _may_read_the_rest(
         self, order: Order, connection: Connection, request: client.Resume
     ) -> bool:
-        """Any client of the requester may fetch what is left of an order that has its outcome."""
-        is_free = not (request.watching or self._is_read_by_another(order, connection))
-        return is_free and request.claim > 0 and outcome(self._end, order)[0] != "running"
+        """Any client of the requester may fetch what is left of an order that has its outcome.
+
+        One that could not take a doubted order over reads on, and waits for that outcome.
+        """
+        record = order.record
+        if request.watching or not request.claim or self._is_read_by_another(order, connection):
+            return False
+        is_heir = record.doubted and connection.client not in record.replaced
+        reads_on = is_heir and record.ticket.terms.is_resumable
+        return reads_on or outcome(self._end, order)[0] != "running"
 
     def _only_watches(self, order: Order, connection: Connection, request: client.Resume) -> bool:
         """A receiver that merely reconnects does not displace the client that has replaced it."""
@@ -186,7 +201,14 @@ class Progress:
         return self._end.replica.safe_verdict(order) == record.verdict
 
     def _grant(
-        self, order: Order, connection: Connection, request: client.Resume, holding: bool, now: int
+        self,
+        order: Order,
+        connection: Connection,
+        request: client.Resume,
+        holding: bool,
+        now: int,
+        *,
+        reading: bool = False,
     ) -> None:
         answer = status(self._end, order, now, holding=holding)
         # The client counts from when it asked, which may be long ago.
@@ -194,7 +216,7 @@ class Progress:
         remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
         answer.remaining_ms = remaining_ns / MS
         answer.last_seen = statements.landmark(self._end.link, order)
-        answer.reading = not holding and answer.state != "running"
+        answer.reading = reading or (not holding and answer.state != "running")
         if holding and _is_short(order, connection, request, now):
             statements.note_short(self._end, order)
         if holding and request.take_over:
