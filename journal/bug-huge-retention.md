@@ -12,4 +12,4 @@ calibration was ignored.
 
 **Cost.** None.
 
-**Test.** `test_any_retention_that_is_accepted_works` and the two after it, in tests/runtime/test_revocation.py.
+**Test.** `test_any_retention_that_is_accepted_works` and those after it, in tests/runtime/test_revocation.py.

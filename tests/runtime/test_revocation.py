@@ -197,6 +197,11 @@ def test_no_setting_drops_links_or_shares_a_port(tmp_path):
     assert len({at.port for at in network.parts.values()}) == len(network.parts)
 
 
+def test_a_network_whose_policy_is_gone_gets_the_default(layout):
+    layout.network_file.write_text(layout.network_file.read_text().replace('"entlink"', '"share"'))
+    assert configs(layout)[0]["a"].policy == "entlink"
+
+
 def test_a_misspelt_calibration_is_named(layout):
     text = layout.network_file.read_text().replace('"km"', '"best_fidelty":1,"km"')
     layout.network_file.write_text(text)

@@ -22,6 +22,9 @@ from entlink.runtime.errors import NetworkError
 
 T = TypeVar("T")
 
+_SUCCESSORS = {"share": "entlink"}
+"""Of the policies that an earlier release may have written, and that are gone."""
+
 
 class _Unparsed(NetworkSettings, kw_only=True):
     nodes: dict[str, Raw]
@@ -74,6 +77,7 @@ def _checked(
 ) -> Network:
     _parse(layout, whole.links, links, _StrictLink)
     settings = {field: getattr(whole, field) for field in NetworkSettings.__struct_fields__}
+    settings["policy"] = _SUCCESSORS.get(whole.policy, whole.policy)
     network = Network(**settings, nodes=_parse(layout, whole.nodes, nodes, NodeEntry), links=links)
     try:
         check_network(network)
