@@ -218,6 +218,7 @@ def test_a_set_that_a_lost_requester_never_reported_is_void(requester, receiver,
         assert not told(seen, events.PairsVoided)  # It may only be cut off, and have them.
         cluster.run(20)
     assert [each.positions for each in told(seen, events.PairsVoided)] == [range(4)]
+    cluster.run(5)  # until the order has its outcome
     heir = RawClient(cluster, requester, "app")
     take_over(heir, receiver, claim=1)
     cluster.run(0.1)
