@@ -185,11 +185,30 @@ def test_a_measured_order_may_wait_for_stored_ones(run):
     assert run.found() == set()
 
 
+@pytest.mark.parametrize(
+    ("each", "trouble", "found"),
+    [
+        (200, None, set()),
+        (10, None, {"starved"}),
+        (10, r.NotReading(3 * SECOND, "b", "x", 9 * SECOND), set()),
+        (10, r.NotReading(3 * SECOND, "b", "other", 9 * SECOND), {"starved"}),
+        (10, r.Fault(3 * SECOND, 9 * SECOND, "dark", "a:b"), set()),
+    ],
+)
+def test_one_that_moves_must_also_keep_its_pace(run, each, trouble, found):
+    name = run.submit(SECOND, structs.replace(KEY, pairs=2000, deadline_ms=20_000))
+    for second in range(3, 21, 2):
+        run.measure(second * SECOND, name, each)
+    run.end(21 * SECOND - MS, name, "failed", "deadline")
+    run.history += [trouble] if trouble else []
+    assert run.found() == found
+
+
 def test_but_not_until_it_fails(run):
     name = run.submit(SECOND, structs.replace(KEY, pairs=1000, deadline_ms=20_000))
     run.end(21 * SECOND - MS, name, "failed", "deadline")
     keep_the_link_busy(run, 22)
-    assert run.found() == {"standstill"}
+    assert run.found() == {"standstill", "starved"}
 
 
 @pytest.mark.parametrize(("pairs", "found"), [(40, {"abandoned"}), (11_000, set())])

@@ -13,8 +13,8 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
     "set": (41_000, 8_000, 31, 4.1),
     "one by one": (45_000, 11_000, 33, 4.1),
     "single": (38_500, 7_000, 30, 4.1),
-    "measured": (57_500, 22_000, 58, 8.5),
-    "refused": (4_000, 100, 2, 0),
+    "measured": (63_000, 22_000, 58, 8.5),
+    "refused": (4_300, 100, 2, 0),
 }
 """A stored order's include the device's answer to each `Keep`: 2 wake-ups and 2,500 bytecodes."""
 

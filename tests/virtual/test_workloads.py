@@ -1,6 +1,7 @@
 """Whole workloads on one link: chances stay true, nobody is shut out and keys keep pace."""
 
 import math
+from itertools import pairwise
 from random import Random
 from typing import NamedTuple
 
@@ -74,11 +75,22 @@ def motley(seconds):
     return requests
 
 
+def restart_with(cluster, reserve):
+    lead = cluster.nodes["a"]
+    lead.config = replace(lead.config, reserve=reserve)
+    cluster.inject("kill", "a", for_s=0)
+    cluster.run(3)
+    cluster.start_ns = cluster.faults.start_ns = cluster.loop.now
+
+
 class Run:
     """The requests, played for some seconds."""
 
-    def __init__(self, requests, seconds, link=GOOD, **options):
-        self.cluster = Cluster([link], sorted({request.app for request in requests}), **options)
+    def __init__(self, requests, seconds, link=GOOD, reserve=None, apps=(), **options):
+        apps = sorted({*apps, *(request.app for request in requests)})
+        self.cluster = Cluster([link], apps, **options)
+        if reserve is not None:
+            restart_with(self.cluster, reserve)
         self._placed = []
         for request in requests:
             self.cluster.at(request.at_s, self._place, request)
@@ -111,6 +123,16 @@ class Run:
         """The latest that any admitted measured order got a pair, against an even pace."""
         orders = [o for o in self.orders(app) if o.chance and o.terms.mode == "measure"]
         return max(late_ns for order in orders for late_ns in self._lateness(order)) / SECOND
+
+    def longest_silence_s(self, app=""):
+        """The longest that any admitted measured order went without a pair."""
+        silences = []
+        for order in [o for o in self.orders(app) if o.chance and o.terms.mode == "measure"]:
+            batches = recorded(self.cluster, records.Measured, "a", order)
+            end = order.outcome.at_ns if order.outcome else self.cluster.loop.now
+            times = [order.submitted_ns, *(batch.t for batch in batches), end]
+            silences += [later - earlier for earlier, later in pairwise(times)]
+        return max(silences) / SECOND
 
     def _lateness(self, order):
         """Of each batch's first pair, and of the next one that it still lacks."""
@@ -187,6 +209,7 @@ def test_a_key_order_keeps_pace_and_leaves_a_busy_link_to_sensing_orders():
     run = Run(measured + stored, 30, hardware(20, 20, 50))
     assert run.pairs(*run.orders("key")) > 30 * KEY.pairs / 10_800
     assert run.most_behind_s("key") < MOST_BEHIND_S
+    assert run.longest_silence_s("key") < 5
     assert run.fulfilled("sense") > 8 * 30
 
 
@@ -194,6 +217,7 @@ def test_a_key_order_takes_turns_with_one_long_stored_order():
     long = Request(1, "long", Terms("keep", 2500, 0.8, 30_000))
     run = Run([Request(0, "key", replace(KEY, pairs=400_000)), long], 31)
     assert run.fulfilled("long")
+    assert run.longest_silence_s() < 5
     assert run.most_behind_s() < MOST_BEHIND_S
 
 
@@ -209,17 +233,18 @@ def test_measured_orders_keep_moving_in_a_mixed_overload():
     assert all(order.chance for order in run.orders("key"))
     assert run.surprise() < 3
     assert run.most_behind_s() < MOST_BEHIND_S
+    assert run.longest_silence_s() < 4.2
 
 
-REFUSED = pytest.mark.xfail(strict=True, reason="It is admitted beside either rival, but not both")
-
-
-@pytest.mark.parametrize("pairs", [1000, pytest.param(1300, marks=REFUSED)])
-def test_they_keep_moving_behind_a_long_stored_order_and_an_urgent_measured_one(pairs):
+@pytest.mark.parametrize(
+    ("pairs", "reserve"), [(1000, 0.25), (1300, 0.25), (1900, 0.25), (2500, 0)]
+)
+def test_they_keep_moving_behind_a_long_stored_order_and_an_urgent_measured_one(pairs, reserve):
     stored = Request(0.001, "stored", Terms("keep", 500, 0.8, 60_000))
-    run = Run([*keys(5), stored, Request(0.002, "urgent", key(pairs, 14_000))], 20)
+    run = Run([*keys(5), stored, Request(0.002, "urgent", key(pairs, 14_000))], 20, reserve=reserve)
     assert run.fulfilled("urgent") and run.fulfilled("stored")
     assert run.most_behind_s("key") < MOST_BEHIND_S
+    assert run.longest_silence_s("key") < 4.2
 
 
 def test_they_keep_moving_on_a_flooded_slow_link():
@@ -227,6 +252,7 @@ def test_they_keep_moving_on_a_flooded_slow_link():
     run = Run(keys(5) + flood, 121, SERIAL)
     assert run.surprise() < 3
     assert run.most_behind_s("key") < MOST_BEHIND_S
+    assert run.longest_silence_s("key") < 6
 
 
 def test_chances_allow_for_slow_applications_on_a_link_of_fleeting_pairs():

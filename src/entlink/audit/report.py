@@ -58,6 +58,7 @@ class Kind(StrEnum):
     CHANCES_OVERSTATED = "chances_overstated"
     SHARE_OVERSTATED = "share_overstated"
     STANDSTILL = "standstill"
+    STARVED = "starved"
     ABANDONED = "abandoned"
     SHARE_DENIED = "share_denied"
 

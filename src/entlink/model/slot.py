@@ -93,8 +93,6 @@ class Slot(Struct, frozen=True, array_like=True, omit_defaults=True):
     expires: int
     """Nothing is bound from this time on."""
     recipe: Recipe
-    toll: int = 0
-    """Long measured orders get this many pairs first."""
     discards: bool = False
     """If it fails while first in line, the halves so far do not pass to the next."""
     cadence: Cadence | None = None

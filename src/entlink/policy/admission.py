@@ -3,7 +3,8 @@
 1. Its chance is at least its confidence, and so is that of every order that it goes before.
 2. It leaves the reserve free, further ahead than a newcomer could wait.
 3. If its flow has had more than its share, an order of those that have had less still fits.
-4. The qubits that it holds leave every standing order its share.
+4. If its flow is not light, it does not keep bookings behind their lines.
+5. The qubits that it holds leave every booking its line, and every standing order its share.
 """
 
 import math
@@ -11,23 +12,30 @@ from typing import NamedTuple
 
 from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
-from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy import explanations, standing_admission
-from entlink.policy.bookings import pace_of
+from entlink.model.time import MS
+from entlink.policy import booking_admission, explanations, standing_admission
+from entlink.policy.booking_admission import is_booking
+from entlink.policy.bookings import ROUND_NS, Line
 from entlink.policy.duration import risk
 from entlink.policy.interface import Job
-from entlink.policy.plans import BARE, EASY, MOST_CONFIDENT, TIGHT, Plan, worth_at
+from entlink.policy.plans import (
+    BARE,
+    BRIEF_HOLD_NS,
+    EASY,
+    MOST_CONFIDENT,
+    NEWCOMER_WAITS_NS,
+    TIGHT,
+    Plan,
+    worth_at,
+)
 from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
-from entlink.policy.service import Holds, measured_work
-from entlink.policy.shares import Flow, Room, Shares, allowed
+from entlink.policy.service import Holds
+from entlink.policy.shares import Flow, Room, Shares, allowed, holds_too_many
 from entlink.policy.standing import Booking
 
 PLACES = 128
 """Orders that still need pairs, on one link."""
-NEWCOMER_WAITS_NS = SECOND
-BOOKING_NS = 5 * SECOND
-"""A measured order with a later deadline than this is paced, and not queued."""
 LEAST_RISK = 1 - MOST_CONFIDENT
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
@@ -42,8 +50,8 @@ class Judgement(NamedTuple):
     """None if the order gets in."""
     entry: Entry | None = None
     changes: list[Change] = []  # noqa: RUF012 (never changed)
-    part: float = 0.0
-    """Of the link, for a booking."""
+    line: Line | None = None
+    """For a booking."""
     costs: dict[Booking, float] = {}  # noqa: RUF012 (never changed)
     """The periods that its holds may cost each standing order."""
 
@@ -55,6 +63,10 @@ class Admission(Schedule):
         self._flows: dict[Job, Flow] = {}  # of the admitted jobs
         self.waiting: dict[Job, Flow] = {}
         """The jobs whose answers are put off, in the order in which to judge them."""
+
+    @property
+    def _capacity(self) -> float:
+        return self.standing.free - self.bookings.active_part
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
@@ -70,7 +82,9 @@ class Admission(Schedule):
             return self._judge_standing(job, now).quote
         if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
+        self._shares.refresh(self._capacity, now)
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
+        flow.fade(now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
@@ -95,16 +109,15 @@ class Admission(Schedule):
     def restore(self, job: Job, now: int) -> None:
         """It goes where it harms nobody, and gets what the reserve allows."""
         self.count_gap(now)
-        flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, TIGHT), now)
+        flow = self._shares.flow_of(job, self.plan(job, TIGHT), now)
         if job.terms.periods:
             self._seat(job, flow)
             self.stand(job, now)
             return
-        if job.terms.mode == "measure" and job.terms.deadline_ns > BOOKING_NS:
-            full_rate = self.plan(job, TIGHT).source.rate_beside(0)
-            judgement = Judgement(0, part=min(pace_of(job, now) / full_rate, self.room_for(job)))
+        if is_booking(job.terms):
+            judgement = Judgement(0, line=booking_admission.restored(self, job, now))
         else:
-            entry, changes = self._place(job, self.plan(job, TIGHT), flow, 0.0, now)
+            entry, changes = self._place(job, self.plan(job, TIGHT), flow, self.reserve**2, now)
             entry.allowance = 1 - job.terms.confidence
             judgement = Judgement(0, None, entry, changes)
         self._take(job, flow, judgement, now)
@@ -115,12 +128,28 @@ class Admission(Schedule):
         if flow := self._flows.pop(job, None):
             flow.queued -= 1
 
+    def pace(self, job: Job, attended: bool, now: int) -> None:
+        """A queued order keeps its place only for its first pairs, while its readers keep up."""
+        entry = self._entries.get(job)
+        if entry:
+            has_left, entry.attended = entry.attended and not attended, attended
+            is_unbooked = has_left or job.made + job.remaining > entry.most
+        else:
+            is_unbooked = job not in self.bookings.lines
+        if is_unbooked and job.remaining:
+            super().remove(job, now)
+            self.book(job, booking_admission.unbooked(self, job, now), now)
+        super().pace(job, attended, now)
+
     def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
         self.count_gap(now)
         if self._has_no_place(flow.queued):
             return Judgement(0, Cause.PLACES)
-        if self._is_booking(job, now):
-            return self._judge_booking(job, now)
+        if is_booking(job.terms):
+            self.follow_holds(now)
+            share, is_light = self._shares.share * job.weight, self._is_light(flow)
+            chance, cause, line, changes = booking_admission.judge(self, job, share, is_light, now)
+            return Judgement(chance, cause, None, changes, line)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
         if judgement.cause in (Cause.QUEUE, Cause.RESERVE):
@@ -135,10 +164,11 @@ class Admission(Schedule):
         cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
             plan.recipe
         )
-        cost_ns *= not (job.terms.periods or self._is_booking(job, now))
-        return self._shares.asked(
-            job, plan, cost_ns, self.standing.free - self.bookings.pace / self.full_rate, now
-        )
+        cost_ns *= not (job.terms.periods or is_booking(job.terms))
+        return self._shares.asked(job, plan, cost_ns, self._capacity, now)
+
+    def _is_light(self, flow: Flow) -> bool:
+        return self._shares.is_light(flow, self.reserve)
 
     def _seat(self, job: Job, flow: Flow) -> None:
         self._flows[job] = flow
@@ -154,8 +184,9 @@ class Admission(Schedule):
         if judgement.entry:
             flow.had += flow.grain
             self.enter(judgement.entry, judgement.changes, now)
-        else:
-            self.book(job, judgement.part, now)
+        elif judgement.line:
+            self.queue.change(judgement.changes)
+            self.book(job, judgement.line, now)
 
     def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         if judgement.cause is None:
@@ -207,7 +238,12 @@ class Admission(Schedule):
         entry, changes = self._place(job, plan, flow, keep, now)
         chance = (1 - entry.risk) * (1 - plan.miss)
         if chance < confidence:
-            return Judgement(min(chance, MOST_CONFIDENT), Cause.QUEUE, entry)
+            if entry.kept_ns:
+                chance = (1 - self.queue.forecast(job, plan, entry.rank, 0, now).risk) * (
+                    1 - plan.miss
+                )
+            cause = Cause.QUEUE if chance < confidence else Cause.RESERVE
+            return Judgement(min(chance, MOST_CONFIDENT), cause, entry)
 
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
@@ -215,29 +251,50 @@ class Admission(Schedule):
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
-        if self._takes_the_reserve(entry, keep, now):
+        if self._takes_the_reserve(entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
+        if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
+            is_behind = not self._is_light(flow) and self.bookings.behind_ns(now) > 0
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
+        if self.bookings.active and entry.work.leaves and self._holds_up_bookings(entry, now):
+            return Judgement(chance, Cause.QUBITS, entry)
         if not (self.standing.bookings and entry.work.leaves):
             return Judgement(chance, None, entry, changes)
         if (costs := self._costs_of_holding(entry, flow, now)) is None:
             return Judgement(chance, Cause.QUBITS, entry)
         return Judgement(chance, None, entry, changes, costs=costs)
 
+    def _holds_up_bookings(self, entry: Entry, now: int) -> bool:
+        """No instalment can bring held qubits back, so they must be able to wait for them."""
+        queue, bookings, for_ns = self.queue, self.bookings, entry.plan.kept_ns
+        busy_ns = entry.start_ns + entry.time[0]
+        holds = sorted(
+            queue.holds(now + busy_ns, queue.position_of(entry.rank)) + entry.work.leaves
+        )
+        speed = self.speed(holds, for_ns + 1) * self.standing.free
+        if speed >= bookings.active_part:
+            return False
+        behind_ns = bookings.behind_ns(now) + busy_ns * bookings.active_part
+        if entry.job.terms.deadline_ns >= 2 * ROUND_NS:  # Instalments go before it.
+            behind_ns = min(behind_ns, max(bookings.behind_ns(now), 0))
+        return not bookings.can_spare(for_ns, speed, behind_ns)
+
     def _costs_of_holding(self, entry: Entry, flow: Flow, now: int) -> dict[Booking, float] | None:
         """None if a standing order cannot afford them. Half its credit is kept for modest flows."""
         plan, queue, costs = entry.plan, self.queue, {}
         ends = now + entry.start_ns + entry.time[0]
-        holds = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
-        holds = [(at - entry.time[0], count) for at, count in holds if at > entry.time[0]]
+        first = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
+        last = [(at - entry.time[0], count) for at, count in first if at > entry.time[0]]
+        fullest = [last] if plan.is_set else [first, last]  # It takes each qubit as it comes free.
         leaves, for_ns = entry.work.leaves, plan.kept_ns
         if not plan.is_set:
             for_ns += (ends - now) / self.standing.free
         keep = 0 if self._shares.is_modest(flow) else 0.5
         for booking in self.standing.bookings.values():
-            cost = booking.cost(holds, leaves, for_ns, entry.expires + plan.kept_ns, now)
+            by = entry.expires + plan.kept_ns
+            cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in fullest])
             if cost > max(booking.credit(for_ns, keep, now), 0):
                 return None
             costs[booking] = cost
@@ -247,51 +304,31 @@ class Admission(Schedule):
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
     ) -> tuple[Entry, list[Change]]:
         """By its deadline if the jobs that this passes can afford it, or else last."""
-        entry = self._forecast(job, plan, flow, job.deadline, now)
-        changes = self.queue.passing(entry, keep, NEWCOMER_WAITS_NS, now)
-        if changes is None:
-            return self._forecast(job, plan, flow, self.queue.entries[-1].rank, now), []
+        queue, own_ns = self.queue, plan.alone.time[0]
+        kept = max(keep, self.reserve) if own_ns > self.reserve * (job.deadline - now) else keep
+        entry = queue.forecast(job, plan, job.deadline, kept, now)
+        if not queue.entries or queue.entries[-1].rank <= entry.rank:
+            return entry, []
+        if (changes := queue.passing(entry, keep, self._is_light(flow), now)) is None:
+            return queue.forecast(job, plan, queue.last_rank, kept, now), []
         return entry, changes
 
-    def _forecast(self, job: Job, plan: Plan, flow: Flow, rank: int, now: int) -> Entry:
-        queue, bookings = self.queue, self.bookings
-        if not bookings.pace:
-            return queue.forecast(job, plan, rank, 0, now, is_warm=True)
-        # The toll is for its whole wait. A long order pays it grant by grant.
-        mean_ns = plan.alone.time[0] * job.remaining / plan.pairs
-        first_ns = mean_ns * min(plan.grant / job.remaining, 1) if plan.recipe else mean_ns
-        free = self.standing.free
-        until = now + (queue.ahead(queue.position_of(rank), now)[0] + first_ns) / free
-        # A measured order cannot pay one, so it starts while they are on pace, and then has slack.
-        has_gap = not (plan.recipe or bookings.toll(now, now, lenient=False))
-        toll = bookings.toll(until, now, lenient=has_gap or self._shares.is_modest(flow))
-        toll_rate = bookings.pace / max(free - bookings.pace / self.full_rate, 0.01)
-        if toll:  # It takes time too, in which they need more.
-            toll = min(round(toll * toll_rate / bookings.pace), max(bookings.remaining, toll))
-        later = round(toll_rate * (mean_ns - first_ns))
-        entry = queue.forecast(job, plan, rank, toll + later, now, is_warm=False, bookings=bookings)
-        entry.toll, entry.toll_rate = toll, toll_rate if later else 0.0
-        if toll and not plan.recipe:
-            entry.risk = 1.0
-        return entry
-
-    def _takes_the_reserve(self, entry: Entry, keep: float, now: int) -> bool:
-        plan, limit = entry.plan, entry.expires - now
+    def _takes_the_reserve(self, entry: Entry, now: int) -> bool:
+        """Its chance allows for the reserve, but may be low. So its mean time must as well."""
+        plan, queue, limit = entry.plan, self.queue, entry.expires - now
         if limit > NEWCOMER_WAITS_NS:
             busy_ns = (entry.start_ns + entry.time[0]) / self.standing.free
-            own = entry.plan.alone.time[0] / limit
-            keep = self.reserve if own > self.reserve else keep
-            if busy_ns > limit - keep * (limit - NEWCOMER_WAITS_NS):
+            busy_ns += self.bookings.claim(entry.rank, 0.0, now)[0]
+            if busy_ns > limit - entry.kept_ns:
                 return True
         if plan.kept_ns <= NEWCOMER_WAITS_NS:
             return False
-        own, others = self.queue.long_held(
-            entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS
-        )
+        own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
         own += sum([count for _, count in entry.work.leaves])
-        is_too_many = own >= allowed(self.link.qubits, others, self.reserve) + 1
-        source = plan.source.faster(self.bookings.setting / plan.setting)
-        return is_too_many or source.rate_beside(own + others) < self.bookings.pace
+        speed = plan.source.rate_beside(own + others) / plan.source.rate_beside(0)
+        left = speed * (self.standing.free - self.reserve**2)
+        is_in_the_way = speed < 1 and left < sum(self.bookings.booked(""))
+        return is_in_the_way or holds_too_many(self.link.qubits, own, others, self.reserve)
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.
@@ -301,11 +338,13 @@ class Admission(Schedule):
         """
         queue = self.queue
         examples = [flow for flow in room.examples if self._needs_room(flow, now)]
-        if entry.toll and any(map(self._shares.is_modest, examples)):
-            return False  # A gap serves the bookings as well, and keeps nobody waiting.
         is_idle = not queue.entries and self.standing.part < self.reserve
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
+        if any(flow.plan.kept_ns <= BRIEF_HOLD_NS for flow in examples) and self._hoards(
+            entry, now
+        ):
+            return False
         if not queue.entries:
             busy_ns = entry.time[0] + entry.plan.kept_ns
             examples = [flow for flow in examples if busy_ns > _SELDOM * flow.interval_ns(now)]
@@ -321,9 +360,17 @@ class Admission(Schedule):
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
             return all(self._fits(flow, holds, now) for flow in examples)
 
+    def _hoards(self, entry: Entry, now: int) -> bool:
+        """Whether it takes the reserve of qubits, with the slow holds that come before it."""
+        if entry.plan.kept_ns <= BRIEF_HOLD_NS:
+            return False
+        others = sum(self.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
+        own = sum([count for _, count in entry.work.leaves])
+        return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
+
     def _needs_room(self, flow: Flow, now: int) -> bool:
         job = flow.job
-        if job.terms.periods or self._is_booking(job, now):
+        if job.terms.periods or is_booking(job.terms):
             return False
         chance = explanations.alone(self.plan(job, TIGHT), job.terms, is_warm=False)
         return chance >= job.terms.confidence
@@ -344,10 +391,10 @@ class Admission(Schedule):
         if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
             return False
         example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
-        entry = self._forecast(example, plan, flow, deadline, now)
+        entry = self.queue.forecast(example, plan, deadline, 0.0, now)
         entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
-        if self.queue.passing(entry, 0.0, NEVER, now) is None:
-            entry = self._forecast(example, plan, flow, self.queue.entries[-1].rank, now)
+        if self.queue.passing(entry, 0.0, self._is_light(flow), now) is None:
+            entry = self.queue.forecast(example, plan, self.queue.last_rank, 0.0, now)
         return entry.risk <= 1 - last.terms.confidence
 
     # Standing orders
@@ -370,30 +417,3 @@ class Admission(Schedule):
             self.queue.change(changes)
             self.standing.add(booking)
         return quote
-
-    # Orders that are paced
-
-    def _is_booking(self, job: Job, now: int) -> bool:
-        """Tolls start only with new orders, so a long queue would keep it waiting."""
-        if job.terms.mode != "measure" or job.terms.deadline_ns <= BOOKING_NS:
-            return False
-        return self.queue.ahead(len(self.queue.entries), now)[0] < job.terms.deadline_ns / 10
-
-    def _judge_booking(self, job: Job, now: int) -> Judgement:
-        queue, plan = self.queue, self.plan(job, TIGHT)
-        own, others = self.booked(job.flow)
-        waits_ns = queue.ahead(len(queue.entries), now)[0] / self.standing.free + plan.opening_ns
-        limit = job.deadline - plan.closing_ns - now - waits_ns
-        source = plan.source.faster(max(1 - own - others, 1e-9))
-        work = measured_work(source, job.remaining, queue.holds(now + waits_ns, len(queue.entries)))
-        chance = min(1 - risk(*work.time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
-        if chance < job.terms.confidence or not chance:
-            return Judgement(chance, Cause.QUEUE)
-        full_rate = plan.source.rate_beside(0)
-        part = job.remaining / full_rate / limit
-        if own + part > allowed(1, others, self.reserve):
-            return Judgement(chance, Cause.RESERVE)
-        if own + part > self._shares.share * job.weight:  # Only a link with time to spare has more.
-            return Judgement(chance, Cause.SHARE)
-        needed = (job.remaining + 3 * job.remaining**0.5) / full_rate / limit
-        return Judgement(chance, part=min(needed, 1 - own - others))

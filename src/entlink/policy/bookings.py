@@ -1,24 +1,26 @@
-"""Long measured orders. Each books a steady part of the link, and together they fill its gaps.
+"""Long measured orders. Each has a line: the pairs that it is owed by each moment.
 
-When gaps are too few to keep them on pace, stored orders pay a toll: so many pairs go first.
+They fill the link's gaps, and are counted by the pairs that really come. One that has fallen to its
+line gets an instalment: a place in the queue, by when those pairs are due, until it has them. Every
+other order's chance allows for the instalments that can go before it.
 """
 
 import math
 from dataclasses import dataclass
 
-from entlink.model.time import NEVER, SECOND
-from entlink.policy.duration import Cumulants
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy.duration import NOTHING, Cumulants
 from entlink.policy.interface import Job
-from entlink.policy.plans import Plan
-from entlink.policy.service import Holds, measured_work
 
-LEAD_NS = SECOND
-"""Gaps put the bookings at most this far ahead of their pace."""
-TOLERANCE, MOST_BEHIND_NS = 0.02, 5 * SECOND
-"""They may fall behind by this part of the time that they have left, up to this long."""
-_GAP_YIELD = 0.9
-"""The part of a gap that is counted on. The next batch shows the truth."""
-MAX_BATCH_NS = 4 * SECOND
+ROUND_NS = SECOND
+"""An instalment is for this much of a line, and gaps put a booking at most so far ahead."""
+MAX_BATCH_NS = 3 * SECOND
+_QUIET_NS, _SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
+"""However slow its line, a booking that has had no pair for so long is owed one so soon."""
+_TRICKLE = 1 / 6
+"""At most this part of the link goes to that."""
+_GAP_WASTES = 4
+"""The queue's turn between two instalments is this many times what an interruption costs it."""
 _WEIGHT_PER_RATE = 1 << 50
 
 
@@ -27,103 +29,231 @@ def batch_ns(job: Job, now: int) -> int:
     return min(max((job.deadline - now) // 4, 0), MAX_BATCH_NS)
 
 
-def pace_of(job: Job, now: int) -> float:
-    """The pairs a nanosecond with which it ends in time, even from as far behind as it may be."""
-    left_ns = max(job.deadline - now, 1)
-    return job.remaining / max(left_ns * (1 - TOLERANCE) - 1.5 * LEAD_NS, left_ns / 2)
-
-
 @dataclass(slots=True)
-class _Booking:
+class Line:
+    """Its times are moments of the line: those up to which some number of pairs would last."""
+
     booked: float
     """The part of the link that it was given. It can need less by now, but is owed no more."""
+    ends: float
+    slack_ns: float
+    """Pairs are due this long after their moment."""
+    counted: float
+    """By the pairs that have come."""
+    heard_at: int
+    made: int
+    expected: float = 0.0
+    """With a guess at the open batch. It only says when to look, and what newcomers can expect."""
+    need: float = 0.0
+    """The pairs a nanosecond with which it would end in time."""
     pace: float = 0.0
-    """0 while it has no readers."""
+    """Those that it is owed."""
     weighed: float = 0.0
+    attended: bool = True
+    is_owed: bool = True
+    """If not, it gets only gaps."""
+    through: float = 0.0
+    """Where its instalment ends, if it has one."""
 
 
 class Bookings:
     def __init__(self, unit_rate: float) -> None:
         self.unit_rate = unit_rate
         """The link's pairs a nanosecond, at the setting 1."""
-        self.setting = 1.0
-        """The mean over the time in which they have the link."""
-        self.jobs: dict[Job, _Booking] = {}
-        self.pace = 0.0
-        """Of all together."""
-        self._uneven = 1.0  # the mean square of their pairs' times, over the mean's square
-        self._paid_until = 0.0
-        self._soonest = NEVER
+        self.speed = 1.0
+        """The part of that which held qubits leave, over the next seconds."""
+        self.lines: dict[Job, Line] = {}
+        self.part = 0.0
+        """Of the link, that they are owed together."""
+        self.active, self.active_part = 0, 0.0
+        """How many of them have their readers, and what those are owed."""
+        self._quiet_ns: float = _QUIET_NS
+        self._ahead_ns: float = ROUND_NS
 
     def clear(self) -> None:
-        self.jobs.clear()
-        self.pace, self.setting = 0.0, 1.0
+        self.lines.clear()
+        self.part, self.active, self.active_part = 0.0, 0, 0.0
 
-    @property
-    def remaining(self) -> int:
-        return sum([job.remaining for job in self.jobs])
+    def rate_of(self, job: Job) -> float:
+        return self.unit_rate * job.setting
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow has booked, and that the others have."""
-        own = sum([b.booked for job, b in self.jobs.items() if job.flow == flow])
-        return own, sum([b.booked for b in self.jobs.values()]) - own
+        own = sum([line.booked for job, line in self.lines.items() if job.flow == flow])
+        return own, sum([line.booked for line in self.lines.values()]) - own
 
-    def add(self, job: Job, part: float, now: int) -> None:
-        if not self.jobs:
-            self._paid_until = now + LEAD_NS
-        self.jobs[job], job.batch_ns = _Booking(part), batch_ns(job, now)
+    def add(self, job: Job, line: Line) -> None:
+        self.lines[job], line.expected = line, line.counted
+        line.need = job.remaining / max(line.ends - line.counted, MS)
 
-    def update(self, job: Job, attended: bool, most: float, now: int) -> None:
-        """After an outage they may need more than they booked, and get up to the part `most`."""
-        booking, pace = self.jobs[job], pace_of(job, now)
-        booking.pace = pace if attended else 0.0
-        booking.booked = min(booking.booked, pace / self.unit_rate / job.setting)
-        if not job.stream_weight or not 0.75 < pace / (booking.weighed or math.inf) < 1.1:
-            booking.weighed, job.stream_weight = pace, int(min(pace, 1) * _WEIGHT_PER_RATE) + 1
-        self._add_up(most)
+    def count(self, job: Job, attended: bool, now: int) -> None:
+        """A line stands still for nobody: what an absence or an outage has cost is not owed."""
+        line = self.lines[job]
+        if not (attended and line.attended):
+            line.counted = line.expected = now
+            line.heard_at, line.attended = now, attended
+        elif job.made > line.made and line.pace:
+            counted = line.counted + (job.made - line.made) / line.pace
+            line.counted = line.expected = max(
+                self._capped(line, counted, now), now - 2 * line.slack_ns
+            )
+            line.heard_at = now
+        line.made, job.batch_ns = job.made, _shortened(job.batch_ns, batch_ns(job, now))
+        line.need = job.remaining / max(line.ends - line.counted, MS)
+        if line.need * 1.01 < line.booked * self.rate_of(job):
+            line.booked = line.need / self.rate_of(job)
+        if not 0.75 < line.need / (line.weighed or math.inf) < 1.1:
+            line.weighed = line.need
+        if job.made >= job.owed_until or not (attended and job.remaining):
+            job.rank = job.owed_until = 0
+            job.stream_weight = int(min(line.weighed, 1) * _WEIGHT_PER_RATE) + 1
 
-    def remove(self, job: Job, most: float) -> None:
-        del self.jobs[job]
-        self._add_up(most)
+    def share_out(self, most: float) -> None:
+        """Each is owed what it booked. The rest of the part `most` goes by need, least first."""
+        slow = sum([line.need * _QUIET_NS < 1 for line in self.lines.values()])
+        self._quiet_ns = max(_QUIET_NS, slow / _TRICKLE / self.unit_rate)
+        wants, self.part, self.active = [], 0.0, 0
+        for job, line in self.lines.items():
+            rate, is_active = self.rate_of(job), line.attended and job.remaining > 0
+            line.pace = min(line.need, line.booked * rate)
+            self.part += line.pace / rate
+            self.active += is_active
+            more = max(line.need, 1 / self._quiet_ns) - line.pace
+            if is_active and line.is_owed and more > 0:
+                wants.append((more / rate, rate, line))
+        for more, rate, line in sorted(wants, key=lambda want: want[0]):
+            more = max(min(more, most - self.part), 0)
+            line.pace, self.part = line.pace + more * rate, self.part + more
+        lines = self.lines.items()
+        self.active_part = sum([ln.pace / self.rate_of(job) for job, ln in lines if ln.attended])
 
-    def had_gap(self, since: int, now: int, rate: float) -> None:
-        if self.pace and now > since:
-            paid_until = self._paid_until + (now - since) * _GAP_YIELD * rate / self.pace
-            self._paid_until = max(min(paid_until, now + LEAD_NS), self._paid_until)
+    def served(self, time_ns: float, rank: int, now: int) -> float:
+        """The link had so much time for instalments before `rank`. Returns what they took of it.
 
-    def toll(self, until: float, now: int, *, lenient: bool) -> int:
-        """The pairs that keep them on pace up to that time, or only within their tolerance."""
-        if not self.pace:
-            return 0
-        behind_ns = until - self._paid_until
-        if lenient:
-            behind_ns -= min(TOLERANCE * (self._soonest - now), MOST_BEHIND_NS)
-        return max(math.ceil(behind_ns * self.pace), 0)
+        With no rank, the rest went to all by their weights.
+        """
+        left_ns = time_ns
+        for job, line in self._instalments():
+            if job.rank < rank:
+                part = line.pace / self.rate_of(job)
+                taken_ns = min(max(line.through - line.expected, 0) * part, left_ns)
+                line.expected, left_ns = line.expected + taken_ns / part, left_ns - taken_ns
+        if rank == NEVER and left_ns:
+            active = [
+                (job, line) for job, line in self.lines.items() if line.attended and line.pace
+            ]
+            total = sum([line.weighed / self.rate_of(job) for job, line in active])
+            for _, line in active if total else ():
+                ahead = line.expected + left_ns * line.weighed / total / line.pace
+                line.expected = max(self._capped(line, ahead, now), line.expected)
+        return time_ns - left_ns
 
-    def time_for(self, toll: int, plan: Plan, holds: Holds) -> Cumulants:
-        """Where their settings differ, it depends on whose pairs these turn out to be."""
-        source = plan.source.faster(self.setting / plan.setting)
-        (mean, variance, third), uneven = measured_work(source, toll, holds).time, self._uneven
-        return mean, variance * (2 * uneven - 1), third * (3 * uneven**2 - 2)
+    def behind_ns(self, now: int) -> float:
+        """The link time by which they are behind their lines, together."""
+        return sum(
+            [
+                (now - line.expected) * line.pace / self.rate_of(job)
+                for job, line in self.lines.items()
+                if line.attended
+            ]
+        )
 
-    def soonest_end_ns(self, full_rate: float) -> float:
-        """When the first of them ends, if they have the link to themselves."""
-        paces = [
-            (job.remaining, booking.pace) for job, booking in self.jobs.items() if booking.pace
+    def can_spare(self, time_ns: float, speed: float, behind_ns: float) -> bool:
+        """Whether they stay within their slack, if the link has only this speed for so long."""
+        parts = [(line.pace / self.rate_of(job), line) for job, line in self.lines.items()]
+        spare_ns = sum([part * (line.slack_ns - time_ns) for part, line in parts if line.attended])
+        return behind_ns <= spare_ns + speed * time_ns
+
+    def review_at(self, waste_ns: float) -> int:
+        """When one is next to get an instalment, if it has no pairs until then."""
+        round_ns = self._round_ns(waste_ns)
+        return int(min([at for at, _, _ in self._starts(round_ns)], default=NEVER))
+
+    def review(self, waste_ns: float, now: int) -> list[Job]:
+        """Those that get an instalment. They do so together, to interrupt the queue less often."""
+        round_ns = self._ahead_ns = self._round_ns(waste_ns)
+        starts = self._starts(round_ns)
+        if all(at > now for at, _, _ in starts):
+            return []
+        due = [(job, line) for at, job, line in starts if at <= now + ROUND_NS / 2]
+        for job, line in due:
+            quiet_at = line.heard_at + max(self._quiet_ns, round_ns)
+            pairs = math.ceil((now + round_ns - line.counted) * line.pace)
+            is_trickle = quiet_at <= now + _SOON_NS or line.pace * round_ns < 1
+            pairs = 1 if is_trickle else max(min(pairs, job.remaining), 1)
+            line.through = line.counted + pairs / line.pace
+            rank = max(line.through, now) + line.slack_ns
+            if pairs == 1:
+                rank = min(rank, max(quiet_at, now) + _SOON_NS)
+            rank = min(max(rank, now + _SOON_NS), job.deadline)
+            job.rank, job.stream_weight, job.owed_until = int(rank), 0, job.made + pairs
+        return [job for job, _ in due]
+
+    def claim(self, until: int, waste_ns: float, now: int) -> Cumulants:
+        """The time that an order which ends by `until` must leave them.
+
+        Each interruption also wastes so much of its own.
+        """
+        if not self.lines:
+            return NOTHING
+        round_ns, speed = self._round_ns(waste_ns), self.speed
+        mean = later = owed_ns = pair_ns = 0.0
+        first: float = NEVER
+        for job, line in self._instalments():  # Those that are due later must still be in time.
+            work_ns = max(line.through - line.expected, 0) * line.pace / self.rate_of(job) / speed
+            if job.rank < until:
+                mean += work_ns
+            else:
+                owed_ns += work_ns
+                later = max(later, owed_ns - (job.rank - until))
+        for job, line in self.lines.items():
+            since = max(line.expected, line.through) if job.owed_until else line.expected
+            since, rate = since if line.attended else now + ROUND_NS, self.rate_of(job) * speed
+            line_ns = min(until - line.slack_ns, job.deadline) - since
+            mean += max(line_ns, 0) * line.pace / rate
+            if line.pace and line.attended:
+                quiet_at = max(line.heard_at + max(self._quiet_ns, round_ns), now) + _SOON_NS
+                first = min(first, max(since, now) + round_ns + line.slack_ns, quiet_at)
+                mean += (quiet_at < until and line_ns * line.pace < 1) / rate
+            pair_ns = max(pair_ns, 1 / rate)
+        mean += later
+        wasted_ns = waste_ns * (1 + (until - first) / round_ns) if until > first else 0.0
+        return mean + wasted_ns, mean * pair_ns, 2 * mean * pair_ns**2
+
+    def soonest_end_ns(self, now: int) -> float:
+        """When the first of them ends, if those with readers have the link to themselves."""
+        lines = self.lines.items()
+        total = sum([line.need / self.rate_of(job) for job, line in lines if line.attended])
+        ends = [
+            min(job.remaining / line.need * total if line.attended else NEVER, job.deadline - now)
+            for job, line in lines
+            if line.need
         ]
-        total = sum([pace for _, pace in paces])
-        return min([left / pace * total / full_rate for left, pace in paces], default=0.0)
+        return min(ends, default=0.0)
 
-    def paid(self, toll: int) -> None:
-        if self.pace:
-            self._paid_until += toll / self.pace
+    def _round_ns(self, waste_ns: float) -> float:
+        return max(ROUND_NS, _GAP_WASTES * waste_ns / max(1 - self.part / self.speed, 0.1))
 
-    def _add_up(self, most: float) -> None:
-        bookings = self.jobs.values()
-        allowed = min(max(most, 1.3 * sum([b.booked for b in bookings])), 1.0)
-        pace = sum([b.pace for b in bookings])
-        self.setting = pace / sum([b.pace / j.setting for j, b in self.jobs.items()]) if pace else 1
-        squares = sum([b.pace / j.setting**2 for j, b in self.jobs.items()])
-        self._uneven = squares / pace * self.setting**2 if pace else 1.0
-        self.pace = min(pace, allowed * self.unit_rate * self.setting)
-        self._soonest = min([job.deadline for job in self.jobs], default=NEVER)
+    def _capped(self, line: Line, moment: float, now: int) -> float:
+        return min(moment, now + max(self._ahead_ns, 1 / line.pace))
+
+    def _starts(self, round_ns: float) -> list[tuple[float, Job, Line]]:
+        quiet_ns = max(self._quiet_ns, round_ns)
+        return [
+            (
+                min(line.expected + min(0.5 / line.pace, quiet_ns), line.heard_at + quiet_ns),
+                job,
+                line,
+            )
+            for job, line in self.lines.items()
+            if line.attended and line.pace and not job.owed_until
+        ]
+
+    def _instalments(self) -> list[tuple[Job, Line]]:
+        owed = [(job, line) for job, line in self.lines.items() if job.owed_until and line.pace]
+        return sorted(owed, key=lambda each: each[0].rank)
+
+
+def _shortened(batch_ns: int, most_ns: int) -> int:
+    """In few steps, as each is a new table for the devices."""
+    return max(most_ns, ROUND_NS // 2) if batch_ns > 2 * max(most_ns, ROUND_NS // 2) else batch_ns

@@ -13,12 +13,17 @@ from statistics import NormalDist
 Cumulants = tuple[float, float, float]
 """The mean, the variance and the third central moment."""
 
+NOTHING: Cumulants = 0.0, 0.0, 0.0
 FOREVER = 1e24
 """Stands for any longer mean, so that cubes stay finite."""
 
 _MIN_SKEW = 1e-3
 _EXPONENTIAL_SKEW = 1.999
 _score = NormalDist().inv_cdf
+
+
+def plus(one: Cumulants, other: Cumulants) -> Cumulants:
+    return one[0] + other[0], one[1] + other[1], one[2] + other[2]
 
 
 def risk(mean: float, variance: float, third: float, limit: float) -> float:

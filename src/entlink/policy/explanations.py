@@ -10,10 +10,20 @@ from entlink.model.delays import Delay
 from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
+from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import quantile
 from entlink.policy.interface import Delays, Job
-from entlink.policy.plans import BARE, MOST_CONFIDENT, TIGHT, Plan, plan_for
+from entlink.policy.plans import (
+    BARE,
+    MOST_CONFIDENT,
+    NEWCOMER_WAITS_NS,
+    TIGHT,
+    Plan,
+    plan_for,
+    within_reserve,
+)
 from entlink.policy.schedule import Schedule
+from entlink.policy.shares import holds_too_many
 
 Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""
@@ -91,14 +101,24 @@ def refusal(
     holds = queue.holds(now + backlog_ns, len(queue.entries))
     held_ns = holds[-1][0] if holds else 0.0
     clear_ns = backlog_ns + held_ns
+    is_too_large = cause is Cause.RESERVE and not fits_an_idle_link(
+        schedule.link, schedule.reserve, terms, job.delays
+    )
     if cause is Cause.QUEUE:
         cause = _true_cause(schedule, job, held_ns > backlog_ns)
+    elif cause is Cause.RESERVE and schedule.rate < 1 and not is_too_large:
+        link, reserve = schedule.link, schedule.reserve
+        if not fits_an_idle_link(link, reserve, terms, job.delays, schedule.rate):
+            cause = Cause.DIM
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
         cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
     elif cause is Cause.COLD and job.judge_at:
         cause = Cause.QUEUE  # It has waited for the one in front.
-    if cause in (Cause.PLACES, Cause.RESERVE) or (cause is Cause.QUEUE and clear_ns < MS):
-        clear_ns = max(clear_ns, schedule.bookings.soonest_end_ns(schedule.full_rate))
+    is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
+    if schedule.bookings.active:
+        clear_ns += max(schedule.bookings.behind_ns(now), 0)
+    if cause in (Cause.PLACES, Cause.RESERVE) or (is_crowded_out and not queue.entries):
+        clear_ns = max(clear_ns, schedule.soonest_end_ns(now))
     retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)
     if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
@@ -107,9 +127,7 @@ def refusal(
     elif cause is Cause.COLD:
         retry_ms = max(math.ceil(queue.warmth.cutoff_ns / MS), 1) * 2.0
     offers: tuple[CounterOffer, ...] = ()
-    if cause is Cause.RESERVE and not fits_an_idle_link(
-        schedule.link, schedule.reserve, terms, job.delays
-    ):
+    if is_too_large:
         retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
     elif trial and cause is not Cause.PLACES:
         offers = _later(job, clear_ns, trial)
@@ -127,7 +145,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Of a chance that is too low."""
     terms, delays = job.terms, job.delays
 
-    is_booked = schedule.bookings.pace or schedule.standing.part
+    is_booked = schedule.bookings.lines or schedule.standing.part
     is_idle = not (is_held or schedule.queue.entries or is_booked)
 
     def would_do(
@@ -174,15 +192,22 @@ def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
     return ()
 
 
-def fits_an_idle_link(link: Calibration, reserve: float, terms: Terms, delays: Delays) -> float:
+def fits_an_idle_link(
+    link: Calibration, reserve: float, terms: Terms, delays: Delays, rate: float = 1.0
+) -> float:
     """The chance, if an idle link with an empty memory would admit the terms; otherwise 0."""
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
-    plan = plan_for(link, 1.0, terms, delays, BARE)
-    chance = alone(plan, terms, is_warm=False, late_ns=MS + delays.peer_ns)  # for its way here
+    plan = within_reserve(plan_for(link, rate, terms, delays, BARE), reserve)
+    late_ns = MS + delays.peer_ns  # for its way here
+    if not is_booking(terms):
+        is_small = plan.alone.time[0] < 0.9 * reserve * terms.deadline_ns
+        keep = reserve**2 if is_small else reserve
+        late_ns += int(keep * max(terms.deadline_ns - NEWCOMER_WAITS_NS, 0))
+    chance = alone(plan, terms, is_warm=False, late_ns=late_ns)
     held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
-    if is_too_long or held >= (1 - reserve) * link.qubits + 1:
+    if is_too_long or (held and holds_too_many(link.qubits, held, 0, reserve)):
         return 0.0
     return chance if chance >= terms.confidence else 0.0
 
@@ -228,10 +253,10 @@ def _nearby(
 ) -> Iterator[Iterator[Terms]]:
     """Families of terms, each from the nearest on."""
     plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
-    time, allowed_risk = plan.alone.time, max(1 - terms.confidence, 0.001)
-    needs_ns = max(
-        quantile(*time, allowed_risk * 0.8), time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND)
-    )
+    time, allowed_risk = within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
+    needs_ns = quantile(*time, allowed_risk * 0.8)
+    needs_ns += max(needs_ns - SECOND, 0) * reserve / (1 - reserve) * (terms.mode == "keep")
+    needs_ns = max(needs_ns, time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND))
     needs_ms = (needs_ns + plan.opening_ns + plan.closing_ns) / MS * 1.025 + 3
     later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
     if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:

@@ -46,17 +46,23 @@ class Job(Struct, eq=False):
     delays: Delays
     came_late: bool = False
     """Whether it had lost much of its time on the way to the policy."""
+    made: int = 0
+    """The pairs that a measured order has had, the lost ones included."""
 
     # Set by the policy
     rank: int = 0
     """Its place in the queue."""
     stream_weight: int = 0
-    """Above 0, a measured order has no place in the queue, but this part of its gaps and tolls."""
+    """Above 0, a measured order has no place in the queue, but this part of its gaps."""
+    owed_until: int = 0
+    """Above 0, it has its place only until `made` is this."""
     batch_ns: int = 0
     setting: float = 1.0
     """Of a measured order's attempts."""
     judge_at: int = 0
     """If its answer is put off: until when."""
+    grant_at: int = 0
+    """If it has been granted no pairs: when to ask again."""
 
     # Of a standing order
     not_before: int = -NEVER
@@ -80,6 +86,13 @@ class Policy(Protocol):
     @property
     def waiting(self) -> Collection[Job]:
         """In the order in which to ask again."""
+
+    @property
+    def review_at(self) -> int:
+        """When to call `review`. It changes with the jobs."""
+
+    def review(self, now: int) -> list[Job]:
+        """The measured jobs that have fallen behind, and now have a place in the queue."""
 
     def stop_warming(self, idle_ns: int, now: int) -> None:
         """If the memory has been warm and unused for so long, let `warmth` be none."""
@@ -113,7 +126,7 @@ class Policy(Protocol):
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
         """How many of a stored job's pairs to grant next, and how to serve them.
 
-        None at all if it is a standing one whose last period is over.
+        None at all if it must wait until its `grant_at`, or its last period is over.
         """
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
@@ -129,4 +142,4 @@ class Policy(Protocol):
         """Halves from before the epoch keep their qubits until these times, in order."""
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
-        """A measured job's `remaining`, or whether it has its readers, may have changed."""
+        """A measured job's counts, or whether its readers keep up, may have changed."""

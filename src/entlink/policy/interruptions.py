@@ -9,11 +9,10 @@ from functools import lru_cache
 from statistics import fmean
 from typing import NamedTuple
 
-from entlink.model.time import NEVER
-from entlink.policy.duration import Cumulants, risk
+from entlink.model.time import NEVER, SECOND
+from entlink.policy.duration import NOTHING, Cumulants, risk
 from entlink.policy.plans import Plan
 
-NOTHING: Cumulants = 0.0, 0.0, 0.0
 _FOR_GOOD_NS = 1e15
 _SERIES_TRIED = 2
 _SPREADS = -1.22, 0, 1.22
@@ -81,6 +80,19 @@ def slowing_ns(plan: Plan, held: int, kept_ns: int) -> float:
         least_ns = kept_ns * (1 - source.rate_beside(held) / source.rate_beside(0))
         return max(plan.work(plan.pairs, [(kept_ns, held)]).time[0] - mean, least_ns)
     return kept_ns * max(1 - mean / plan.work(plan.pairs, [(_FOR_GOOD_NS, held)]).time[0], 0)
+
+
+@lru_cache(maxsize=256)
+def waste_to_measuring(plan: Plan) -> float:
+    """What one instalment costs: the halves so far, and the time by which held qubits slow it."""
+    recipe, source = plan.recipe, plan.source
+    if recipe is None:
+        return plan.regrant_ns
+    if plan.is_set:
+        return min(plan.alone.time[0] * (plan.pairs > 1), recipe.life_ns)
+    held = sum([count for _, count in plan.alone.leaves])
+    slowed_ns = min(plan.kept_ns, SECOND) * (1 - source.rate_beside(held) / source.rate_beside(0))
+    return min(recipe.patience_ns, (recipe.batch - 1) / source.rate_beside(0)) + slowed_ns / 2
 
 
 @lru_cache(maxsize=256)

@@ -5,6 +5,7 @@ one lets more hand-overs come too late. The margin is where the two costs balanc
 """
 
 import math
+from copy import copy
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -16,7 +17,7 @@ from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import Cumulants, risk, stages
+from entlink.policy.duration import Cumulants, plus, risk, stages
 from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
@@ -48,6 +49,9 @@ FILLINGS = 30
 """Nor for longer than the link needs to fill its memory this often. A full one cannot be tested."""
 FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
 """Or this often, where that takes longer than this: a fall in the rate must show within 2 s."""
+NEWCOMER_WAITS_NS = SECOND
+"""Further ahead than this, the reserve stays free."""
+BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
 """How often either end is slow, when each is one time in ten."""
 _ACK_RIDES_NS = 25 * MS
@@ -80,6 +84,8 @@ class Plan:
     """At which `source` has its rate."""
     others_syncs_ns: int = 0
     """What its closing takes more on a busy link."""
+    is_rationed: bool = False
+    """Whether its pairs come in rounds of one grant, each once the last one's qubits are free."""
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -127,6 +133,11 @@ class Plan:
             # The devices pause while one has a new table of streams and the other has not.
             mean, variance, third = measured_work(self.source, pairs, holds).time
             return Work((mean + self.regrant_ns, variance, third), [])
+        if self.is_rationed and pairs > self.grant:
+            first, each = self._work(self.grant, holds), self._work(self.grant, []).time
+            rounds, pause_ns = (pairs - 1) // self.grant, self.kept_ns + self.regrant_ns
+            rest = rounds * (each[0] + pause_ns) + pause_ns, rounds * each[1], rounds * each[2]
+            return Work(plus(first.time, rest), [(self.kept_ns, self.grant)])
         if self.is_set:
             usable_ns = self.usable_ns
             work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
@@ -188,6 +199,23 @@ def plan_for(
             fresh_ns = recipe.life_ns
         handicap = Handicap.on(link, setting)
         plan.recipe = replace(recipe, fresh_ns=fresh_ns, ramp=ramp, handicap=handicap)
+    return plan
+
+
+def within_reserve(plan: Plan, reserve: float) -> Plan:
+    """A long order that renews its holds would keep the memory full, unless it is rationed."""
+    is_long = plan.alone.time[0] > NEWCOMER_WAITS_NS >= plan.kept_ns > BRIEF_HOLD_NS
+    return _rationed(plan, reserve) if is_long and not plan.is_set else plan
+
+
+@lru_cache(maxsize=256)
+def _rationed(plan: Plan, reserve: float) -> Plan:
+    most = max(int((1 - reserve) * plan.source.qubits), 1)
+    if plan.source.rate_beside(most) * plan.kept_ns <= most / 2:
+        return plan
+    plan = copy(plan)
+    plan.is_rationed, plan.grant = True, min(most, GRANT_PAIRS)
+    plan.__post_init__()
     return plan
 
 

@@ -2,25 +2,29 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from operator import attrgetter
+from typing import NamedTuple
 
 from entlink.model.slot import Warmth
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings
-from entlink.policy.duration import Cumulants, risk
+from entlink.policy.duration import NOTHING, Cumulants, plus, risk
 from entlink.policy.interface import Job
-from entlink.policy.interruptions import shares_halves
-from entlink.policy.plans import Plan
+from entlink.policy.interruptions import shares_halves, waste_to_measuring
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
 from entlink.policy.standing import Booking, Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
 _PLAN = attrgetter("plan")
+_Risk = Callable[[float, float, float, float], float]
 _SAFE_SPREADS = 12
 """A job that is this many standard deviations early runs no risk worth working out."""
+_BURST_NS = 4 * SECOND
+"""Newcomers can use so much of a long job's reserve ahead of its time."""
 
 
 @dataclass(slots=True, eq=False)
@@ -32,11 +36,7 @@ class Entry:
     """When its last pair must have come."""
     work: Work
     time: Cumulants
-    """What it has left, with its toll."""
-    toll: int = 0
-    toll_ns: float = 0.0
-    toll_rate: float = 0.0
-    """The pairs a nanosecond that its later grants pay."""
+    """What it has left."""
     risk: float = 0.0
     allowance: float = 0.0
     """How much risk later orders may yet add to it, by going first."""
@@ -48,10 +48,26 @@ class Entry:
     """Whether others' qubits leave too few for all its pairs."""
     served_ns: float = 0.0
     """How long it has been first in line since its last news, before the present turn."""
+    keep: float = 0.0
+    kept_ns: float = 0.0
+    """Its chance leaves this part of its time to newcomers, of which so much is unused."""
+    attended: bool = False
+    most: int = 0
+    """A measured job has its place until it has had so many pairs."""
+
+    def reserve_ns(self, now: int) -> float:
+        return max(min(self.kept_ns, self.keep * (self.expires - now - NEWCOMER_WAITS_NS)), 0)
 
 
-Change = tuple[Entry, Work, Cumulants, float]
-"""An entry that a new one goes before: its work and time then, and the risk that this adds."""
+class Change(NamedTuple):
+    """What a new order does to an entry. It pays with some risk, or out of its reserve."""
+
+    entry: Entry
+    work: Work
+    time: Cumulants
+    risk: float
+    kept_ns: float
+    keep: float
 
 
 @dataclass(slots=True)
@@ -59,14 +75,16 @@ class _Held:
     flow: str
     count: int
     free_at: int
+    kept_ns: float = NEVER
     freed_by: int | None = None
     """The end that has let go early, if only one has."""
 
 
 class Queue:
-    def __init__(self, standing: Standing) -> None:
+    def __init__(self, standing: Standing, bookings: Bookings) -> None:
         """The queue is served in the gaps between the turns of the `standing` orders."""
         self._standing = standing
+        self._bookings = bookings
         self.entries: list[Entry] = []
         self.warmth = Warmth()
         self.since = 0
@@ -86,7 +104,7 @@ class Queue:
 
     def hold(self, flow: str, kept_ns: float, halves: list[int], at: int) -> None:
         self._held = {half: held for half, held in self._held.items() if held.free_at > at}
-        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns))
+        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns), kept_ns)
 
     def hold_leftovers(self, until: list[int]) -> None:
         """In four lots, each until its last is free."""
@@ -114,13 +132,18 @@ class Queue:
         holds.sort()
         return holds
 
+    @property
+    def last_rank(self) -> int:
+        """Behind every job. Of equal ranks, the devices would serve a stored order first."""
+        return self.entries[-1].rank + 1
+
     def position_of(self, rank: int) -> int:
         return bisect_right(self.entries, rank, key=_RANK)
 
     def ahead(self, position: int, now: int) -> Cumulants:
         """The time until the job at `position` starts."""
         if not position:
-            return 0.0, 0.0, 0.0
+            return NOTHING
         entries = self.entries
         entries[0].time = self._left_of_first(now)
         if position == 1:
@@ -128,34 +151,38 @@ class Queue:
         mean, variance, third = map(sum, zip(*map(_TIME, entries[:position]), strict=True))
         return mean, variance, third
 
-    def forecast(
-        self,
-        job: Job,
-        plan: Plan,
-        rank: int,
-        toll: int,
-        now: int,
-        *,
-        is_warm: bool,
-        bookings: Bookings | None = None,
-    ) -> Entry:
-        """The job as it would be in the queue, with its risk of not ending in time."""
+    def waste_ns(self, *more: Plan) -> float:
+        """The most that an instalment's interruption can cost."""
+        return max(map(waste_to_measuring, {*more, *map(_PLAN, self.entries)}), default=0.0)
+
+    def claims(self, now: int, *more: Plan) -> list[Cumulants]:
+        """For each entry, the time that it must leave to the bookings."""
+        if not self._bookings.lines:
+            return [NOTHING] * len(self.entries)
+        waste_ns = self.waste_ns(*more)
+        return [self._bookings.claim(entry.rank, waste_ns, now) for entry in self.entries]
+
+    def forecast(self, job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
+        """The job as it would be in the queue, with its risk of not ending in time.
+
+        That is with the bookings' claim taken away, and the part `keep` of its time for newcomers.
+        """
         position, expires = self.position_of(rank), job.deadline - plan.closing_ns
         expires -= plan.others_syncs_ns * bool(self.entries)
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
-        holds, toll_ns, toll_variance = self.holds(now + waits, position), 0.0, 0.0
-        if toll and bookings:
-            toll_ns, toll_variance, toll_third = bookings.time_for(toll, plan, holds)
-            holds = [(at - toll_ns, count) for at, count in holds if at > toll_ns]
-            variance, third = variance + toll_variance, third + toll_third
+        holds, bookings = self.holds(now + waits, position), self._bookings
+        taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
+        if bookings.lines:
+            claim = bookings.claim(rank, self.waste_ns(plan), now)
+            taken_ns, variance, third = plus(claim, (kept_ns, variance, third))
         work = plan.work(job.remaining, holds)
-        own, limit = work.time, expires - now - waits - toll_ns
-        is_first = not (self.entries or toll)
+        own, limit = work.time, expires - now - waits - taken_ns
+        is_first, is_warm = not (self.entries or variance), not bookings.active
         warm_ns = self._warmth_for(plan, now) if is_first and is_warm and work.gathering else 0.0
         if self._standing.bookings:
             plans = [plan, *map(_PLAN, self.entries[:position])]
-            ahead = waits + toll_ns, variance, third
+            ahead = waits + taken_ns, variance, third
             late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)
         elif work.gathering and is_first:
             limit = (limit - work.shift) / work.stretch
@@ -168,89 +195,103 @@ class Queue:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, self._warmth_for(plan, now)))
-        time = own[0] + toll_ns, own[1] + toll_variance, own[2]
-        return Entry(
-            job,
-            plan,
-            rank,
-            expires,
-            work,
-            time,
-            toll,
-            toll_ns,
-            0.0,
-            late,
-            0.0,
-            waits,
-            job.remaining,
-            bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits,
-        )
+        is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits
+        state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns
+        return Entry(job, plan, rank, expires, work, own, *state)
 
-    def passing(self, new: Entry, keep: float, wait_ns: int, now: int) -> list[Change] | None:
+    def passing(self, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
         """What going first costs each job behind the new one. None if one cannot afford it.
 
-        Beyond `wait_ns`, the part `keep` of the time before each of them must stay free.
+        The part `keep` of the time before each long one must stay free. But the order of a flow
+        that `is_light` can use a job's reserve, however that job is faring.
         """
         entries, position = self.entries, self.position_of(new.rank)
         if position == len(entries):
             return []
-        before = list(self.ahead(position, now))
+        before = self.ahead(position, now)
         if not position:
             entries[0].time = self._left_of_first(now)
-        after = [ahead + own for ahead, own in zip(before, new.time, strict=True)]
-        changes, ago, standing = [], 0.0, self._standing
-        risk_before = risk_after = risk
+        after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
+        risks: tuple[_Risk, _Risk] = risk, risk
         if standing.bookings:
             plans = list(map(_PLAN, entries))
-            risk_before = standing.interruptions(plans, now).risk
-            risk_after = standing.interruptions([new.plan, *plans], now).risk
+            turns = standing.interruptions(plans, now)
+            risks = turns.risk, standing.interruptions([new.plan, *plans], now).risk
+        claims = self.claims(now, new.plan)
         for behind, entry in enumerate(entries[position:], position):
             work, time, old = entry.work, entry.time, entry.time
             if is_begun := not behind and entry.plan.is_set:
                 time = max(old, work.time)  # What it has gathered may be taken, or reset.
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
             if leaves:  # It also has to do without the new one's qubits.
-                holds = sorted(self.holds(now + after[0], behind) + leaves)
-                work = entry.plan.work(entry.job.remaining, holds)
-                more = [
-                    max(new - old, 0) for new, old in zip(work.time, entry.work.time, strict=True)
-                ]
-                time = time[0] + more[0], time[1] + more[1], time[2] + more[2]
+                work, more = _beside(entry, self.holds(now + after[0], behind), leaves)
+                time = plus(time, more)
             ago = ago + time[0] if leaves else NEVER
-            before = [before[0] + old[0], before[1] + old[1], before[2] + old[2]]
-            after = [after[0] + time[0], after[1] + time[1], after[2] + time[2]]
-            limit, added = entry.expires - now, 0.0
-            if limit > wait_ns and after[0] > (limit - keep * (limit - wait_ns)) * standing.free:
-                return None
-            if standing.part or limit - after[0] < _SAFE_SPREADS * math.sqrt(after[1]):
-                late = risk_after(after[0], after[1], after[2], limit)
-                added = late - risk_before(before[0], before[1], before[2], limit)
-                if added > entry.allowance or late > 1 - entry.job.terms.confidence:
+            before, after = plus(before, old), plus(after, time)
+            limit, claim = entry.expires - now, claims[behind]
+            is_long, added = limit > NEWCOMER_WAITS_NS, None
+            most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
+            if not (is_long and after[0] + claim[0] > most_ns):
+                ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
+                added = _added_risk(entry, ends, risks, now)
+            kept_ns = entry.kept_ns
+            if added is None:
+                kept_ns = entry.reserve_ns(now) - (after[0] - before[0]) / standing.free
+                least_ns = entry.keep * (limit - NEWCOMER_WAITS_NS - _BURST_NS)
+                if not (is_light and kept_ns >= max(least_ns, 0)):
                     return None
-            if added > 0 or leaves or is_begun:
-                changes.append((entry, work, time, max(added, 0)))
+            if added != 0 or leaves or is_begun:
+                changes.append(Change(entry, work, time, added or 0.0, kept_ns, entry.keep))
         return changes
 
     def interrupting(self, new: Booking, now: int) -> list[Change] | None:
         """As `passing`, for a new standing order."""
-        if not (entries := self.entries):
+        if not self.entries:
             return []
-        standing, plans, changes = self._standing, list(map(_PLAN, entries)), []
+        standing, plans = self._standing, list(map(_PLAN, self.entries))
         risk_before = standing.interruptions(plans, now).risk if standing.bookings else risk
-        risk_after = standing.interruptions(plans, now, new).risk
-        for position, entry in enumerate(entries, 1):
-            ends, limit = self.ahead(position, now), entry.expires - now
-            late = risk_after(*ends, limit)
-            added = late - risk_before(*ends, limit)
-            if added > entry.allowance or (added > 0 and late > 1 - entry.job.terms.confidence):
-                return None
-            changes.append((entry, entry.work, entry.time, max(added, 0)))
+        risks = risk_before, standing.interruptions(plans, now, new).risk
+        claims = self.claims(now)
+        return self._charge(claims, claims, risks, 0.0, now)
+
+    def squeezing(self, before: list[Cumulants], most: float, now: int) -> list[Change] | None:
+        """The same for bookings that now claim more. They may use the part `most` of a reserve."""
+        if not self.entries:
+            return []
+        late: _Risk = risk
+        if self._standing.bookings:
+            late = self._standing.interruptions(list(map(_PLAN, self.entries)), now).risk
+        return self._charge(before, self.claims(now), (late, late), most, now)
+
+    def _charge(
+        self,
+        before: list[Cumulants],
+        after: list[Cumulants],
+        risks: tuple[_Risk, _Risk],
+        most: float,
+        now: int,
+    ) -> list[Change] | None:
+        changes, ahead = [], self.ahead(min(len(self.entries), 1), now)
+        for position, entry in enumerate(self.entries):
+            ahead = plus(ahead, entry.time) if position else ahead
+            ends = plus(ahead, before[position]), plus(ahead, after[position])
+            added, kept_ns, keep = _added_risk(entry, ends, risks, now), entry.kept_ns, entry.keep
+            if added is None:
+                kept_ns, more_ns = entry.reserve_ns(now), ends[1][0] - ends[0][0]
+                if not 0 < more_ns <= most * kept_ns:
+                    return None
+                kept_ns, keep = kept_ns - more_ns, keep * (1 - more_ns / kept_ns)
+            changes.append(Change(entry, entry.work, entry.time, added or 0.0, kept_ns, keep))
         return changes
 
     def change(self, changes: list[Change]) -> None:
-        for entry, work, time, added in changes:
-            entry.work, entry.time = work, time
+        for entry, work, time, added, kept_ns, keep in changes:
+            entry.work, entry.time, entry.kept_ns, entry.keep = work, time, kept_ns, keep
             entry.allowance -= added
+
+    def held_up(self, time_ns: float) -> None:
+        """Instalments have gone before the first in line."""
+        self.since += int(time_ns)
 
     def interrupted(self, since: int, until: int) -> None:
         """A standing order has had its turn, and the memory's halves."""
@@ -285,7 +326,8 @@ class Queue:
 
     def long_held(self, flow: str, until: int, longer_ns: int) -> tuple[int, int]:
         """The qubits held past that time, or to be held for longer: this flow's, and others'."""
-        counts = [(held.flow, held.count) for held in self._held.values() if held.free_at > until]
+        holds = [held for held in self._held.values() if held.kept_ns > BRIEF_HOLD_NS]
+        counts = [(held.flow, held.count) for held in holds if held.free_at > until]
         for entry in self.entries:
             if entry.plan.kept_ns > longer_ns:
                 counts += [(entry.job.flow, count) for _, count in entry.work.leaves]
@@ -299,9 +341,11 @@ class Queue:
 
     def progressed(self, entry: Entry, spare: int, at: int) -> None:
         """The job has had some pairs, and the station had `spare` more."""
-        entry.served_ns, entry.toll_ns, entry.counted = 0.0, 0.0, entry.job.remaining
+        entry.served_ns, entry.counted = 0.0, entry.job.remaining
         if entry.job.remaining and not entry.plan.is_set:
-            entry.work = entry.plan.work(entry.job.remaining, self.holds(at))
+            position = self.entries.index(entry)
+            holds = self.holds(at + self.ahead(position, at)[0], position)
+            entry.work = entry.plan.work(entry.job.remaining, holds)
             entry.time = entry.work.time
         if self.entries[0] is entry:
             self.since, self._warm_ns = at, spare / entry.plan.source.rate_beside(0)
@@ -343,17 +387,48 @@ class Queue:
         first = self.entries[0]
         work, served = first.work, float(now - self.since)
         if work.gathering:
-            served -= first.toll_ns + work.shift
+            served -= work.shift
             stretch = work.stretch
             mean, variance, third = work.gathering.left(max(served, 0) / stretch, self._warm_ns)
             mean, variance = mean * stretch + max(-served, 0), variance * stretch**2
             third *= stretch**3
         else:
             mean, variance, third = work.time
-            mean += first.toll_ns - served - first.served_ns
+            mean -= served + first.served_ns
             mean = math.sqrt(max(mean, 0) ** 2 + variance) if served > 0 else mean
         return (
             (mean, variance, third)
             if mean < first.expires - now
             else (max(first.expires - now, 0), 0, 0)
         )
+
+
+def _beside(entry: Entry, holds: Holds, leaves: Holds) -> tuple[Work, Cumulants]:
+    """Its work if `leaves` are held too, and how much longer that is.
+
+    A set starts anew. Pairs one by one still lack the time that earlier holds have cost them.
+    """
+    plan, pairs = entry.plan, entry.job.remaining
+    work = plan.work(pairs, sorted(holds + leaves))
+    without = entry.work if plan.is_set else plan.work(pairs, holds)
+    mean, variance, third = [max(a - b, 0) for a, b in zip(work.time, without.time, strict=True)]
+    more = mean, variance, third
+    return work if plan.is_set else work._replace(time=plus(entry.work.time, more)), more
+
+
+def _added_risk(
+    entry: Entry, ends: tuple[Cumulants, Cumulants], risks: tuple[_Risk, _Risk], now: int
+) -> float | None:
+    """From before a change to after it. None if the entry cannot afford that."""
+    (before, after), limit = ends, entry.expires - now
+    if risks[0] is risks[1] and before == after:
+        return 0.0
+    kept_ns = entry.reserve_ns(now) if entry.kept_ns else 0.0
+    if risks[1] is risk and limit - kept_ns - after[0] >= _SAFE_SPREADS * math.sqrt(after[1]):
+        return 0.0
+    late = risks[1](after[0] + kept_ns, after[1], after[2], limit)
+    added = late - risks[0](before[0] + kept_ns, before[1], before[2], limit)
+    is_harmed = added != 0 or before != after
+    if added > entry.allowance or (is_harmed and late > 1 - entry.job.terms.confidence):
+        return None
+    return max(added, 0)

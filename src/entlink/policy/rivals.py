@@ -35,7 +35,7 @@ class FirstComeFirstServed(Schedule):
             return
         plan = self.plan(job, TIGHT)
         rank = self._rank(job, plan.alone.time[0], now)
-        self.enter(self.queue.forecast(job, plan, rank, 0, now, is_warm=False), [], now)
+        self.enter(self.queue.forecast(job, plan, rank, 0, now), [], now)
 
     def _rank(self, job: Job, mean_ns: float, now: int) -> int:
         return now

@@ -4,16 +4,21 @@ from itertools import product
 
 from msgspec.structs import replace
 
+from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
-from entlink.model.time import SECOND
-from entlink.policy.bookings import Bookings, batch_ns
+from entlink.model.time import NEVER, SECOND
+from entlink.policy.bookings import Bookings, Line, batch_ns
 from entlink.policy.interface import Job
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
-from entlink.policy.plans import Plan, plan_for
+from entlink.policy.plans import Plan, plan_for, within_reserve
 from entlink.policy.queue import Change, Entry, Queue
+from entlink.policy.service import Holds, speed_beside
 from entlink.policy.shares import allowed
 from entlink.policy.standing import Standing
+
+_HOLDS_AHEAD_NS = 4 * SECOND
+"""Held qubits slow the bookings by their mean over so long."""
 
 
 class Schedule:
@@ -25,8 +30,8 @@ class Schedule:
         self.reserve = reserve
         self.rate = 1.0
         self.standing = Standing()
-        self.queue = Queue(self.standing)
         self.bookings = Bookings(link.emitters * link.emitter_rate / SECOND)
+        self.queue = Queue(self.standing, self.bookings)
         self._entries: dict[Job, Entry] = {}
         self._clock = 0
         self._counted_until = 0  # the bookings have been credited with the gaps before this
@@ -36,9 +41,16 @@ class Schedule:
         return self.queue.warmth
 
     @property
-    def full_rate(self) -> float:
-        """Pairs a nanosecond, while the bookings have the link."""
-        return self.bookings.unit_rate * self.bookings.setting
+    def review_at(self) -> int:
+        """A booking that has the link to itself needs no instalments."""
+        bookings, queue = self.bookings, self.queue
+        if not bookings.active or bookings.active + len(queue.entries) < 2:
+            return NEVER
+        return bookings.review_at(queue.waste_ns())
+
+    def review(self, now: int) -> list[Job]:
+        self.count_gap(now)
+        return self.bookings.review(self.queue.waste_ns(), now)
 
     def succeed(self, old: object) -> None:
         assert isinstance(old, Schedule)
@@ -68,7 +80,8 @@ class Schedule:
         self.link = link
 
     def plan(self, job: Job, worth: int) -> Plan:
-        return plan_for(self.link, self.rate, job.terms, job.delays, worth)
+        plan = plan_for(self.link, self.rate, job.terms, job.delays, worth)
+        return within_reserve(plan, self.reserve)
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow's bookings of both kinds have, and the others'."""
@@ -81,42 +94,70 @@ class Schedule:
         has = booking.part if (booking := self.standing.bookings.get(job)) else 0.0
         return min(has + max(allowed(1, others, self.reserve) - own, 0), 1 - self.reserve)
 
+    def soonest_end_ns(self, now: int) -> float:
+        """Of the bookings of both kinds, or 0."""
+        ends = [float(booking.cadence.ends - now) for booking in self.standing.bookings.values()]
+        ends += filter(None, [self.bookings.soonest_end_ns(now)])
+        return min(ends, default=0.0)
+
     def count_gap(self, now: int) -> None:
-        """Call before looking at the bookings."""
-        queue = self.queue
-        if self.bookings.pace and not queue.entries:
-            held = sum([count for _, count in queue.holds(now)])
-            rate = self.full_rate * min(max(self.link.qubits - held, 0) / self.link.emitters, 1)
-            self.bookings.had_gap(
-                max(queue.since, self._counted_until), now, rate * self.standing.free
-            )
-        self._counted_until = now
+        """Call before looking at the bookings, and before the first in line changes."""
+        queue, bookings, since = self.queue, self.bookings, self._counted_until
+        self._counted_until = max(now, since)
+        if not bookings.lines or now <= since:
+            return
+        speed = self.speed(queue.holds(since), now - since) * self.standing.free
+        rank = queue.entries[0].rank if queue.entries else NEVER
+        taken_ns = bookings.served((now - since) * speed, rank, now)
+        if queue.entries:
+            queue.held_up(taken_ns / speed * self.standing.free)
+        self.follow_holds(now)
+
+    def follow_holds(self, now: int) -> None:
+        holds = self.queue.holds(now, len(self.queue.entries))
+        self.bookings.speed = self.speed(holds, _HOLDS_AHEAD_NS)
+
+    def speed(self, holds: Holds, for_ns: float) -> float:
+        return speed_beside(holds, self.link.qubits, self.link.emitters, for_ns)
 
     def enter(self, entry: Entry, changes: list[Change], now: int) -> None:
         job = entry.job
         job.rank, job.batch_ns, job.setting = entry.rank, batch_ns(job, now), entry.plan.setting
-        self._entries[job] = entry
-        self.bookings.paid(entry.toll)
-        self.queue.insert(entry, changes, now, is_warm=not self.bookings.pace)
+        self._entries[job], entry.most = entry, job.made + job.remaining
+        self.queue.insert(entry, changes, now, is_warm=not self.bookings.active)
 
-    def book(self, job: Job, part: float, now: int) -> None:
+    def booking_costs(self, job: Job, line: Line, is_light: bool, now: int) -> list[Change] | None:
+        """What a new line would cost each queued order. None if one cannot afford it."""
+        if not self.queue.entries:
+            return []
+        bookings = self.bookings
+        before, part = self.queue.claims(now), bookings.part
+        bookings.add(job, line)
+        line.pace = line.booked * bookings.rate_of(job)
+        bookings.part += line.booked
+        changes = self.queue.squeezing(before, (1 - self.reserve) * is_light, now)
+        del bookings.lines[job]
+        bookings.part = part
+        return changes
+
+    def book(self, job: Job, line: Line, now: int) -> None:
         job.setting = self.link.highest_setting(job.terms.min_fidelity)
-        self.bookings.add(job, part, now)
-        self.pace(job, True, now)
+        job.batch_ns, job.owed_until = batch_ns(job, now), 0
+        self.bookings.add(job, line)
+        self.bookings.part += line.booked
+        self._count(job, line.attended, now)
 
     def stand(self, job: Job, now: int) -> None:
         """Take on a standing job without judging it."""
         self.standing.add(self.standing.booking(job, self._rhythm(job), now))
 
     def remove(self, job: Job, now: int) -> None:
+        self.count_gap(now)
         if entry := self._entries.pop(job, None):
             self.queue.remove(entry, now)
-        elif job in self.bookings.jobs:
-            self.count_gap(now)
-            self.bookings.remove(job, self.standing.free - self.reserve)
-            self.queue.cool(now)
+        elif self.bookings.lines.pop(job, None):
+            self._share_out(now)
         elif job in self.standing.bookings:
-            self.count_gap(now)
             self.standing.remove(job)
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
@@ -125,17 +166,16 @@ class Schedule:
             if count:
                 self.queue.warm_for(slot.recipe.warmth, now)
             return count, slot
-        plan, toll = entry.plan, entry.toll
+        plan = entry.plan
         assert plan.recipe is not None
-        count, entry.toll = min(job.remaining, plan.grant), 0
-        if entry.toll_rate and job.remaining < job.terms.pairs:
-            toll = round(entry.toll_rate * plan.alone.time[0] * count / plan.pairs)
-            self.bookings.paid(toll)
+        count = min(job.remaining, plan.grant)
+        if plan.is_rationed:
+            count = self._ration(entry, count, now)
         self.queue.warmth = plan.recipe.warmth
         recipe = plan.recipe
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             recipe = replace(recipe, batch=1)
-        return count, Slot(entry.rank, entry.expires, recipe, toll, self.discards)
+        return count, Slot(entry.rank, entry.expires, recipe, self.discards)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         if (entry := self._entries.get(job)) is None:
@@ -158,14 +198,46 @@ class Schedule:
         self.queue.hold_leftovers(until)
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
-        if job in self.bookings.jobs:
+        if job in self.bookings.lines:
             self.count_gap(now)
-            self.bookings.update(job, attended, self.standing.free - self.reserve, now)
-            self.queue.cool(now)
+            self._count(job, attended, now)
         elif (entry := self._entries.get(job)) and job.remaining != entry.counted:
             self.queue.progressed(entry, 0, now)
             if not job.remaining:
                 self.remove(job, now)
+
+    def _count(self, job: Job, attended: bool, now: int) -> None:
+        self.bookings.count(job, attended, now)
+        self._share_out(now)
+
+    def _share_out(self, now: int) -> None:
+        """Beyond what they booked, they are owed only time that no queued order was promised."""
+        queue, bookings, reserve = self.queue, self.bookings, self.reserve
+        part, most = bookings.part, self.standing.free * bookings.speed - reserve
+        most = max(most, sum(bookings.booked("")) + reserve / 8)
+        bookings.share_out(min(most, part))
+        before, part = queue.claims(now), bookings.part
+        for more, of_reserve in (most, 0.0), (min(most, part + reserve / 8), 0.25):
+            bookings.share_out(more)
+            if bookings.part <= part:
+                break
+            if (changes := queue.squeezing(before, of_reserve, now)) is not None:
+                queue.change(changes)
+                break
+        else:
+            bookings.share_out(part)
+        queue.cool(now)
+
+    def _ration(self, entry: Entry, count: int, now: int) -> int:
+        """Rationed orders take turns, and each waits until half of its qubits are free."""
+        queue, job, plan = self.queue, entry.job, entry.plan
+        first = next(each for each in queue.entries if each.plan.is_rationed)
+        own, others = queue.long_held(job.flow, now, NEVER)
+        free = plan.grant - own - others if first is entry else 0
+        job.grant_at = now + int(plan.kept_ns / 8)
+        if 2 * free >= count:
+            return min(count, free)
+        return int(job.remaining == job.terms.pairs or (first is entry and not own))
 
     def _rhythm(self, job: Job) -> Rhythm:
         """The first of these that gathers its share of sets, or else the likeliest.
@@ -174,11 +246,12 @@ class Schedule:
         link that is as it was, the room that it had is still its own, whoever was restored first.
         """
         rooms, tried = [self.room_for(job)], []
-        if self.rate == 1:
-            rooms.append(1 - self.reserve)
+        if self.rate == 1:  # The reserve may have been raised since.
+            rooms += 1 - self.reserve, 1 - min(self.reserve, DEFAULT_RESERVE), 1.0
         for delays, room in product((job.delays, job.first_delays or job.delays), rooms):
             rhythm = rhythm_for(self.link, self.rate, job.terms, delays, most_for(job.terms, room))
             if 1 - rhythm.risk > job.share * (1 - rhythm.plan.miss):
                 return rhythm
-            tried.append(rhythm)
+            if room <= 1 - self.reserve:
+                tried.append(rhythm)
         return min(tried, key=lambda rhythm: rhythm.risk)

@@ -142,6 +142,15 @@ def _following(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Wo
     return Work((at, variance, third), leaves)
 
 
+def speed_beside(holds: Holds, qubits: int, emitters: int, for_ns: float) -> float:
+    """The part of a link's rate that held qubits leave, on average over that time."""
+    held, at, lost_ns = sum([count for _, count in holds]), 0.0, 0.0
+    for free_at, count in holds:
+        until, idle = min(free_at, for_ns), 1 - max(qubits - held, 0) / emitters
+        held, at, lost_ns = held - count, until, lost_ns + (until - at) * max(idle, 0)
+    return max(1 - lost_ns / for_ns, 1e-3)
+
+
 def measured_work(source: Emitters, pairs: float, holds: Holds) -> Work:
     held, at, left = sum([count for _, count in holds]), 0.0, pairs
     for free_at, count in holds:

@@ -36,6 +36,12 @@ def allowed(total: float, others: float, reserve: float) -> float:
     return max(total - kept - others, (1 - reserve) * min(kept, total - others))
 
 
+def holds_too_many(qubits: int, own: int, others: int, reserve: float) -> bool:
+    """For long. A flow's part is rounded up, but not to the last of several qubits."""
+    is_last = reserve > 0 and own + others >= qubits > 1
+    return is_last or own >= allowed(qubits, others, reserve) + 1
+
+
 @dataclass(slots=True, eq=False)
 class Flow:
     """`asked` and `had` are parts of the link's time, for each unit of weight."""
@@ -91,11 +97,16 @@ class Shares:
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] = []
 
-    def asked(self, job: Job, plan: Plan, cost_ns: float, capacity: float, now: int) -> Flow:
+    def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
             flow = Flow(job, plan, now, expected_until=now + EXPECTED_NS)
             if len(self.flows) < _MAX_FLOWS:
                 self.flows[job.flow] = flow
+        return flow
+
+    def asked(self, job: Job, plan: Plan, cost_ns: float, capacity: float, now: int) -> Flow:
+        if (flow := self.flows.get(job.flow)) is None:
+            flow = self.flow_of(job, plan, now)
             if len(self.flows) < 16:
                 self._survey_at = now
         else:
@@ -113,14 +124,24 @@ class Shares:
         flow.grain = cost_ns / MEMORY_NS / job.weight
         flow.asked += min(flow.grain, 1 / job.weight)
         flow.holding += plan.kept_ns / MEMORY_NS
-        fading = math.exp(min(self._at - now, 0) / MEMORY_NS)
-        part, self._at = min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, now
-        self._asked = self._asked * fading + part
-        self._lately = self._lately * fading**_QUICKER + part * _QUICKER
-        self.load = max(self._asked, self._lately * _CLEARLY) / max(capacity, 0.01)
+        self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
         if now >= self._survey_at:
             self._survey(capacity, now)
+            self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         return flow
+
+    def refresh(self, capacity: float, now: int) -> None:
+        """For a quote after a time with no orders. It changes nothing for the next order."""
+        every_ns = max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
+        if now >= max(self._survey_at, self._at + every_ns):
+            self._add(0.0, capacity, now)
+            self._survey(capacity, now)
+
+    def is_light(self, flow: Flow, reserve: float) -> bool:
+        """Whether it is within its share of what bookings leave, or else within the reserve."""
+        share = self.level if self.level < math.inf else reserve / flow.job.weight
+        excess = flow.asked - share
+        return excess <= 0 or excess * excess <= _SIGMAS**2 * share / 2 * flow.grain
 
     def is_modest(self, flow: Flow) -> bool:
         """Whether it asks for no more than its share, or luck can explain the rest."""
@@ -144,11 +165,16 @@ class Shares:
         ]
         return Room(self._owed, examples) if examples else None
 
+    def _add(self, part: float, capacity: float, now: int) -> None:
+        fading, self._at = math.exp(min(self._at - now, 0) / MEMORY_NS), now
+        self._asked = self._asked * fading + part
+        self._lately = self._lately * fading**_QUICKER + part * _QUICKER
+        self.load = max(self._asked, self._lately * _CLEARLY) / max(capacity, 0.01)
+
     def _survey(self, capacity: float, now: int) -> None:
         """It goes through every flow, and so is the rarer the more there are."""
         self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
         flows = list(self.flows.values())
-        self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(flows))
         self.level, self.share, asked = math.inf, math.inf, 0.0
         for flow in flows:
             flow.fade(now)

@@ -10,10 +10,9 @@ from dataclasses import dataclass, field
 from entlink.model.cadence import Cadence
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
-from entlink.policy.duration import Cumulants, risk
+from entlink.policy.duration import NOTHING, Cumulants, risk
 from entlink.policy.interface import Job
 from entlink.policy.interruptions import (
-    NOTHING,
     Gaps,
     Interruptions,
     Series,

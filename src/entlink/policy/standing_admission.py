@@ -58,6 +58,7 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
 
 def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
     terms, queue, standing = job.terms, schedule.queue, schedule.standing
+    schedule.count_gap(now)
     most = most_for(terms, schedule.room_for(job))
     rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
     if (share := promise(rhythm.risk, terms)) < terms.confidence or rhythm.part > most:
@@ -73,6 +74,11 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
         return _refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
+    for entry in queue.entries:  # Pairs one by one keep qubits for as long as they come.
+        if entry.work.leaves and not entry.plan.is_set:
+            for_ns = entry.time[0] / max(standing.free - new.part, 0.01)
+            new.spent += new.cost([], entry.work.leaves, for_ns, math.inf, now)
+    if new.spent:
         share = promise(new.risk + new.spent / new.cadence.periods, terms)
         if share < terms.confidence:
             return _refuse(schedule, job, share, Cause.QUBITS, now)
@@ -104,11 +110,9 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
 
 def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> Ruling:
     """Only the room that bookings leave is sure enough for an offer."""
-    ends = [booking.cadence.ends - now for booking in schedule.standing.bookings.values()]
-    ends += filter(None, [int(schedule.bookings.soonest_end_ns(schedule.full_rate))])
     retry_ms, offers = _RETRY_MS, tuple[CounterOffer, ...]()
     if cause is Cause.RESERVE:
-        retry_ms = max(min(ends, default=0) / MS, retry_ms)
+        retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
         most = math.floor(schedule.room_for(job) * 64) / 64
         offers = _offers(schedule.link, schedule.rate, job.terms, job.delays, most)

@@ -1,4 +1,4 @@
-"""Promise 5: a measured order moves whenever its link can serve it, and is not given up early."""
+"""Promise 5: a measured order moves and keeps its pace while it can, and is not given up early."""
 
 from collections.abc import Iterator, Sequence
 from functools import cached_property
@@ -21,6 +21,10 @@ LEFT_BY_STANDING = 1 / 16
 """Of a link, at least. A second booking can have three quarters of the reserve."""
 MEASURING_ERROR = 0.25
 """A noisy link's stated fidelity errs on the low side, at first by up to this much."""
+BOOKING_NS = 5 * SECOND
+"""A measured order with a later deadline keeps an even pace,"""
+MOST_BEHIND_NS, MOST_BEHIND, LUCK_SIGMAS = 9 * SECOND, 0.4, 6
+"""but for so long or this part of its time, which includes the open batch, and for its luck."""
 AMPLE = 4
 """An order was given up needlessly if the link had this many times the time that it needed."""
 
@@ -58,6 +62,8 @@ class ProgressChecker:
                         f"{(start - self._disruptions.started) / SECOND:.1f} s into the run"
                     )
                     findings.violation(Kind.STANDSTILL, detail, story.name)
+            if detail := self._shortfall(story):
+                findings.violation(Kind.STARVED, detail, story.name)
             if self._was_abandoned(story):
                 assert story.verdict is not None
                 detail = f"failed ({story.verdict.reason}) with ample time left"
@@ -79,7 +85,8 @@ class ProgressChecker:
         clocks, disruptions = self._clocks, self._disruptions
         over = [story.open_until, *filter(None, [story.cancelled_at])]
         if story.verdict is None:  # a new client that comes too late to take it over
-            over += (each.answer.at for each in story.lookups if each.answer.state == "failed")
+            answers = (each.answer for each in story.lookups)
+            over += (each.at for each in answers if each.state in ("failed", "fulfilled"))
         last = min(disruptions.ended, *map(clocks.earliest, over))
         if last - clocks.latest(story.acknowledged_at) <= BATCH_GAP_NS:
             return
@@ -93,6 +100,27 @@ class ProgressChecker:
                     trouble = disruptions.trouble(story, start, until, BRIEF_STALL_NS)
                     stops = Spells((*absences, *trouble))
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
+
+    def _shortfall(self, story: Story) -> str:
+        """Empty if it kept its pace for as long as its link and its readers were well."""
+        terms, clocks, disruptions = story.terms, self._clocks, self._disruptions
+        assert terms is not None and story.acknowledged_at is not None
+        deadline_ns, start = terms.deadline_ms * MS, clocks.latest(story.acknowledged_at)
+        if deadline_ns <= BOOKING_NS or not story.chance or any(end.lost for end in story.ends):
+            return ""
+        over = [story.open_until, *filter(None, [story.cancelled_at])]
+        last = min(disruptions.ended, *map(clocks.earliest, over))
+        spells = (*disruptions.unsteady(story), *disruptions.absences(story))
+        last = min([last, *(a for a, b in spells if b >= start and b - a >= BRIEF_STALL_NS)])
+        allowed_ns, got = min(MOST_BEHIND_NS, MOST_BEHIND * deadline_ns), 0
+        batches = [(clocks.earliest(at), size) for at, size in story.requester.progress or ()]
+        for at, size in (*batches, (last, 0)):
+            due = terms.pairs * (min(at, last) - start - allowed_ns) / deadline_ns
+            if due > got and (due - got) ** 2 > LUCK_SIGMAS**2 * due:
+                after_s = (min(at, last) - start) / SECOND
+                return f"{got} pairs after {after_s:.1f} s, where its pace gives over {due:.0f}"
+            got += size
+        return ""
 
     def _link_was_idle(self, story: Story, start: int, end: int) -> bool:
         """Whether the other orders left most of the link's time unused."""

@@ -180,8 +180,8 @@ class Grants:
         if queue:
             rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in queue.items()])
             slot = queue[stamp].slot
-            first, recipe, toll = bisect_left(table.ranks, rank), slot.recipe, slot.toll
-            return Rule(recipe.cutoff_ns, first, toll, toll and stamp, recipe.ramp)
+            first, recipe = bisect_left(table.ranks, rank), slot.recipe
+            return Rule(recipe.cutoff_ns, first, ramp=recipe.ramp)
         # An idle link attempts too, or its station could not see the rate change.
         warmth, shared = self._warmth, NEVER if table.streams else 0
         return Rule(warmth.cutoff_ns or MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)

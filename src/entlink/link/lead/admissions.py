@@ -10,26 +10,30 @@ from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.timing import Timings
 from entlink.link.order import Order
-from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
+from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import refusal, too_busy
-from entlink.model.slot import Warmth
-from entlink.model.time import MS, SECOND
+from entlink.model.slot import Slot, Warmth
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits, policies
 from entlink.policy.interface import Job, Policy
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import Epoch, Known, Record, Ticket
+from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
+_ACK_WITHIN_NS = 250 * MS
+"""And four round trips. An order that waits longer for its readers loses its place."""
 _UNUSED_NS = 5 * SECOND
 _log = logging.getLogger("entlink.policy")
+_Step = Callable[[Order, int], None]
 _Result = TypeVar("_Result")
 
 
 class Admissions:
-    def __init__(self, end: End, epochs: Epochs, expire: Callable[[Order, int], None]) -> None:
+    def __init__(self, end: End, epochs: Epochs, expire: _Step, advance: _Step) -> None:
         self.policy = policies.create(end.host.policy, end.config.calibration, end.host.reserve)
         self.timings = Timings(end)
         self.jobs: dict[str, Job] = {}
@@ -38,6 +42,7 @@ class Admissions:
         self._backlogs = Backlogs(end.book)
         self._calibration = end.config.calibration  # the policy's
         self._expire = expire
+        self._advance = advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
 
@@ -128,13 +133,43 @@ class Admissions:
                 job.starts, job.share = order.record.starts, order.record.chance
                 job.first_delays = order.first_delays
             else:
-                job.remaining = max(rules.missing(order.record), 0)
+                job.remaining, job.made = (
+                    max(rules.missing(order.record), 0),
+                    order.record.committed,
+                )
             self.guarded(order, now, self.policy.restore, job, self._end.clock.at_least(now))
+            self._watch_the_lines()
         return None if order.failing else job
+
+    def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
+        record = order.record
+        job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        keeps_up = attended and record.committed - rules.acknowledged(record) < WINDOW
+        self.guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
+        self._watch_the_lines()
+
+    def grant(self, order: Order, job: Job, now: int) -> tuple[int, Slot] | None:
+        end = self._end
+        end.alarms.pop((self.remove, order), None)
+        planned = self.guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
+        if planned and planned[0]:
+            return planned
+        if job.grant_at:
+            end.alarms[self._ask_again, order] = end.clock.local_after(job.grant_at)
+        return None
+
+    def bound(self, order: Order, job: Job, herald: Herald, now: int) -> None:
+        bound = herald.halves, herald.spare, herald.bound_at
+        self.guarded(order, now, self.policy.bound, job, *bound)
+        if not job.remaining:
+            self.remove(order, now)
+        elif not order.standing and herald.stamp not in self._end.grants.queue:
+            self._end.alarms[self.remove, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
 
     def remove(self, order: Order, now: int) -> None:
         if job := self.jobs.pop(order.name, None):
             self.guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
+            self._watch_the_lines()
             if self._waiting:
                 self._end.alarms[self._judge_again, True] = now
 
@@ -143,6 +178,27 @@ class Admissions:
         warmth = self.policy.warmth
         self.policy.stop_warming(_UNUSED_NS, self._end.clock.at_least(now))
         self._follow_warmth(warmth)
+
+    def _watch_the_lines(self) -> None:
+        end = self._end
+        if (at := self.policy.review_at) < NEVER:
+            end.alarms[self._review, None] = end.clock.local_after(at)
+        else:
+            end.alarms.pop((self._review, None), None)
+
+    def _review(self, _: None, now: int) -> None:
+        """Between epochs there is nothing to do, as the next one plans every order anew."""
+        end = self._end
+        if self._epochs.is_equipped():
+            behind = self.policy.review(end.clock.at_least(now))
+            for name in [name for name, job in self.jobs.items() if job in behind]:
+                if order := end.book.open.get(name):
+                    self._advance(order, now)
+            self._watch_the_lines()
+
+    def _ask_again(self, order: Order, now: int) -> None:
+        if order.name in self.jobs:
+            self._advance(order, now)
 
     def _fail(self, order: Order, reason: Reason, now: int) -> None:
         order.failing = order.failing or reason
@@ -246,6 +302,7 @@ class Admissions:
             self._backlogs.admitted(order)
         order.attended_there = True  # A follower says so if it finds no reader.
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
+        self._watch_the_lines()
         end.opened(order, slot, now)
 
     def _pass_on(self, ticket: Ticket, job: Job, quote: Quote, now: int) -> None:

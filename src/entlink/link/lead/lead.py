@@ -29,7 +29,7 @@ class Lead:
     def __init__(self, end: End) -> None:
         self._end = end
         self._epochs = Epochs(end)
-        self._admissions = Admissions(end, self._epochs, self._expire)
+        self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._policy = self._admissions.policy
         self._jobs = self._admissions.jobs
         self._streams = Streams(end)
@@ -90,10 +90,7 @@ class Lead:
             herald = hold.herald
             if herald.turn:
                 self._standing.heralded(order, job, now)
-            bound = herald.halves, herald.spare, herald.bound_at
-            self._admissions.guarded(order, now, self._policy.bound, job, *bound)
-            if not job.remaining:
-                self._admissions.remove(order, now)
+            self._admissions.bound(order, job, herald, now)
 
     def new_session(self) -> None:
         self._epochs.restart()
@@ -208,18 +205,15 @@ class Lead:
             return
         if (job := admissions.job_of(order, now)) is None:
             return
-        link_now = end.clock.at_least(now)
         if not order.stored:
-            job.remaining = max(rules.missing(record), 0)
-            admissions.guarded(order, now, self._policy.pace, job, attended, link_now)
+            admissions.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.announced_there
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
                 self._streams.update(order, job, now, attended=attended)
             return
         if order.standing:
             self._standing.regranting(order, job, now)
-        planned = admissions.guarded(order, now, self._policy.grant, job, link_now)
-        if planned and planned[0]:
+        if planned := admissions.grant(order, job, now):
             count, slot = planned
             granted = records.Granted(order.name, self._epochs.grant(record.committed, count))
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))

@@ -7,13 +7,14 @@ from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import Order
 from entlink.model.limits import WINDOW
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.policy.interface import Job
 from entlink.wire.peer_messages import Table
 from entlink.wire.records import STAMP_BITS
 
 FIRST_BATCH_NS = SECOND // 2
 """An epoch's end loses the open batches, so an order that outlives one gets a short batch next."""
+_TRIPS_A_TABLE, _BURST = 16, 4
 
 
 @dataclass(slots=True)
@@ -22,14 +23,18 @@ class _Running:
     job: Job
     count: int = 0
     """Successes heard of."""
+    until: int = 0
+    """How far its readers let that go."""
     row: tuple[int, Stream] | None = None
     """Its rank and its stream, as the devices have them."""
+    has_run: bool = False
 
 
 class Streams:
     def __init__(self, end: End) -> None:
         self._end = end
         self._running: dict[int, _Running] = {}  # by stream, which is the order's first stamp
+        self._changed_at = -NEVER
 
     def clear(self) -> None:
         """A new epoch has begun, in which the devices have no table."""
@@ -46,14 +51,18 @@ class Streams:
         credit = max(min(missing, room), 0) if attended else 0
         until = running.count + credit
         if running.row and credit < missing:
-            earlier = running.row[1].until
+            earlier = running.until
             until = earlier if running.count + credit // 2 < earlier <= until else until
+        running.until = until
+        if job.owed_until:  # Its batch closes there, so the lead hears at once.
+            until = min(until, running.count + job.owed_until - job.made)
         is_resuming = not running.count and record.opened >> STAMP_BITS != self._end.book.epoch
         batch_ns = min(job.batch_ns, FIRST_BATCH_NS) if is_resuming else job.batch_ns
         row = job.rank, Stream(record.opened, until, job.stream_weight, batch_ns, job.setting)
         if row != running.row:
             running.row = row
-            self._end.alarms[self._publish, None] = now
+            self._publish_soon(now, is_urgent=not running.has_run)
+            running.has_run |= until > 0
 
     def heard(self, stream: int, count: int) -> Order | None:
         if running := self._running.get(stream):
@@ -62,7 +71,19 @@ class Streams:
 
     def drop(self, order: Order, now: int) -> None:
         if self._running.pop(order.record.opened, None):
-            self._end.alarms[self._publish, None] = now
+            self._publish_soon(now, is_urgent=True)
+
+    def _publish_soon(self, now: int, *, is_urgent: bool) -> None:
+        """No pair is measured while a table is on its way, so running streams must not change it
+        all the time.
+        """
+        alarms, at = self._end.alarms, now
+        if not is_urgent and (self._publish, None) not in alarms:
+            every_ns = min(_TRIPS_A_TABLE * self._end.peer.usual_rtt_ns, FIRST_BATCH_NS)
+            at = max(self._changed_at + every_ns, now)
+            self._changed_at = max(self._changed_at + every_ns, now - _BURST * every_ns)
+        if is_urgent or (self._publish, None) not in alarms:
+            alarms[self._publish, None] = at
 
     def _publish(self, _: None, now: int) -> None:
         """Once for all of a turn's changes, since each table has every stream."""

@@ -126,7 +126,7 @@ def _long_grants(rng: Random, case: Case) -> Case:
 
 
 def _crowded_queue(rng: Random, case: Case) -> Case:
-    """Stored orders whose pairs have very different lives, and which may pay a key order tolls."""
+    """Stored orders whose pairs have very different lives, and which a key order may interrupt."""
     link, near = _pick(rng, case)
     pair_ms, requests = 1000 / (link.emitters * link.calibration.emitter_rate), []
     if rng.random() < 0.6:

@@ -1,0 +1,97 @@
+"""The admission of a long measured order. It gets in if all of these hold.
+
+1. The time that other bookings leave gives it its chance.
+2. It leaves the reserve, and is within its flow's share.
+3. Every queued order keeps its chance beside its line.
+"""
+
+import math
+from typing import NamedTuple
+
+from entlink.model.orders import Cause, Terms
+from entlink.model.time import MS, SECOND
+from entlink.policy.bookings import ROUND_NS, Line
+from entlink.policy.duration import quantile, risk
+from entlink.policy.interface import Job
+from entlink.policy.plans import MOST_CONFIDENT, TIGHT, Plan
+from entlink.policy.queue import Change
+from entlink.policy.schedule import Schedule
+from entlink.policy.service import measured_work
+from entlink.policy.shares import allowed
+
+BOOKING_NS = 5 * SECOND
+"""A measured order with a later deadline than this has a line, and is not queued."""
+_LAST_PAIRS = 12
+"""Instalments make up for bad luck, but for that of the last few pairs a line must leave time."""
+
+
+class Ruling(NamedTuple):
+    chance: float
+    cause: Cause | None = None
+    line: Line | None = None
+    """If it gets in."""
+    changes: list[Change] = []  # noqa: RUF012 (never changed)
+
+
+def is_booking(terms: Terms) -> bool:
+    return terms.mode == "measure" and terms.deadline_ns > BOOKING_NS
+
+
+def judge(schedule: Schedule, job: Job, share: float, is_light: bool, now: int) -> Ruling:
+    """Its flow may book the part `share`. One that `is_light` may use queued orders' reserve."""
+    queue, bookings, plan = schedule.queue, schedule.bookings, schedule.plan(job, TIGHT)
+    own, others = schedule.booked(job.flow)
+    free, limit = max(1 - own - others, 1e-9), _limit(job, plan, now)
+    holds = queue.holds(now, len(queue.entries))
+    time = measured_work(plan.source.faster(free), job.remaining, holds).time
+    chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
+    if chance < job.terms.confidence or not chance:
+        return Ruling(chance, Cause.QUEUE)
+    part = job.remaining / plan.source.rate_beside(0) / limit
+    if own + part > allowed(1, others, schedule.reserve):
+        return Ruling(chance, Cause.RESERVE)
+    if own + part > share:  # Only a link with time to spare has more.
+        return Ruling(chance, Cause.SHARE)
+    left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - sum(
+        bookings.booked("")
+    )
+    if bookings.speed < 1 - schedule.reserve and part > left:
+        return Ruling(chance, Cause.QUBITS)
+    spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
+    line = _line(job, plan, job.remaining, limit, spare_ns, now)
+    line.booked, job.setting = min(line.booked, free), plan.setting
+    changes = schedule.booking_costs(job, line, is_light, now)
+    return Ruling(chance, Cause.QUEUE) if changes is None else Ruling(chance, None, line, changes)
+
+
+def restored(schedule: Schedule, job: Job, now: int) -> Line:
+    """It has the part that it was admitted with, or what is left if the link has less."""
+    plan, terms = schedule.plan(job, TIGHT), job.terms
+    whole_ns = _limit(job, plan, job.deadline - terms.deadline_ns)
+    first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
+    line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
+    line.booked = min(line.booked, first)
+    if line.booked > 1 - sum(schedule.booked(job.flow)):
+        line.booked = min(line.booked, schedule.room_for(job))
+    return line
+
+
+def unbooked(schedule: Schedule, job: Job, now: int) -> Line:
+    """For a queued order that has lost its place. It gets only the link's gaps."""
+    plan = schedule.plan(job, TIGHT)
+    line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
+    line.booked, line.is_owed = 0.0, False
+    return line
+
+
+def _limit(job: Job, plan: Plan, now: int) -> int:
+    return job.deadline - plan.closing_ns - plan.others_syncs_ns - plan.opening_ns - now
+
+
+def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: int) -> Line:
+    """It ends early by its slack, and as much again for an order in front that overruns."""
+    rate, limit = plan.source.rate_beside(0), max(limit, MS)
+    slack_ns = max(min(ROUND_NS, limit / 20, spare_ns / 4), 0)
+    length_ns = max(limit - 2 * slack_ns - min(_LAST_PAIRS, 4 * pairs**0.5) / rate, limit / 2)
+    starts = now + plan.opening_ns
+    return Line(pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made)
