@@ -22,6 +22,8 @@ def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(make_cluster)
 
     async def work(client, order):
         block = await anext(order)
+        if block.lost:
+            return None
         assert await client.correct(block)
         return await client.measure(block), (await order.outcome()).fulfilled
 
@@ -31,8 +33,13 @@ def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(make_cluster)
             AsyncClient(cluster.credential(there, "bob")) as bob,
         ):
             await bob.accept("*/alice")
-            order = await alice.create_keep(there, "bob", together=True, **wanted)
-            return await asyncio.gather(work(alice, order), work(bob, await bob.receive()))
+            for _ in range(3):  # A machine that stalls for the time of a hand-over loses the set.
+                order = await alice.create_keep(there, "bob", together=True, **wanted)
+                ends = await asyncio.gather(work(alice, order), work(bob, await bob.receive()))
+                if None not in ends:
+                    break
+                await asyncio.sleep(1)  # for the lost halves to be reset
+            return ends
 
     (bits, fulfilled), other = asyncio.run(main())
     assert other == (bits, fulfilled) and fulfilled
