@@ -137,10 +137,16 @@ class Sampler:
     def _is_urgent(self, now: int) -> bool:
         return bool(self.meter.is_suspicious or self.meter.loss or self.is_overdue(now))
 
+    def _length_for(self, now: int) -> int:
+        """Shorter samples outlast fewer restarts, and date a recovery more closely."""
+        if self.is_overdue(now):
+            return self._look_ns
+        return 2 * self._look_ns if self.meter.loss else self._length_ns
+
     def _begin(self, now: int, *, is_busy: bool) -> Sample:
         if self._is_unanswered:
             self._slack_ns = min(2 * self._slack_ns + TICK_NS, _MOST_SLACK_NS)
-        length_ns = (self._look_ns if self.is_overdue(now) else self._length_ns) + self._slack_ns
+        length_ns = self._slack_ns + self._length_for(now)
         is_urgent = self._is_urgent(now)
         worth, within_ns = (
             (URGENT_WORTH, length_ns) if is_urgent else (USUAL_WORTH, self._period_ns)
