@@ -14,3 +14,6 @@
 
 **What else was tried.** At 5% alone, one recovery in the test's six took over 30 s. Less evidence for a recovery was
 ruled out, as a false one delivers poor pairs.
+The script then failed once, with samples of 7.5 s, which date a recovery too coarsely. With 3 s, 200 seeded runs took
+12 s at the median, 28 s at the 99th percentile and 33 s at worst. So about one recovery in a hundred on a link that is
+never idle still takes over the audit's 30 s.

@@ -59,7 +59,11 @@ class Printer:
         """Print an order's pairs and its outcome. Stored qubits are released at once."""
         with self._voids_as_they_come(order):
             for block in order:
-                if isinstance(block, StoredBlock):
+                if block.skipped:
+                    text = f"{order.name}: another client has had the next {block.skipped} pairs"
+                    place = {"position": block.position, "count": block.skipped}
+                    self.say("skipped", text, order=order.name, **place)
+                elif isinstance(block, StoredBlock):
                     client.release(block)
                     self._period(block)
                 self._write([self._pair(pair) for pair in block])

@@ -1,12 +1,14 @@
 """The client's side of the line format, with the checks that spare the node a bad request."""
 
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import msgspec
 
 from entlink.client.errors import InvalidRequest, ProtocolError
 from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
+
+R = TypeVar("R", bound=wire.Request)
 
 MAX_EVENT_BYTES = 64 * 1024 * 1024
 _MAX_LINE_BYTES = wire.MAX_REQUEST_BYTES - 32  # `now` may be longer when it is repeated
@@ -23,11 +25,14 @@ _decode_request = msgspec.json.Decoder(wire.Request).decode
 _decode_events = msgspec.json.Decoder(wire.Event).decode_lines
 
 
-def check(request: wire.Request) -> None:
-    """Apply the node's own rules to what a caller gave: the node would drop the connection."""
+def check(request: R) -> R:
+    """Apply the node's own rules to what a caller gave: the node would drop the connection.
+
+    Returns the request as the node will read it, with plain numbers in place of NumPy's.
+    """
     try:
         line = encode(request)
-        _decode_request(line)
+        request = cast(R, _decode_request(line))
     except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
         raise InvalidRequest(str(error).replace("$.", "")) from None
     if len(line) > _MAX_LINE_BYTES:
@@ -48,6 +53,7 @@ def check(request: wire.Request) -> None:
     bases = getattr(request, "bases", wire.DEFAULT_BASES)
     if bases is not wire.DEFAULT_BASES and not can_be_drawn(bases):
         raise InvalidRequest("each basis needs a positive, finite weight")
+    return request
 
 
 class LineReader:

@@ -182,6 +182,8 @@ class QlinkAdapter:
         self._client._never_detached.add(order)  # A caller's error does not end this generator.
         try:
             async for block in order:
+                if block.skipped:  # Another client had those.
+                    continue
                 recent.append(block)
                 while recent[0].end < block.position - 2 * WINDOW:
                     recent.popleft()

@@ -221,7 +221,7 @@ class Session:
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         request.lifeline = self._out.lifeline
-        check(request)
+        request = check(request)
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")

@@ -45,9 +45,9 @@ class Sample(Struct, frozen=True):
     """The watched nodes that gave no rate."""
 
 
-def between(old: Report, new: Report, *, restarted: bool = False) -> Activity:
+def between(old: Report, new: Report) -> Activity:
     """The node's own clock times the interval, so a late answer does not distort a rate."""
-    restarted = restarted or has_restarted(old, new)
+    restarted = has_restarted(old, new)
     seconds = new.uptime_s if restarted else new.uptime_s - old.uptime_s
     earlier = {} if restarted else {link.peer: link for link in old.links}
     by_link, waits, long_wait_ms = {}, [], 0.0

@@ -12,8 +12,6 @@ from entlink.wire.client_messages import Report
 
 MAX_EVENTS = 500
 _OF_A_NODE = ("catching_up", "draining")
-_CLOCK_TOLERANCE = 0.9
-"""A node's clock is taken to run at no less than this share of ours."""
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -24,13 +22,12 @@ class Event(Struct, frozen=True):
     subject: str
     """A node or a link."""
     kind: str
-    """`restarted`, `reset`, `serving`, or the state of trouble that it entered."""
+    """`restarted`, `station_restarted`, `reset`, `serving`, or the trouble that it entered."""
     detail: str | None = None
 
 
-def has_restarted(old: Report, new: Report, apart_s: float = 0) -> bool:
-    """`apart_s` is the least time that can have passed between the two."""
-    return new.uptime_s <= old.uptime_s + _CLOCK_TOLERANCE * apart_s
+def has_restarted(old: Report, new: Report) -> bool:
+    return new.run != old.run or new.uptime_s <= old.uptime_s
 
 
 class Events:
@@ -39,14 +36,16 @@ class Events:
         """Newest first."""
         self._states: dict[str, str] = {}
 
-    def compare_reports(self, old: Report, new: Report, restarted: bool, time_s: float) -> None:
-        if restarted:
+    def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
+        if has_restarted(old, new):
             self._add(Event(time_s, new.node, "restarted", "its counters begin again"))
             return
-        earlier = {link.peer: link.counters for link in old.links}
+        earlier = {link.peer: link for link in old.links}
         for link in new.links:
-            if any(link.counters.get(key, 0) < n for key, n in earlier.get(link.peer, {}).items()):
-                name = link_name(new.node, link.peer)
+            name, before = link_name(new.node, link.peer), earlier.get(link.peer, link)
+            if before.station_run and link.station_run not in (0, before.station_run):
+                self._add(Event(time_s, name, "station_restarted"))
+            if any(link.counters.get(key, 0) < n for key, n in before.counters.items()):
                 self._add(Event(time_s, name, "reset", f"its counters at {new.node} begin again"))
 
     def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:

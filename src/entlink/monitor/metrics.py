@@ -106,10 +106,9 @@ def _nodes(reports: list[Report]) -> Iterator[Metric]:
     waits = HistogramMetricFamily("entlink_order_wait_seconds", meaning, labels=["node"])
     edges = [edge if edge == "+Inf" else str(float(edge) / 1000) for edge in WAIT_BUCKETS]
     for report in reports:
-        links = report.links
-        counts = (sum(link.wait_ms_buckets.get(edge, 0) for link in links) for edge in WAIT_BUCKETS)
+        counts = (report.wait_ms_buckets.get(edge, 0) for edge in WAIT_BUCKETS)
         buckets = list(zip(edges, accumulate(counts), strict=True))
-        waits.add_metric([report.node], buckets, sum(link.wait_ms_sum for link in links) / 1000)
+        waits.add_metric([report.node], buckets, report.wait_ms_sum / 1000)
     yield waits
 
 

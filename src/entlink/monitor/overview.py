@@ -161,12 +161,10 @@ def _link_state(
         if report is None:
             return "down", f"{node} has not loaded this link: reload it"
         states[node] = report.state
-    for state, why in (
-        ("catching_up", "{} must first learn what it missed"),
-        ("down", "{} cannot reach the other end or the station"),
-    ):
-        if nodes := [node for node in states if states[node] == state]:
-            return states[nodes[0]], why.format(" and ".join(nodes))
+    if nodes := [node for node in states if states[node] == "catching_up"]:
+        return "catching_up", f"{' and '.join(nodes)} must first learn what it missed"
+    if "down" in states.values():
+        return "down", _why_down({node: report for node, report in ends.items() if report})
     for node in ends:
         if isinstance(reading := readings[node], Report) and reading.draining:
             return "draining", f"{node} refuses new orders"
@@ -175,6 +173,14 @@ def _link_state(
     if decisive == "noisy" and measured and measured.fidelity is None:
         return decisive, "it has had too few test pairs of late, so it vouches for no fidelity"
     return decisive, _WHY.get(decisive)
+
+
+def _why_down(ends: Mapping[str, LinkReport]) -> str:
+    parts = {"station": "the station", "device": "its device", "peer": "the other end"}
+    for part, words in parts.items():
+        if nodes := [node for node, report in ends.items() if part in report.unreached]:
+            return f"{' and '.join(nodes)} cannot reach {words}"
+    return "its parts answer, and do not yet agree: if this lasts, see their logs, or reload"
 
 
 def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:

@@ -143,7 +143,7 @@ class Watcher:
     async def _poll(self, node: str, probe: Probe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
-            old, answered_s, polling = None, 0.0, self._pollings[node]
+            old, polling = None, self._pollings[node]
             while True:
                 polling.asking_since_s = asked_s = time.monotonic()
                 new = self._readings[node] = await probe.inspect()
@@ -152,12 +152,11 @@ class Watcher:
                 self._activities.pop(node, None)
                 if isinstance(new, Report):
                     if old:
-                        restarted = has_restarted(old, new, asked_s - answered_s)
-                        self._events.compare_reports(old, new, restarted, time.time())
-                        self._activities[node] = activity.between(old, new, restarted=restarted)
-                        was_away |= restarted
-                    old, answered_s = new, time.monotonic()
-                    polling.back_s = answered_s if was_away else polling.back_s
+                        self._events.compare_reports(old, new, time.time())
+                        self._activities[node] = activity.between(old, new)
+                        was_away |= has_restarted(old, new)
+                    old = new
+                    polling.back_s = time.monotonic() if was_away else polling.back_s
                 else:
                     polling.back_s = math.inf
                 await asyncio.sleep(self.interval_s)

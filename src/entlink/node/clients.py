@@ -7,6 +7,7 @@ from entlink.model.config import NodeConfig
 from entlink.model.limits import HELLO_WITHIN_NS
 from entlink.model.orders import Reason, Terms
 from entlink.node.connection import Connection
+from entlink.node.histogram import Waits
 from entlink.node.lags import Lags
 from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
 
@@ -42,6 +43,8 @@ class Clients:
         self.outbox: dict[Connection, list[Event]] = {}
         self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
         self.lags = Lags(self._by_app)
+        self.waits = Waits()
+        """On all links, also those that have been removed."""
 
     @property
     def wake_at(self) -> int:

@@ -37,7 +37,7 @@ class Link:
     ) -> None:
         self.end = end = End(host, config)
         self.lead = Lead(end) if end.leads else None
-        self.tally = Tally()
+        self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
         self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, self))
         self.verdicts = Verdicts(end, self.readers, self.tally, clients)

@@ -526,8 +526,6 @@ class LinkReport(Struct):
     """
     wait_ms_sum: float = 0
     queue: list[Status] = []
-    spare_ages_ms: list[float] = []
-    """At the lead, the stored halves that no order has yet."""
     held_qubits: int = 0
     setbacks: list[Setbacks] = []
     measured: Measurements | None = None
@@ -536,6 +534,10 @@ class LinkReport(Struct):
     """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
     standing_qubits: int = 0
     """Of `held_qubits`, those of standing orders."""
+    station_run: int = 0
+    """At the lead: it changes when the station restarts. 0 until one has been heard."""
+    unreached: list[str] = []
+    """Of `peer`, `station` and `device`, those that do not answer this end."""
 
 
 class Report(_Event):
@@ -547,6 +549,11 @@ class Report(_Event):
     disk_trouble: str | None
     counters: dict[str, int]
     links: list[LinkReport]
+    run: int = 0
+    """It changes when the node restarts."""
+    wait_ms_buckets: dict[str, int] = {}
+    """As each link's, but with those of links that have been removed."""
+    wait_ms_sum: float = 0
 
 
 Event = (

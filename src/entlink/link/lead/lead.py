@@ -136,6 +136,10 @@ class Lead:
     def measurements(self) -> Measurements:
         return self._epochs.light.measurements
 
+    @property
+    def station_run(self) -> int:
+        return self._epochs.light.run
+
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
 

@@ -15,6 +15,7 @@ class Console:
         self._clients = clients
         self._host = host
         self._started_at = started_at
+        self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
     def handle(self, connection: Connection, request: Inspect | Drain, now: int) -> None:
         if not self._clients.is_operator(connection):
@@ -39,4 +40,7 @@ class Console:
                 reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
                 for link in self._links
             ],
+            self._run,
+            dict(self._clients.waits.buckets),
+            self._clients.waits.sum_ms,
         )

@@ -3,6 +3,7 @@
 from entlink.link.order import Order
 from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.orders import Quote
+from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
@@ -43,7 +44,8 @@ def look_up(
     caught_up = [link for link in possible if link.end.replica.caught_up]
     if operator or flow_of(name) == f"{node}/{connection.app}":
         for link in caught_up:
-            if (refused := link.tally.refusal_of(name)) and name not in link.placing.asked:
+            asked = link.placing.asked.get(name)
+            if (refused := link.tally.refusal_of(name)) and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     is_sure = caught_up == possible and all(link.end.book.is_whole for link in possible)
@@ -71,7 +73,7 @@ def open_orders(
 def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
     record, found = order.record, link.holders.status(order, now, ref)
     if found.state != "running" and record.verdict and record.verdict.refused:
-        quote = Quote(0.0, found.reason)
+        quote = refusal(found.reason) if found.reason else Quote(0.0)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
     if record.verdict and link.verdicts.unrecorded.get(order.name) is connection:
         found.state, found.reason = record.verdict.state, record.verdict.reason  # its own word

@@ -43,6 +43,8 @@ class Ordering:
             connection.send(refused)
         elif _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
+        elif name not in link.placing.asked and connection.clock.at_least(now) >= deadline:
+            link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now)
         elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
             link.tally.refuse(connection, ticket, quote, now)
         else:

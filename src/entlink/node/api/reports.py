@@ -47,6 +47,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
     rejected = sum(channel.rejected for channel in end.channels)
+    channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
     report = LinkReport(
         end.config.peer,
         state(link, now),
@@ -54,14 +55,16 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         end.book.epoch,
         len(running),
         {**link.tally.counters, "datagrams_rejected": rejected},
-        dict(link.tally.wait_ms_buckets),
-        link.tally.wait_ms_sum,
+        dict(link.tally.waits.buckets),
+        link.tally.waits.sum_ms,
         held_qubits=len(end.qubits.by_pair),
         stored_orders=len(_stored_orders(link, now)),
         standing_qubits=sum(
             hold.order.record.ticket.terms.is_resumable for hold in end.qubits.by_pair.values()
         ),
         measured=link.lead.measurements if link.lead else None,
+        station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
+        unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
     )
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [

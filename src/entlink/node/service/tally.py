@@ -1,15 +1,15 @@
 """One link's counters, and its memory of recent refusals and failures."""
 
-from bisect import bisect_left
 from collections import Counter, deque
 from typing import Literal, NamedTuple
 
 from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import NEVER, SECOND, US
 from entlink.node.connection import Connection
-from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Refused
+from entlink.node.histogram import Waits
+from entlink.wire.client_messages import Refused
 from entlink.wire.records import Record, Ticket, Verdict
 
 _REMEMBERED_REFUSALS = 256
@@ -39,12 +39,11 @@ class Series:
 
 
 class Tally:
-    def __init__(self) -> None:
+    def __init__(self, node_waits: Waits) -> None:
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, Series] = {}
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
-        self.wait_ms_buckets: Counter[str] = Counter()
-        self.wait_ms_sum = 0.0
+        self.waits, self._node_waits = Waits(), node_waits
         self._overloaded_at = -NEVER
 
     def is_overloaded(self, now: int) -> bool:
@@ -61,7 +60,8 @@ class Tally:
         answer = Refused(ticket.name, quote, final and quote.reason is Reason.LINK_DOWN)
         connection.send(answer)
         self.answered(quote, now)
-        kind: Kind = connection.app, "refused", quote.reason, quote.cause
+        is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
+        kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
         self._note(kind, ticket, quote.chance, now)
         refused_at = connection.clock.at_least(now + US)
         if (flow := flow_of(ticket.name)) not in self._refusals:
@@ -82,14 +82,14 @@ class Tally:
 
     def decided(self, record: Record, verdict: Verdict, wait_ns: int | None, now: int) -> None:
         if verdict.state != "fulfilled":
-            app = app_of(flow_of(record.ticket.name))
-            self._note((app, "failed", verdict.reason, None), record.ticket, record.chance, now)
+            ticket, app = record.ticket, app_of(flow_of(record.ticket.name))
+            if not self.earlier_refusal(ticket, record.holder, record.submitted or 0):  # counted
+                self._note((app, "failed", verdict.reason, None), ticket, record.chance, now)
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:
-            wait_ms = wait_ns / MS
-            self.wait_ms_buckets[WAIT_BUCKETS[bisect_left(WAIT_EDGES_MS, wait_ms)]] += 1
-            self.wait_ms_sum += wait_ms
+            self.waits.add(wait_ns)
+            self._node_waits.add(wait_ns)
 
     def forget_before(self, at: int) -> None:
         for refusals in self._refusals.values():

@@ -59,11 +59,9 @@ class Verdicts:
             return
         verdict = statements.verdict(end, order, request, now)
         if record.verdict is None or record.verdict.state == "unconfirmed":
-            terms = record.ticket.terms
-            allowed_ns = terms.deadline_ns - terms.verdict_margin_ns
-            is_timed = order.stored and not (order.uncertainty_ns or order.standing)
-            expires = order.expires if is_timed else None
-            wait_ns = None if expires is None else allowed_ns - (expires - now)
+            wait_ns, terms = None, record.ticket.terms
+            if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
+                wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
             self._tally.decided(record, verdict, wait_ns, now)
         elif not record.verdict.refused:
             verdict = record.verdict
