@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack
 
 from entlink.link.history import catch_up as module
+from entlink.link.history import deadlines
 from entlink.link.history.catch_up import CatchUp
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import SECOND
@@ -261,3 +262,22 @@ def test_an_order_that_was_never_safe_stays_forgotten_however_old_its_disk(
     current.checkpoint()
     catch_up(current.restarted(), other)
     assert (LONG in other.book.open) != is_same_history
+
+
+def test_the_next_epoch_is_past_every_order_of_an_unfinished_catch_up():
+    """The peer may lose its disk, and no decision with a lower stamp would then count."""
+    ahead, behind, stamp = Writer(), Writer(), 6 << r.STAMP_BITS
+    ahead.save(r.Epoch(6, 7, cold=True))
+    for number in range(1, 4):
+        ahead.save(r.Known(record(f"a/app/{number}", stamp + number, pairs=1000)))
+    break_off([ahead, behind], [False, True], 4, Random(0))
+    assert behind.book.open and behind.book.epoch == 0
+    assert behind.book.next_epoch == 7
+
+
+def test_an_unconfirmed_order_that_a_late_acknowledgement_opens_is_still_past_its_deadline():
+    """Or the lead would wait for its holder, and not file it again."""
+    writer = Writer()
+    writer.save(r.Filed(2, record(LONG, 1, r.Verdict("unconfirmed"), pairs=5)))
+    writer.save(r.Acked(LONG, r.RECEIVER, r.Cursor(5)))
+    assert deadlines.passed_at(writer.book.open[LONG]) < 0

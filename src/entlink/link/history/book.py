@@ -89,9 +89,10 @@ class Book:
 
     @property
     def next_epoch(self) -> int:
-        """Past every stamp in the archive too, which outlives the log of a link that is removed."""
+        """Past every stamp that it has. A catch-up brings orders before it brings their epoch."""
         marks, archived = self.marks, self._ledger.last_position(self.link)
-        last_stamp = max(marks.filed_through, marks.forgotten_through, archived)
+        revisions = (order.record.revision for order in self.open.values())
+        last_stamp = max(marks.filed_through, marks.forgotten_through, archived, *revisions)
         return max(self.epoch, last_stamp >> STAMP_BITS) + 1
 
     def is_ahead_of(self, other: Marks) -> bool:
@@ -201,7 +202,9 @@ class Book:
             return order
         if filed := self.filed(change.name):
             rules.apply(filed.record, change)
-            return self._learn(filed.record)
+            if order := self._learn(filed.record):
+                order.expires = -NEVER  # One with no sure verdict is filed only past its deadline.
+            return order
         return None
 
     def _learn(self, record: Record) -> Order | None:
