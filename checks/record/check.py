@@ -125,6 +125,9 @@ class Checker:
     def expect(self, promise, holds, order, text, like=None):
         if getattr(order, "is_forgotten", False) and promise not in WITHOUT_HISTORY:
             return
+        is_reused = getattr(order, "is_forgotten", False) and len(order.holders) > 1
+        if is_reused and promise != "B2":
+            return  # Both disks lost the order, and its name then made another.
         self.checked[promise] += 1
         if not holds:
             self.violations.append((promise, like or None, getattr(order, "name", order), text))
@@ -812,6 +815,12 @@ class Checker:
                 if block["at"] < line["t"]
             }
             missing = set(range(line["line"]["through"])) - had
+            receivers = order.clients(1).items()
+            if order.standing and all(
+                self.left_at(x) < line["t"] or self.broke(client, order.began, line["t"])
+                for client, x in receivers
+            ):
+                continue  # It runs to its end without a receiver that is away.
             self.expect(
                 "J9",
                 not missing,
