@@ -1,11 +1,16 @@
 """What a node tells an application outlives a restart, and is checked against its record."""
 
+from functools import partial
+
 import pytest
 
 from entlink.client import events
+from entlink.client.stream import Cursor
+from entlink.link.host import Host
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
@@ -171,3 +176,48 @@ def test_an_order_that_a_restart_left_unaccepted_is_answered(cluster, accepts):
         RawClient(cluster, "b", "app").send("accept", ref=1, senders=["*/app"], max_open=1)
     cluster.run(6)
     assert order.chance if accepts else order.declined.reason == "not_accepting"
+
+
+def heir_after_old_disks(cluster, order, disks):
+    """Both applications and both nodes restart. Returns what a new holder is told."""
+    for node in "ab":
+        app = cluster.app(node)
+        app.habits = Habits(resumes=False)
+        cluster.inject("kill_app", node, for_s=0.1)
+    restart(cluster, disks)
+    cluster.run(1)
+    app = cluster.app(order.name[0])
+    heir = app.session.resume(Cursor(order.name, order.peer), app.now())
+    app.nudge()
+    return run_to_end(cluster, heir)
+
+
+@ENDS
+@pytest.mark.parametrize("station_restarts", [False, True])
+def test_the_station_recalls_a_failure_that_two_old_disks_lack(
+    cluster, requester, receiver, station_restarts
+):
+    order = acknowledged(cluster, requester, receiver, key(3000))
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    cluster.operator(receiver).ask(wire.Cancel, order=order.name)
+    if station_restarts:
+        cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.run(1)
+    assert heir_after_old_disks(cluster, order, disks) == ["failed: cancelled"]
+
+
+@ENDS
+@pytest.mark.parametrize("cancels", [False, True])
+def test_an_heir_gets_no_outcome_from_two_disks_that_are_known_to_be_old(
+    cluster, requester, receiver, cancels, monkeypatch
+):
+    order = acknowledged(cluster, requester, receiver, key(3000))
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    if cancels:
+        cluster.app(requester).cancel(order)
+    run_to_end(cluster, order)
+    monkeypatch.setattr("entlink.node.node.Host", partial(Host, is_restored=True))
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    assert heir_after_old_disks(cluster, order, disks) == ["unconfirmed: history_lost"]

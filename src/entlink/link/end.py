@@ -20,6 +20,7 @@ from entlink.link.history.book import Book
 from entlink.link.history.disks import Disks
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.host import Applications, Host
+from entlink.link.old_disks import OldDisks
 from entlink.link.order import Order
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
@@ -104,6 +105,7 @@ class End:
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.replica = Replica(self.book, self.peer, host.log)
         self.disks = Disks(host.log, self.peer)
+        self._old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
@@ -157,6 +159,7 @@ class End:
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
             peer.Disk: self.disks.peer_says,
+            station.Failures: self._old_disks.station_says,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
             **dict.fromkeys((records.Accepted, records.Filed, records.Noted), self._on_news),
@@ -263,6 +266,7 @@ class End:
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
+            self._old_disks.remind_station()
         self._commands.follow_session()
         if old_device != to_device.agreed:
             for order in self.readout.begin(None):
@@ -273,6 +277,13 @@ class End:
 
     def changed(self, order: Order, now: int) -> None:
         if self.replica.caught_up:  # Every open order is gone through once it has.
+            record = order.record
+            if record.failure and self.leads:
+                self._old_disks.bear_witness(order)
+            elif record.doubted:
+                self._old_disks.review(order, now)
+            if record.notes.cancelled and not record.ended:  # which a restart may have undone
+                self.cancel(order, Reason.CANCELLED, now)
             self.applications.report(order, now)
             self.role.advance(order, now)
 
@@ -298,6 +309,11 @@ class End:
         """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""
         if order.cancelled is None:
             order.cancelled, order.attended = reason, False
+            record, is_open = order.record, order.name in self.book.open
+            is_news = is_open and not (record.notes.cancelled or record.failure or record.verdict)
+            if reason is Reason.CANCELLED and is_news:
+                noted = records.Noted(order.name, records.Notes(cancelled=True))
+                self.replica.publish(noted, Pace.URGENT)
             self.role.tell(peer.Cancel(order.name, reason), now)
             self.fence(order, now)
             self.changed(order, now)
@@ -432,6 +448,8 @@ class End:
         is_new_session = replica.state is not SERVING
         if not replica.caught_up:
             self.fences.inherit(orders, now)
+            if epoch.cold and self.host.is_restored:
+                self._old_disks.note_restored(orders)
         replica.state, replica.caught_up = SERVING, True
         calibration = self.config.calibration
         self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0

@@ -11,6 +11,7 @@ from entlink.hardware.device import Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
+from entlink.model.failed_orders import FailedOrders
 from entlink.model.names import pair_prefix
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
@@ -24,6 +25,7 @@ from entlink.wire.station_messages import (
     Arm,
     Counted,
     Dropped,
+    Failures,
     Herald,
     Light,
     Measured,
@@ -93,6 +95,7 @@ class Station:
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
+        self._failed = FailedOrders()
         self._forgotten_through = 0
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
@@ -115,6 +118,8 @@ class Station:
                 self._sampled(end, message, now)
             elif isinstance(message, Remind):
                 self._remind(message.light, now)
+            elif isinstance(message, Failures):
+                self._failed.add(message.reasons)
 
     def serve(self, now: int) -> None:
         """Report what the optics have to show."""
@@ -161,6 +166,10 @@ class Station:
         for stamp in list(self._open):
             self._finish(stamp, now)
         self._light, self.serve_at = None, now
+        if (
+            end == LEAD and self._failed.reasons
+        ):  # Both its nodes may have come back with old disks.
+            self.channels[LEAD].send(Failures(self._failed.reasons))
 
     def _send_light(self, pace: Pace) -> None:
         meter = self._meter

@@ -100,7 +100,7 @@ class Verdict(Struct, frozen=True, array_like=True):
 
 
 class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
-    """What the nodes have seen of an order's clients. Of two copies, each field's higher counts."""
+    """What the nodes have seen of an order's clients. Each field only grows."""
 
     reader: tuple[int, str] = (0, "")
     """How often the receiving client has changed, and the last one."""
@@ -108,6 +108,9 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """By side: no client is left to acknowledge its stored pairs before this position."""
     short: tuple[int, int] = (0, 0)
     """An epoch in which a client came back without all its pairs, and that epoch's lineage."""
+    restored: int = 0
+    """A bit for each side that came back with a backup or no disk, while the other restarted."""
+    cancelled: bool = False
 
 
 class Record(Struct, array_like=True):

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
+from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
 from entlink.model.slot import Slot
 from entlink.wire.records import Grant
@@ -106,6 +107,14 @@ class Remind(Struct, frozen=True, array_like=True, tag=12):
     light: Light
 
 
-ToStation = Arm | Withdraw | Remind | Sampled
-FromStation = Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample
+class Failures(Struct, frozen=True, array_like=True, tag=13):
+    """Between the lead and the station, either way: these orders have failed, by their openings."""
+
+    reasons: dict[int, Reason]
+
+
+ToStation = Arm | Withdraw | Remind | Sampled | Failures
+FromStation = (
+    Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample | Failures
+)
 """Each end passes a `Sample` on to its device, and `Sampled` back."""

@@ -205,7 +205,9 @@ def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
 
 def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.forsaken, other.forsaken)
-    return Notes(max(one.reader, other.reader), (requester, receiver), max(one.short, other.short))
+    reader, short = max(one.reader, other.reader), max(one.short, other.short)
+    flags = one.restored | other.restored, one.cancelled or other.cancelled
+    return Notes(reader, (requester, receiver), short, *flags)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history import deadlines, rules
+from entlink.link.old_disks import is_from_backups
 from entlink.link.order import Order
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Lost, Reason
@@ -20,7 +21,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
-from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor
+from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor, Decided, Verdict
 
 
 @dataclass(slots=True)
@@ -125,7 +126,8 @@ class Progress:
         acked = self._believed(order, connection, request, now)
         seen = 0 if stranger else request.send_from
         is_spent = _may_have_been_fulfilled(order, acked, seen, now)
-        is_barred = is_spent and stranger and not (record.verdict or statements.is_complete(order))
+        is_settled = record.verdict or statements.is_complete(order) or is_from_backups(record)
+        is_barred = is_spent and stranger and not is_settled
         if (
             stranger and takes_over and not (is_barred or record.ended)
         ):  # before the lead can seal it
@@ -173,6 +175,7 @@ class Progress:
             return
         holding = order.side == RECEIVER or record.holder == connection.client
         if request.take_over and order.side == REQUESTER:
+            holding &= not self._is_past_knowing(order)
             is_over = record.ended or order.name not in self._end.book.open
             is_decided = outcome(self._end, order)[0] != "running"
             if not (holding or is_over) or not replica.is_safe(order):
@@ -189,12 +192,19 @@ class Progress:
             self._grant(order, connection, request, holding, now)
         self._take_up(self._in_line.pop(order.name, {}).values(), now)
 
+    def _is_past_knowing(self, order: Order) -> bool:
+        """Any outcome that a new holder gave could contradict one that two backups lack."""
+        return is_from_backups(order.record) and not statements.is_complete(order)
+
     def _has_safe_outcome_if_any(self, order: Order, request: client.Resume, now: int) -> bool:
         """The order ended before it could be taken over. Its node speaks for it, if it can."""
         record = order.record
         if record.verdict is None and order.name in self._end.book.open:
             is_gone = request.if_abandoned or not self._readers.has_holder(order)
-            if not order.only_holder_knows:
+            if self._is_past_knowing(order):
+                verdict = Verdict("unconfirmed", Reason.HISTORY_LOST)
+                self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+            elif not order.only_holder_knows:
                 self._verdicts.speak_for_holder(order, now)
             elif is_gone:
                 self._verdicts.fulfil_for_lost_holder(order, now)

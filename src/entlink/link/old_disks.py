@@ -1,0 +1,64 @@
+"""Keeps two old disks from reviving an order that had ended, where anything else still knows.
+
+The station is a third witness of the failures of resumable orders, which no client may be left to
+recall. And a node knows when `entlink restore` has given it an old disk, or it has none.
+"""
+
+from collections.abc import Callable
+
+from entlink.link.history.replica import Replica
+from entlink.link.order import Order
+from entlink.model.failed_orders import FailedOrders
+from entlink.model.orders import Reason
+from entlink.wire.channel import Channel, Pace
+from entlink.wire.records import RECEIVER, REQUESTER, Noted, Notes, Record
+from entlink.wire.station_messages import Failures
+
+
+def is_from_backups(record: Record) -> bool:
+    """Whether both disks are known to be old, so that it may have ended in any way."""
+    return record.notes.restored == (1 << REQUESTER | 1 << RECEIVER)
+
+
+class OldDisks:
+    def __init__(
+        self, replica: Replica, station: Channel, cancel: Callable[[Order, Reason, int], None]
+    ) -> None:
+        self._replica = replica
+        self._station = station
+        self._cancel = cancel
+        self._failed = FailedOrders()
+
+    def bear_witness(self, order: Order) -> None:
+        """At the lead, of an order that has failed, once applications may be told so."""
+        record = order.record
+        is_news = record.ticket.terms.is_resumable and record.opened not in self._failed.reasons
+        verdict = self._replica.safe_verdict(order)
+        if is_news and verdict and verdict.state == "failed" and verdict.reason:
+            self._failed.add(news := {record.opened: verdict.reason})
+            self._station.send(Failures(news))
+
+    def remind_station(self) -> None:
+        """It may have restarted."""
+        if self._failed.reasons:
+            self._station.send(Failures(self._failed.reasons))
+
+    def station_says(self, failures: Failures, now: int) -> None:
+        self._failed.add(failures.reasons)
+        for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
+            self.review(order, now)
+
+    def note_restored(self, orders: list[Order]) -> None:
+        """This end's disk is old, and the peer has restarted too."""
+        for order in orders:
+            if order.record.doubted:
+                notes = Notes(restored=1 << order.side)
+                self._replica.publish(Noted(order.name, notes), Pace.URGENT)
+
+    def review(self, order: Order, now: int) -> None:
+        record = order.record
+        if record.doubted and not record.ended:
+            if reason := self._failed.reasons.get(record.opened):
+                self._cancel(order, reason, now)
+            elif is_from_backups(record):
+                self._cancel(order, Reason.HISTORY_LOST, now)
