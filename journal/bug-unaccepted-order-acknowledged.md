@@ -7,10 +7,13 @@ and in doubt.
 
 **Cause.** The receiver's refusal was only in memory, and any committed pair counted as proof of an acceptance.
 
-**Fix.** Only a pair that was surely made counts. A node refuses anew an order that is still unaccepted 3 s after it has
-caught up.
+**Fix.** Only a pair that was surely made counts. The requester's node refuses an order that it
+has not acknowledged, and that is still unaccepted after 3 s.
 
 **Cost.** None.
 
 **Test.** `test_an_order_that_no_receiver_took_is_not_acknowledged_after_a_power_cut` in
 tests/virtual/test_told_is_safe.py.
+
+**What went wrong at first.** The receiver's node refused it. That failed acknowledged orders whose acceptance an old
+disk had lost (turmoil 70000969).

@@ -221,3 +221,11 @@ def test_an_heir_gets_no_outcome_from_two_disks_that_are_known_to_be_old(
     monkeypatch.setattr("entlink.node.node.Host", partial(Host, is_restored=True))
     cluster.inject("kill_station", "a:b", for_s=0.1)
     assert heir_after_old_disks(cluster, order, disks) == ["unconfirmed: history_lost"]
+
+
+def test_an_acknowledged_order_waits_for_its_receiver_although_its_acceptance_is_lost(cluster):
+    order = acknowledged(cluster, "a", "b", key(2000))
+    cluster.inject("pause_app", "b", for_s=10)
+    cluster.inject("power_cut", "a", for_s=0.1)
+    cluster.inject("wipe", "b", for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]

@@ -6,6 +6,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
 from entlink.link.order import Order
+from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import refusal
 from entlink.model.runs import Runs, covers
@@ -207,6 +208,8 @@ class Readers:
         given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
         if given_up or not _is_accepted(record):  # the client may have missed that refusal
             if not (record.ended and replica.is_safe(order)):
+                alarm = self._give_up_on_receiver, order
+                self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
                 return False
             if record.committed or (record.doubted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.
@@ -227,6 +230,13 @@ class Readers:
                 connection.ping(now)
         reader.announced = True
         return True
+
+    def _give_up_on_receiver(self, order: Order, now: int) -> None:
+        """A restart may have undone its node's refusal. Only this end knows that it can refuse."""
+        reader, record = self._readers.get(order.name), order.record
+        is_unanswered = order.side == REQUESTER and reader and not reader.announced
+        if is_unanswered and not (record.ended or _is_accepted(record)):
+            self._end.cancel(order, self._end.trouble(now) or Reason.NOT_ACCEPTING, now)
 
     def _refuse(
         self, order: Order, connection: Connection, reason: Reason | None, now: int

@@ -84,9 +84,6 @@ class Receiving:
                 end.cancel(order, Reason.HANDOVER_MISSED, now)
             else:
                 self._readers.attach(order, heir, now)
-        elif record.receiver_bases is None and now >= self._awaited_until(order):
-            # A restart has undone this end's refusal.
-            end.cancel(order, self.objection(record.ticket) or Reason.NOT_ACCEPTING, now)
 
     def _heir(self, order: Order, newcomer: Connection | None, now: int) -> Connection | None:
         """The last reader, or once that has had time to come back, the newest with room for it."""
