@@ -12,3 +12,7 @@ client has returned cannot be told from the truth after two old disks.
 **Cost.** None.
 
 **Test.** `test_a_receiver_that_came_back_short_disproves_a_later_fulfilled` in tests/virtual/test_told_is_safe.py.
+
+**What went wrong at first.** A new receiving client counted too, and the verdict was recorded as a failure. After two
+old disks that turned a true `fulfilled` into `failed` (turmoil 71003903). Only the first client counts, and its word
+against the holder's gives `unconfirmed`.

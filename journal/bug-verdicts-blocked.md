@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_verdicts_for_a_link_that_is_down_hold_up_none_for_another` in tests/virtual/test_retry_or_repeat.py.
+**Test.** `test_verdicts_for_a_link_that_is_down_hold_up_none_for_another` in tests/client/test_sure_outcomes.py.

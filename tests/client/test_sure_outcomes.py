@@ -204,3 +204,11 @@ def test_a_set_that_was_held_up_does_not_put_off_later_misses(script):
     assert not script.take(order).lost
     script.wait(SECOND)
     assert script.told(events.PeriodsMissed)[0].at_ns <= began + 251 * MS
+
+
+def test_verdicts_for_a_link_that_is_down_hold_up_none_for_another(script):
+    for peer in [*"b" * 300, "c"]:
+        script.session.place(peer, "bob", KEEP, script.now)
+        script.wait(SECOND)
+    script.disconnect()
+    assert "c" in [line.peer for line in script.connect() if type(line) is wire.Verdict]

@@ -3,7 +3,6 @@
 import pytest
 
 from entlink.client import events
-from entlink.client.stream import Cursor
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
@@ -63,20 +62,24 @@ def test_a_repeat_of_an_unanswered_order_is_told_to_try_again(cluster):
 
 @pytest.mark.parametrize("both_restart", [False, True])
 def test_the_verdict_on_a_repeat_that_had_no_answer_spares_the_order(cluster, both_restart):
-    former = RawClient(cluster, "a", "app", "former")
-    former.answer_to(placing(former, "b", pairs=3000))
-    heir = cluster.app("a")
-    order = heir.session.resume(Cursor("a/app/k", "b"), heir.now())
-    heir.nudge()
-    cluster.run(1)
-    for node in "ab" if both_restart else ():
-        cluster.inject("kill", node, for_s=0.1)
-    cluster.run(1)
-    former = RawClient(cluster, "a", "app", "former")
-    about = {"order": order.name, "peer": "b", "submitted": cluster.loop.now}
-    former.send("resume", through=0, deadline=cluster.loop.now, **about)
-    former.send("verdict", outcome="failed", reason="cancelled", **about)
-    assert run_to_end(cluster, order) == ["fulfilled"]
+    app = cluster.app("a")
+    if both_restart:
+        holder = RawClient(cluster, "a", "app")
+        holder.answer_to(placing(holder, "b", id="o1", pairs=3000))
+        cluster.inject("kill", "*", for_s=0.1)
+        cluster.run(1)
+    else:
+        first = acknowledged(cluster, "a", "b", key(3000))
+        app.session.detach(first, app.now())
+    holder = RawClient(cluster, "a", "app")
+    claim = holder.line("resume", order="a/app/o1", peer="b", through=0, take_over=True)
+    assert holder.answer_to(claim)["holding"]
+    repeat = app.order("b", key(3000), id="o1")
+    app.session.abandon(repeat, app.now())
+    cluster.run(0)
+    app.disconnect(0)
+    cluster.run(2)
+    assert not holder.of_type("ended")
 
 
 def test_another_applications_refusals_do_not_crowd_one_out(cluster):
@@ -106,17 +109,6 @@ def test_refusals_for_a_link_that_is_down_leave_nothing_waiting(cluster):
     for _ in range(45):
         run_to_end(cluster, *(app.order("b", ONE_PAIR) for _ in range(100)))
     assert app.session.settled and not any(type(each) is events.Disconnected for each in seen)
-
-
-def test_verdicts_for_a_link_that_is_down_hold_up_none_for_another(cluster):
-    app = cluster.app("a")
-    cluster.inject("pause", "b", for_s=1000)
-    run_to_end(cluster, *(app.order("b", key(10)) for _ in range(300)))
-    order = app.order("c", ONE_PAIR)
-    cluster.run_until(lambda: order.outcome)
-    cluster.inject("power_cut", "a", for_s=0.1)
-    cluster.run(2)
-    assert cluster.operator("c").ask(wire.LookUp, order=order.name).state == "fulfilled"
 
 
 def test_a_client_with_thousands_of_unanswered_orders_keeps_its_other_links(cluster):

@@ -103,7 +103,21 @@ def test_a_receiver_that_came_back_short_disproves_a_later_fulfilled(cluster):
         "verdict", order=name, peer="b", outcome="fulfilled"
     )
     cluster.run(1)
-    assert state_at(cluster, "b", name) == "failed"
+    assert state_at(cluster, "b", name) == "unconfirmed"
+
+
+def test_a_new_receiver_that_lacks_pairs_does_not_disprove_a_true_fulfilled(cluster):
+    order = acknowledged(cluster, "a", "b", key(400, 10_000))
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(1)
+    cluster.app("b").habits = Habits(resumes=False)
+    cluster.inject("kill_app", "b", for_s=0.1)
+    restart(cluster, disks)
+    cluster.run(5)
+    cluster.app("b").disconnect(0)
+    cluster.run(20)
+    assert state_at(cluster, "b", order.name) == "fulfilled"
 
 
 @pytest.mark.parametrize("reason", ["deadline", "node_unreachable", "link_down"])

@@ -58,6 +58,9 @@ class Verdicts:
             connection.send(client.Recorded(order.name))
             return
         verdict = statements.verdict(end, order, request, now)
+        if verdict.state != request.outcome and record.doubted and not order.seen_unfulfilled:
+            # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
+            verdict = Verdict("unconfirmed", Reason.HISTORY_LOST)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             wait_ns, terms = None, record.ticket.terms
             if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
