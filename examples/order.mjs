@@ -83,7 +83,7 @@ function handle(event) {
   }
 }
 
-send("hello", { version: 1, app, token, client: randomUUID() });
+send("hello", { version: 1, app, token, client: randomUUID(), steady: false });
 send("order", { id, peer, receiver, terms, submitted });
 setTimeout(() => end("failed", "deadline"), terms.deadline_ms - marginMs);
 createInterface({ input: socket })

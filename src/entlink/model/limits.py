@@ -56,6 +56,8 @@ REQUESTS_PER_S = 10_000
 """For one connection, on average over a second."""
 ACCEPTS_PER_S = 100
 """An `accept` looks at every open order, so it uses up more of that allowance."""
+MAX_WILDCARDS = 8192
+"""In the `accept` of all of an application's connections. A new sender is matched against each."""
 MAX_PARKED = 4096
 """Requests of one connection that wait for one link."""
 MAX_PARKED_BYTES = 16 << 20

@@ -91,7 +91,8 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
             return "a standing order's `hold_ms` must be at most its `period_ms`"
         if self.pairs * self.periods > MAX_PAIRS:
             return f"`pairs` times `periods` must be at most {MAX_PAIRS}"
-        if not self.deadline_ms >= (least_ms := least_deadline_ms(self.period_ms, self.periods)):
+        least_ms = least_deadline_ms(self.period_ms, self.periods)
+        if not self.deadline_ms >= least_ms - 0.001:  # which may have been rounded up
             return f"`deadline_ms` must be at least {least_ms:.12g} for these periods"
         return None
 
@@ -216,13 +217,13 @@ class Quote(Struct, frozen=True):
     """Where the reason has several, the one that applies."""
 
 
-class Lost(Struct, frozen=True, order=True):
+class Lost(Struct, frozen=True, order=True, forbid_unknown_fields=True):
     """A run of an order's pairs that one application did not get."""
 
     position: int
     count: int
-    first_pair: str
-    last_pair: str
+    first_pair: Annotated[str, Meta(max_length=200)]
+    last_pair: Annotated[str, Meta(max_length=200)]
 
     @property
     def end(self) -> int:

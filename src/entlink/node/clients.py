@@ -1,15 +1,18 @@
 """Who is connected to a node, and which of them will receive an order."""
 
+from collections import Counter
 from hashlib import sha256
 from hmac import compare_digest
 
+from msgspec import UNSET
+
 from entlink.model.config import NodeConfig
-from entlink.model.limits import HELLO_WITHIN_NS
+from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.orders import Reason, Terms
-from entlink.node.connection import Connection
+from entlink.node.connection import Connection, wildcards_in
 from entlink.node.histogram import Waits
 from entlink.node.lags import Lags
-from entlink.wire.client_messages import VERSION, Error, Event, Hello, Request, Welcome
+from entlink.wire.client_messages import VERSION, Accept, Error, Event, Hello, Request, Welcome
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
@@ -42,6 +45,7 @@ class Clients:
         """Those that have yet to say `hello`, and by when they must."""
         self.outbox: dict[Connection, list[Event]] = {}
         self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self._wildcards: Counter[str] = Counter()  # by application
         self.lags = Lags(self._by_app)
         self.waits = Waits()
         """On all links, also those that have been removed."""
@@ -60,7 +64,8 @@ class Clients:
     def forget(self, connection: Connection) -> None:
         connection.closed = True
         connection.incoming.clear()
-        self.connections.pop(connection.number, None)
+        if self.connections.pop(connection.number, None):
+            self._wildcards[connection.app] -= connection.wildcards
         self.strangers.pop(connection, None)
         self.lags.closed(connection)
         clients = self._by_app.get(connection.app, {})
@@ -92,7 +97,8 @@ class Clients:
     def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
         connection.app, connection.client = hello.app, hello.client
         connection.token_digest, connection.greeted_at = digest, hello.now
-        connection.clock.trust(steady=hello.steady)
+        connection.clock.trust(steady=hello.steady is True)
+        connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.get(hello.client):
@@ -119,6 +125,18 @@ class Clients:
 
     def find(self, app: str, client: str) -> Connection | None:
         return self._by_app.get(app, {}).get(client)
+
+    def accept(self, connection: Connection, acceptance: Accept) -> bool:
+        """If not, the client is told, and goes on accepting what it did."""
+        app = connection.app
+        wildcards = self._wildcards[app] - connection.wildcards + wildcards_in(acceptance)
+        if wildcards > MAX_WILDCARDS:
+            why = f"the connections of {app} may accept by {MAX_WILDCARDS} `*` in all"
+            connection.send(Error("invalid", why, acceptance.ref))
+            return False
+        self._wildcards[app] = wildcards
+        connection.accept(acceptance)
+        return True
 
     def accepting(self, app: str, order: str) -> list[Connection]:
         return [

@@ -7,6 +7,7 @@ import msgspec
 
 from entlink.model.limits import ACCEPTS_PER_S, REQUESTS_PER_S
 from entlink.model.time import SECOND
+from entlink.node import first_release
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
     MAX_REQUEST_BYTES,
@@ -31,6 +32,7 @@ class Connection:
         """Empty until the client has proved who it is."""
         self.client = ""
         self.token_digest = b""
+        self.is_of_first_release = False
         self.greeted_at = 0
         """On the client's clock."""
         self.clock = ClientClock()
@@ -46,6 +48,10 @@ class Connection:
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
         """The orders that it receives, and that have not ended."""
+        self.wildcards = 0
+        """In its `acceptance`."""
+        self._named: dict[str, list[str]] = {}
+        self._patterns: list[tuple[str, str]] = []
         self._accepts: dict[str, tuple[str, ...]] = {}
         """By sender, what the IDs of its orders may begin with."""
         self._outbox = outbox
@@ -73,7 +79,13 @@ class Connection:
             self.send(Ping())
 
     def accept(self, acceptance: Accept) -> None:
-        self.acceptance, self._accepts = acceptance, {}
+        self.acceptance, self.wildcards = acceptance, wildcards_in(acceptance)
+        self._named, self._patterns, self._accepts = {}, [], {}
+        for who, ids in map(_split, acceptance.senders):
+            if "*" in who:
+                self._patterns.append((who, ids))
+            else:
+                self._named.setdefault(who, []).append(ids)
         self._paid_until += SECOND // ACCEPTS_PER_S
 
     def accepts(self, order: str) -> bool:
@@ -81,8 +93,8 @@ class Connection:
         if sender not in self._accepts:
             if len(self._accepts) >= _REMEMBERED_SENDERS:
                 self._accepts.clear()
-            patterns = map(_split, self.acceptance.senders if self.acceptance else ())
-            self._accepts[sender] = tuple(ids for who, ids in patterns if _matches(sender, who))
+            matched = (ids for who, ids in self._patterns if _matches(sender, who))
+            self._accepts[sender] = (*self._named.get(sender, ()), *matched)
         return order_id.startswith(self._accepts[sender])
 
     def requests(self, data: bytes, now: int) -> Iterator[Request]:
@@ -104,6 +116,8 @@ class Connection:
             is_suspect = self.clock.heard(request.now, now)
             if type(request) is Pong:
                 self.clock.ponged(request.now)
+            if self.is_of_first_release and first_release.is_later(request):
+                self.is_of_first_release = False
             if is_suspect:
                 self.ping(now)
             yield request
@@ -121,6 +135,10 @@ class Connection:
         return not self.closed
 
 
+def wildcards_in(acceptance: Accept) -> int:
+    return "".join(acceptance.senders).count("*")
+
+
 def _split(pattern: str) -> tuple[str, str]:
     """A pattern of senders, and what their orders' IDs must begin with."""
     senders, _, ids = pattern.rpartition("/")
@@ -129,8 +147,6 @@ def _split(pattern: str) -> tuple[str, str]:
 
 def _matches(text: str, pattern: str) -> bool:
     """`*` stands for anything. `fnmatch` would take half a millisecond to compile each pattern."""
-    if "*" not in pattern:
-        return text == pattern
     head, *middle, tail = pattern.split("*")
     if not text.startswith(head):
         return False

@@ -14,6 +14,7 @@ from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND, US
+from entlink.node import first_release
 from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.requests import Requests
@@ -142,7 +143,7 @@ class Node:
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
         if turns.unarmed or turns.new:
-            output.wake_at = now + _NEXT_TURN_NS
+            output.wake_at = max(min(turns.wake_at, output.wake_at), now + _NEXT_TURN_NS)
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:
@@ -177,6 +178,10 @@ class Node:
         """A host on a real machine can tell a client that is cut off from one that is gone."""
         self._host.is_alive = is_alive
 
+    def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
+        """With it, each flow pays for the time that its orders take to judge."""
+        self._host.turns.cpu_ns = cpu_ns
+
     def stop(self) -> None:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.hurry()
@@ -207,6 +212,8 @@ class Node:
         clients = self._clients
         while clients.outbox:
             connection, events = clients.outbox.popitem()
+            if connection.is_of_first_release:
+                events = first_release.translated(events)
             output.writes.append((connection.number, _encode_lines(events)))
             if connection.closed and connection.number in clients.connections:
                 output.closes.append(connection.number)

@@ -16,13 +16,13 @@ from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import Cumulants
 from entlink.policy.interface import Delays
-from entlink.policy.plans import EASY, MOST_CONFIDENT, TIGHT, Plan, plan_for
+from entlink.policy.plans import EASY, GRANT_PAIRS, MOST_CONFIDENT, TIGHT, Plan, plan_for
 from entlink.policy.service import Holds, Work
 
 LEEWAY = 0.25
 """An order's stated risk is higher than its own by at least this part, for others' holds."""
 _SPARE_RISK = 0.01
-_GRANT_NS, _GRANT_SETS, _GRANT_PAIRS = 4 * SECOND, (16, 256), 4096
+_GRANT_NS, _LEAST_SETS = 4 * SECOND, 16
 _LEADS = 0, 0.25, 0.5, 1, 2
 """In mean times to a set."""
 _STEPS, _ROUNDS = 8, 4
@@ -100,8 +100,8 @@ def best_share(link: Calibration, terms: Terms, delays: Delays) -> float:
 
 def _rhythms(link: Calibration, rate: float, terms: Terms, delays: Delays) -> Iterator[Rhythm]:
     period_ns, grace_ns = terms.period_ns, terms.period_grace_ns
-    sets = min(max(_GRANT_NS // period_ns, _GRANT_SETS[0]), _GRANT_SETS[1])
-    sets = max(min(sets, _GRANT_PAIRS // terms.pairs), 1)
+    window = max(GRANT_PAIRS, link.qubits)
+    sets = max(min(max(_GRANT_NS // period_ns, _LEAST_SETS), window // terms.pairs), 1)
     switch_ns = MS // 4 + delays.herald.usual_ns + delays.grace_ns + delays.queueing_ns
     for worth in (EASY, TIGHT):
         plan = plan_for(link, rate, terms, delays, worth)

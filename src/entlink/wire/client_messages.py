@@ -6,7 +6,7 @@ reading of that clock, from which the node converts its limits, always erring on
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Cause, Lost, Quote, Reason, Terms
@@ -61,8 +61,8 @@ class Hello(_Request):
     app: Name
     token: Annotated[str, Meta(max_length=256)]
     client: OrderId
-    steady: bool = False
-    """No time daemon slews the client's clock, so the node need allow only for drift."""
+    steady: bool | UnsetType = UNSET
+    """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
 
 
 class Pong(_Request):

@@ -211,7 +211,8 @@ class Requests:
     def _accept(self, connection: Connection, request: client.Accept, now: int) -> None:
         if not _is_valid(connection, _objection_to(request.bases), request.ref):
             return
-        connection.accept(request)
+        if not self._clients.accept(connection, request):
+            return
         self._answer_after_offers(connection, request.ref, now)
         for link in self._links:
             if link.end.book.open and link.end.replica.caught_up:

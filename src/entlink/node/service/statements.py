@@ -147,7 +147,7 @@ def _can_have_failed(order: Order, reason: Reason, holders_now: int, now: int) -
     if reason in (Reason.DEADLINE, Reason.NODE_UNREACHABLE):
         return _is_at_deadline(order, holders_now, now)
     if record.doubted:  # Old disks may have lost the nodes' own reason.
-        return True
+        return reason is not Reason.FORGOTTEN
     if reason is Reason.HANDOVER_MISSED:
         may_have_missed = order.cursor.through < record.granted or any(record.notes.forsaken)
         return (may_have_missed and not terms.is_resumable) or order.is_spoilt

@@ -1,6 +1,7 @@
 """A node process: the protocol core with real sockets, a real disk and a real clock."""
 
 import os
+import time
 
 from entlink import lifeline
 from entlink.model.machine import Machine
@@ -45,6 +46,7 @@ class NodeHost:
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
         self._node.use_lifelines(lifeline.is_alive)
+        self._node.use_stopwatch(time.thread_time_ns)
         if machine:
             self._node.load.machine = machine
         self._syncer = Syncer(loop, self._node.synced)
