@@ -8,12 +8,14 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from random import Random
+from unittest.mock import Mock, patch
 
 import pytest
 import qlink_interface as qlink
 
-from entlink import AsyncClient, Client, Lost
+from entlink import AsyncClient, AsyncOrder, Client, Lost, Terms
 from entlink.cli.printer import Printer
 from entlink.client.qlink import QlinkAdapter, _bases, _Voids
 from entlink.model.runs import union
@@ -201,3 +203,31 @@ def test_an_error_in_the_caller_s_loop_cancels_its_request(cluster, bob):
 @pytest.mark.parametrize(("given", "drawn"), [((0, 1), "Z"), ((1, 0), "X"), ((0, 0), "XZ")])
 def test_a_basis_with_a_probability_of_0_is_never_drawn(given, drawn):
     assert [*_bases("XZ", probabilities=given)] == [*drawn]
+
+
+def test_the_command_waits_for_the_voids_of_a_standing_order_that_was_fulfilled(capfd):
+    order = Mock(terms=Terms.standing(2, 0.9, 100, 9), **{"take_void.return_value": ()})
+    order.name, order.__iter__ = "a/alice/1", lambda _: iter(())
+    order.outcome.return_value = Mock(fulfilled=True, state="fulfilled", reason=None)
+    Printer(as_json=True).follow(Mock(await_voids=lambda _: range(6, 18)), order)
+    last = json.loads(capfd.readouterr().out.splitlines()[-1])
+    assert last == {"type": "unconfirmed_pairs", "order": order.name, "position": 6, "count": 12}
+
+
+def test_the_adapter_reads_on_past_pairs_that_another_client_had(cluster):
+    async def main():
+        async with AsyncClient(cluster.credential("a", "alice")) as alice:
+            request = qlink.ReqMeasureDirectly(2, minimum_fidelity=0.9, number=5)
+            adapter = QlinkAdapter(alice, NODES, remote_app="bob")
+            return await flatten(adapter.create(request))
+
+    async def gap_first(order):
+        yield Mock(lost=True, ids=[], skipped=3, position=0, end=0)
+        with suppress(StopAsyncIteration):
+            while True:
+                yield await anext(order)
+
+    receive = *ENTLINK, "receive", "--credential", cluster.credential("b", "bob")
+    with started(*receive) as far, patch.object(AsyncOrder, "__aiter__", gap_first):
+        far.stdout.readline()
+        assert [type(each) for each in asyncio.run(main())] == [qlink.ResMeasureDirectly] * 5

@@ -131,7 +131,8 @@ def test_a_script_that_never_closes_its_client_still_passes_on_its_verdict(clust
     )
     with receiver(cluster) as far, started(sys.executable, "-c", script) as near:
         output_of(near)
-        assert json.loads(output_of(far).splitlines()[-1])["reason"] == "cancelled"
+        lines = map(json.loads, output_of(far).splitlines())  # Voids can follow the outcome.
+        assert [line["reason"] for line in lines if line["type"] == "outcome"] == ["cancelled"]
 
 
 def test_order_explains_a_refusal_and_a_mistake(cluster):

@@ -72,7 +72,7 @@ class Printer:
         self._voids(order)
         text = f"{order.name} {outcome}"
         self.say("outcome", text, order=order.name, state=outcome.state, reason=outcome.reason)
-        if not outcome.fulfilled:
+        if not outcome.fulfilled or order.terms.periods:  # which can end without the other end
             unconfirmed = client.await_voids(order)
             self._voids(order)
             if count := len(unconfirmed):

@@ -1,4 +1,4 @@
-"""The call that waits for the voids which can follow a failure."""
+"""The call that waits for the voids which can follow an outcome."""
 
 from contextlib import suppress
 from typing import Any
