@@ -7,8 +7,11 @@ output unread.
 
 **Cause.** All that waited was written in one turn, which was over the connection's limit.
 
-**Fix.** [The backlog is bounded](bug-slow-reader-stalls-node.md) at about a fifth of that limit for each link.
+**Fix.** Pairs that were made before a client came go 131,072 at a time, each part after a `pong` has shown that the
+last was read.
 
-**Cost.** None.
+**Cost.** One round trip for each part. A client that ignores `ping`, against the protocol, gets only the first.
 
-**Test.** `test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them` in tests/virtual/test_slow_readers.py.
+**Test.** `test_a_backlog_is_sent_as_fast_as_it_is_read` in tests/virtual/test_slow_readers.py.
+
+**Tried.** [Bounding the backlog](bug-slow-reader-stalls-node.md) was not enough, as that bound is for one link.

@@ -4,10 +4,10 @@ from tests.support.raw_client import RawClient
 from tests.support.virtual import key
 
 
-def idle_reader(cluster, app="app"):
+def idle_reader(cluster, app="app", client="raw"):
     """It takes the place of that application at b."""
     cluster.app("b", app).accept_orders(accepting=False)
-    reader = RawClient(cluster, "b", app)
+    reader = RawClient(cluster, "b", app, client)
     reader.send("accept", ref=1, senders=["*"], max_pairs=10**6, max_open=4096)
     cluster.run(0.01)
     return reader

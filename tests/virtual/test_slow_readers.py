@@ -70,3 +70,17 @@ def test_a_requesters_unsaved_pairs_are_bounded(cluster):
     (refused,) = requester.of_type("refused")
     assert refused["quote"]["reason"] == "too_many_orders"
     assert others_order(cluster) == ["fulfilled"]
+
+
+def test_a_backlog_is_sent_as_fast_as_it_is_read(cluster):
+    first = idle_reader(cluster)
+    for _ in range(4):
+        leave_unsaved(cluster, WINDOW)
+    first.close()
+    later = idle_reader(cluster, client="later")
+    sent = []
+    for _ in range(3):
+        cluster.run(3)
+        sent.append(sum(len(event.get("outcomes", ())) for event in later.events))
+        later.send("pong")
+    assert sent[0] < 3 * WINDOW and sent[-1] == 4 * WINDOW

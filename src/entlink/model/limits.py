@@ -58,6 +58,8 @@ ACCEPTS_PER_S = 100
 """An `accept` looks at every open order, so it uses up more of that allowance."""
 MAX_WILDCARDS = 8192
 """In the `accept` of all of an application's connections. A new sender is matched against each."""
+MAX_BACKLOG_SENT = 2 * WINDOW
+"""Pairs that a returning client is sent at once. They take about 12 bytes each."""
 MAX_PARKED = 4096
 """Requests of one connection that wait for one link."""
 MAX_PARKED_BYTES = 16 << 20

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from entlink.model.limits import ACCEPTS_PER_S, REQUESTS_PER_S
+from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.time import SECOND
 from entlink.node import first_release
 from entlink.wire.client_clock import ClientClock
@@ -40,6 +40,8 @@ class Connection:
         self.pinged = False
         """Since it was last heard from."""
         self.owes_pong = False
+        self.backlog_sent = 0
+        """Since its last `pong`: measured pairs that were made before it began to read them."""
         self.closed = False
         self.rejected = False
         """Whether it was this node that closed it."""
@@ -77,6 +79,15 @@ class Connection:
             self.clock.pinged(now)
             self.pinged = self.owes_pong = True
             self.send(Ping())
+
+    def has_room_for(self, old_pairs: int, now: int) -> bool:
+        """A backlog goes in parts, each once a `pong` has shown that the last was read."""
+        if self.backlog_sent < MAX_BACKLOG_SENT:
+            self.backlog_sent += old_pairs
+            return True
+        if not self.owes_pong:
+            self.ping(now)
+        return False
 
     def accept(self, acceptance: Accept) -> None:
         self.acceptance, self.wildcards = acceptance, wildcards_in(acceptance)

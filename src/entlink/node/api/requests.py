@@ -196,7 +196,7 @@ class Requests:
     def _pong(self, connection: Connection, _: client.Pong, now: int) -> None:
         """Hand-overs may have been waiting for it, but only if it was asked for."""
         if connection.owes_pong:
-            connection.owes_pong = False
+            connection.owes_pong, connection.backlog_sent = False, 0
             self._clients.lags.ponged(connection, now)
             for link, order in self._orders_read_by(connection):
                 link.readers.report(order, now)

@@ -27,6 +27,8 @@ class _Reader(Struct):
     announced: bool
     holds: bool
     """Whether, for all that it has been told, it is the holder."""
+    backlog_end: int = 0
+    """The pairs before this were made before it came."""
     unsent: list[Hold] = field(default_factory=list)
     untaken: list[Hold] = field(default_factory=list)
     void: tuple[Lost, ...] = ()
@@ -72,7 +74,10 @@ class Readers:
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
         holds = order.side == REQUESTER and connection.client == order.record.holder
-        self._readers[order.name] = _Reader(connection, sent, resume_from is not None, holds)
+        reader = self._readers[order.name] = _Reader(
+            connection, sent, resume_from is not None, holds
+        )
+        reader.backlog_end = order.record.committed
         connection.reading[order.name] = self._end.link
         order.attended = True
         if order.side == RECEIVER:
@@ -299,6 +304,9 @@ class Readers:
             if commit.stamp > self._end.replica.safe_stamp:
                 break
             if commit.end > reader.sent:
+                is_backlog = commit.end <= reader.backlog_end
+                if is_backlog and not reader.connection.has_room_for(len(commit.seqs), now):
+                    return False
                 if (
                     pairs := handover.measured_pairs(self._end, order, commit, reader.sent)
                 ) is None:
