@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_a_numpy_deadline_is_kept_in_full` in tests/virtual/test_true_counts.py.
+
+**What went wrong.** At first the checks were made on that copy too, in which a `use_within_ms` of NaN had become
+`null`, and so passed. The suite caught it.

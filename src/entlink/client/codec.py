@@ -32,7 +32,7 @@ def check(request: R) -> R:
     """
     try:
         line = encode(request)
-        request = cast(R, _decode_request(line))
+        as_read = cast(R, _decode_request(line))
     except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
         raise InvalidRequest(str(error).replace("$.", "")) from None
     if len(line) > _MAX_LINE_BYTES:
@@ -53,7 +53,7 @@ def check(request: R) -> R:
     bases = getattr(request, "bases", wire.DEFAULT_BASES)
     if bases is not wire.DEFAULT_BASES and not can_be_drawn(bases):
         raise InvalidRequest("each basis needs a positive, finite weight")
-    return request
+    return as_read
 
 
 class LineReader:
