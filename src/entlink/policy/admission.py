@@ -78,6 +78,8 @@ class Admission(Schedule):
         self.waiting.clear()
 
     def quote(self, job: Job, now: int) -> Quote:
+        if self.standing.is_stale:
+            self.standing.review()
         if job.terms.periods:
             return self._judge_standing(job, now).quote
         if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
@@ -88,6 +90,8 @@ class Admission(Schedule):
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
+        if self.standing.is_stale:
+            self.standing.review()
         if job in self.waiting:
             flow = self.waiting.pop(job)
         elif job.terms.periods:
@@ -416,4 +420,5 @@ class Admission(Schedule):
             job.share = quote.chance
             self.queue.change(changes)
             self.standing.add(booking)
+            self.standing.review()
         return quote

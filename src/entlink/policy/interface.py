@@ -1,12 +1,12 @@
 """What the lead of a link asks of a policy. All times are on the link's clock."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
 from entlink.model.delays import Delay
-from entlink.model.orders import Quote, Terms
+from entlink.model.orders import CounterOffer, Quote, Terms
 from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
@@ -74,6 +74,10 @@ class Job(Struct, eq=False):
     """Of its periods, as it was promised. The lead sets both if it restores the order."""
     period: int = 0
     """The first that may yet be served. The lead keeps it up to date, and `delays` too."""
+    leaves_search: bool = False
+    """Whether a refusal may come without its counter-offers, and leave them to `search`."""
+    search: Iterator[CounterOffer | None] | None = None
+    """Each step tries one."""
 
 
 class Policy(Protocol):

@@ -100,6 +100,8 @@ class Standing:
         """Of the link, for all together."""
         self.free = 1.0
         """What they leave. It is never 0."""
+        self.is_stale = False
+        """Whether they have changed since `review`, which is slow, and so waits for an order."""
 
     def clear(self) -> None:
         self.bookings, self.part, self.free = {}, 0.0, 1.0
@@ -120,11 +122,12 @@ class Standing:
 
     def add(self, booking: Booking) -> None:
         self.bookings[booking.job], booking.job.starts = booking, booking.cadence.starts
-        self._review()
+        booking.shared, booking.risk = booking.rhythm, booking.rhythm.risk
+        self._count(is_stale=True)
 
     def remove(self, job: Job) -> None:
         del self.bookings[job]
-        self._review()
+        self._count(is_stale=True)
 
     def grant(self, job: Job, rhythm: Rhythm, now: int) -> tuple[int, Slot]:
         """No pairs if its last period is over."""
@@ -132,8 +135,8 @@ class Standing:
         booking, cadence = self.bookings[job], _cadence(job, rhythm, job.starts)
         booking.cadence = cadence
         if booking.rhythm != rhythm:
-            booking.rhythm = rhythm
-            self._review()
+            booking.rhythm = booking.shared = rhythm
+            self._count(is_stale=True)
         sets = min(rhythm.sets, cadence.periods - cadence.turn(0, now).period)
         slot = Slot(booking.rank, cadence.ends, rhythm.plan.recipe, cadence=cadence)
         return sets * job.terms.pairs, slot
@@ -146,10 +149,13 @@ class Standing:
         }
         return _interruptions(plans, {b: each for b, each in coming.items() if each[1]})
 
-    def _review(self) -> None:
-        bookings = list(self.bookings.values())
-        place(bookings)
-        self.part = sum([booking.part for booking in bookings])
+    def review(self) -> None:
+        place(list(self.bookings.values()))
+        self._count(is_stale=False)
+
+    def _count(self, *, is_stale: bool) -> None:
+        self.is_stale = is_stale
+        self.part = sum([booking.part for booking in self.bookings.values()])
         self.free = max(1 - self.part, 0.01)
 
 

@@ -4,10 +4,11 @@
 2. Every other standing order keeps its share, and every queued order its chance. For that its
    first period may start up to two seconds late.
 3. It leaves the reserve, as a booking.
+4. The link has a place for it.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from copy import copy
 from functools import lru_cache
 from typing import NamedTuple
@@ -31,8 +32,11 @@ from entlink.policy.periods import best_share, most_for, promise, rhythm_for
 from entlink.policy.plans import BARE, plan_for
 from entlink.policy.queue import Change
 from entlink.policy.schedule import Schedule
+from entlink.policy.shares import allowed
 from entlink.policy.standing import Booking, place
 
+PLACES = 32
+"""A link's. Each admission works all of them out again, which takes over a millisecond each."""
 _WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
 _CLOCKS_APART = 0.008
 """Of its length, an order ends this long before its deadline. A take-over shortens that too."""
@@ -53,11 +57,17 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
         return None
     if not objection(schedule.calibrated, reserve, job.terms):
         quote = Quote(quote.chance, Reason.LINK_NOISY, explanations.RETRY_WHEN_NOISY_MS)
-    return replace(quote, counter_offers=_offers(link, 1.0, job.terms, job.delays, 1 - reserve))
+    return replace(quote, counter_offers=_offers(job, link, 1.0, 1 - reserve))
 
 
 def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
     terms, queue, standing = job.terms, schedule.queue, schedule.standing
+    own = sum([other.flow == job.flow for other in standing.bookings])
+    room = allowed(PLACES, len(standing.bookings) - own, schedule.reserve)
+    if own >= room or len(standing.bookings) >= PLACES:
+        ends_in = min([each.cadence.ends - now for each in standing.bookings.values()], default=0)
+        retry_ms = float(math.ceil(max(ends_in / MS, _RETRY_MS)))
+        return Ruling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))
     schedule.count_gap(now)
     most = most_for(terms, schedule.room_for(job))
     rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
@@ -115,7 +125,7 @@ def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) 
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
         most = math.floor(schedule.room_for(job) * 64) / 64
-        offers = _offers(schedule.link, schedule.rate, job.terms, job.delays, most)
+        offers = _offers(job, schedule.link, schedule.rate, most)
     reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
     return Ruling(Quote(share, reason, float(math.ceil(retry_ms)), offers, cause))
 
@@ -139,32 +149,38 @@ def _share(link: Calibration, rate: float, terms: Terms, delays: Delays, most: f
     return share if share >= terms.confidence and rhythm.part <= most else 0.0
 
 
-@lru_cache(maxsize=256)
-def _offers(
-    link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
-) -> tuple[CounterOffer, ...]:
-    """With a longer period, and with fewer pairs."""
+def _offers(job: Job, link: Calibration, rate: float, most: float) -> tuple[CounterOffer, ...]:
+    search = _search(link, rate, job.terms, job.delays, most)
+    if job.leaves_search:
+        job.search = search
+        return ()
+    return tuple(filter(None, search))
 
-    def first(family: Iterator[Terms]) -> Iterator[CounterOffer]:
+
+def _search(
+    link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
+) -> Iterator[CounterOffer | None]:
+    """With a longer period, and with fewer pairs. None stands for one that would not do."""
+
+    def first(family: Iterator[Terms]) -> Generator[CounterOffer | None, None, bool]:
         for near in family:
             mean_ns = plan_for(link, rate, near, delays, BARE).alone.time[0]
             is_near = mean_ns < most * near.period_ns and not near.objection
             if is_near and (share := _share(link, rate, near, delays, most)):
                 yield CounterOffer(near, share)
-                return
+                return True
+            yield None
+        return False
 
     possible = explanations.possible(link, terms, delays)
     if explanations.impossible(link, possible):
-        return ()
-    if possible != terms and (offers := tuple(first(iter([possible])))):
-        return offers
-    slower = (_slower(possible, factor) for factor in _LONGER)
-    fewer = (replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1))
-    if offers := (*first(slower), *first(fewer)):
-        return offers
-    counts = explanations.counting_down(possible.pairs - 1)
-    both = (_slower(replace(possible, pairs=n), factor) for n in counts for factor in _LONGER[-4:])
-    return tuple(first(both))
+        return
+    if possible != terms and (yield from first(iter([possible]))):
+        return
+    has_slower = yield from first(_slower(possible, factor) for factor in _LONGER)
+    fewer = [replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1)]
+    if not ((yield from first(iter(fewer))) or has_slower):
+        yield from first(_slower(near, factor) for near in fewer for factor in _LONGER[-4:])
 
 
 def _slower(terms: Terms, factor: float) -> Terms:

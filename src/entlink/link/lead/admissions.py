@@ -2,14 +2,17 @@
 
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.offers import Search
 from entlink.link.lead.timing import Timings
 from entlink.link.order import Order
+from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
@@ -67,12 +70,19 @@ class Admissions:
             return
         if ticket.name in self._in_line:
             return
-        turns = self._end.host.turns
-        if self._epochs.active and turns.must_wait():
-            self._in_line[ticket.name] = request, self._epochs.current
-            turns.put_off(self._end.link, flow_of(ticket.name), request, self._take_late, now)
+        turns, flow = self._end.host.turns, flow_of(ticket.name)
+        is_slow = ticket.terms.periods or turns.is_resting(flow, now)
+        if self._epochs.active and (is_slow or turns.must_wait()):
+            self._put_off(request, self._take_late, now)
         else:
+            began = turns.cpu_ns()
             self._take(request, now)
+            turns.charge(flow, began, now)
+
+    def _put_off(self, request: Request, judge: Judge, now: int, wait_ns: int = 0) -> None:
+        end, name = self._end, request.ticket.name
+        self._in_line[name] = request, self._epochs.current
+        end.host.turns.put_off(end.link, flow_of(name), request, judge, now, wait_ns)
 
     def _take_late(self, request: Request, is_too_late: bool, now: int) -> None:
         """A new session asks again. A new epoch may have taken the order for unanswered."""
@@ -95,7 +105,7 @@ class Admissions:
         else:
             job = self._job(ticket, request.deadline, now)
             if ticket.terms.periods:
-                job.not_before = self._end.clock.at_most(now)
+                job.not_before, job.leaves_search = self._end.clock.at_most(now), True
             self._judge(request, job, now)
 
     def may_serve(self, order: Order, now: int) -> bool:
@@ -243,7 +253,7 @@ class Admissions:
             self._waiting[job] = request
             self._watch_the_waiting()
         elif quote.reason or request.holder is None:
-            self._pass_on(ticket, job, quote, now)
+            self._pass_on(request, job, quote, now)
         else:
             self._admit(request, request.holder, job, quote.chance, link_now, now)
 
@@ -305,11 +315,29 @@ class Admissions:
         self._watch_the_lines()
         end.opened(order, slot, now)
 
-    def _pass_on(self, ticket: Ticket, job: Job, quote: Quote, now: int) -> None:
+    def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
+        ticket = request.ticket
         if quote.cause and (quote.cause is Cause.DELAY or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
-        self._answer(ticket, limits.bounded(quote), now)
+        if job.search:
+            search = Search(quote, job.search, job.terms, now)
+            self._put_off(request, partial(self._search, search), now, search.until - now)
+        else:
+            self._answer(ticket, limits.bounded(quote), now)
+
+    def _search(self, search: Search, request: Request, is_too_late: bool, now: int) -> None:
+        """When the time is up, the refusal goes with the offers that it has."""
+        ticket = request.ticket
+        if self._in_line.get(ticket.name, (None,))[0] is not request:
+            return
+        if not is_too_late and now < search.until and search.step():
+            self._put_off(request, partial(self._search, search), now, search.until - now)
+            return
+        del self._in_line[ticket.name]
+        self._answer(ticket, limits.bounded(search.quote), now)
+        if origin_of(ticket.name) == self._end.config.peer:
+            self._end.peer.probe()
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end

@@ -1,0 +1,34 @@
+"""A refusal's search for counter-offers, which can take too long for one turn."""
+
+import logging
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from entlink.model.orders import CounterOffer, Quote, Terms
+from entlink.model.time import MS
+
+_LONGEST_NS = 250 * MS
+_log = logging.getLogger("entlink.policy")
+
+
+class Search:
+    def __init__(
+        self, quote: Quote, steps: Iterator[CounterOffer | None], terms: Terms, now: int
+    ) -> None:
+        self.quote = quote
+        """With the offers so far."""
+        self.until = now + min(_LONGEST_NS, terms.deadline_ns // 4)
+        self._steps = steps
+
+    def step(self) -> bool:
+        """Try one more offer. Returns whether there was one to try."""
+        try:
+            if offer := next(self._steps):
+                self.quote = replace(self.quote, counter_offers=(*self.quote.counter_offers, offer))
+        except StopIteration:
+            return False
+        except Exception:
+            _log.exception("a counter-offer could not be planned")
+            return False
+        return True

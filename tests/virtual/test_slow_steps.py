@@ -1,0 +1,75 @@
+"""No application's slow orders keep a lead from its other work. Work is counted, not timed."""
+
+import pytest
+
+from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.time import MS
+from entlink.node.node import Node
+from entlink.policy import periods, standing
+from entlink.virtual.cluster import Cluster
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import ONE_PAIR, link, run_to_end
+
+
+def count_by_turn(monkeypatch, module, name):
+    """How often the function is called from each `advance` of a node to the next."""
+    counts, function, advance = [0], getattr(module, name), Node.advance
+
+    def counted(*arguments):
+        counts[-1] += 1
+        return function(*arguments)
+
+    monkeypatch.setattr(module, name, counted)
+    monkeypatch.setattr(Node, "advance", lambda *given: counts.append(0) or advance(*given))
+    return counts
+
+
+@pytest.mark.parametrize("nodes", ["ab", "ba"])
+def test_counter_offers_are_tried_one_a_turn(monkeypatch, nodes):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=600)], seed=1)
+    chains = count_by_turn(monkeypatch, periods, "follow")
+    wanted = Terms.standing(20, 0.5, 26_000, 20, hold_ms=11_000 + ord(nodes[0]), confidence=1)
+    order = cluster.app(nodes[0]).order(nodes[1], wanted)
+    run_to_end(cluster, order)
+    assert order.declined.counter_offers
+    assert max(chains) <= 25 < 100 < sum(chains)
+
+
+def test_a_link_has_places_for_standing_orders_and_ends_them_cheaply(monkeypatch):
+    cluster = Cluster([link(qubits=128, decay_ms=1e5)], ("app", "other"), seed=1)
+
+    def place(app, number):
+        wanted = Terms.standing(1, 0.8, 100_000 + 1000 * number, 100, confidence=0.5)
+        order = cluster.app("a", app).order("b", wanted)
+        cluster.run(0.1)
+        return order
+
+    *admitted, last = [place("app", number) for number in range(25)]
+    assert not any(order.declined for order in [*admitted, place("other", 0)])
+    assert (last.declined.reason, last.declined.cause) == (Reason.TOO_MANY_ORDERS, Cause.PLACES)
+    reviews = count_by_turn(monkeypatch, standing, "place")
+    canceller = RawClient(cluster, "a", "app")
+    for ref, order in enumerate(admitted):
+        canceller.send("cancel", ref=ref, order=order.name)
+    run_to_end(cluster, *admitted)
+    assert run_to_end(cluster, cluster.app("a", "other").order("b", ONE_PAIR)) == ["fulfilled"]
+    assert sum(reviews) == 1
+
+
+def test_a_flow_pays_for_its_time_and_no_other_does(monkeypatch):
+    cluster = Cluster([link()], ("app", "heavy"), seed=1)
+    lead, judged = cluster.nodes["a"].node, []
+    policy = lead._links.get("a:b").lead._admissions.policy
+    quote = policy.quote
+    monkeypatch.setattr(policy, "quote", lambda *given: judged.append(given) or quote(*given))
+    lead.use_stopwatch(lambda: len(judged) * 20 * MS)
+    heavy, orders = RawClient(cluster, "b", "heavy"), []
+    for ref in range(200):
+        heavy.send("get_quote", ref=ref, peer="a", terms=terms())
+        if ref % 20 == 0:
+            orders.append(cluster.app("b").order("a", ONE_PAIR))
+        cluster.run(0.01)
+    assert set(run_to_end(cluster, *orders)) == {"fulfilled"}
+    cluster.run(1)
+    causes = [line["quote"]["cause"] for line in heavy.of_type("quoted")]
+    assert 10 <= len(judged) <= 20 and causes.count("cpu") == 200 - len(judged)
