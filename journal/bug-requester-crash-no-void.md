@@ -20,3 +20,5 @@ report.
 **What went wrong at first.** The seed search found false voids (mixed 5145 and 5531, standing 36 and 5258): two old
 disks had lost acknowledgements. Of a doubted order, a node now voids only pairs that were made since it started.
 Waiting only 30 s, and then 60 s, for a silent client voided pairs that a paused one had (turmoil 91000093).
+A dead lifeline is not enough either, after a node's restart or for a standing order: a successor's cursor may show that
+the pairs were used.

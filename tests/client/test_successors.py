@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 import entlink
 from entlink import Client, now_ns
+from tests.support.cluster import eventually
 
 KEY = {"pairs": 100_000, "min_fidelity": 0.9, "deadline_ms": 300_000, "id": "key"}
 STORED = {"pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 60_000, "id": "set", "hold_ms": 0}
@@ -65,3 +66,25 @@ def test_a_holders_cancel_by_name_is_its_own(alice):
         order = client.create_measure("b", "bob", **KEY)
         client.cancel("key")
         assert order._order.cancelling and str(order.outcome()) == "failed: cancelled"
+
+
+def test_a_repeat_gets_the_unread_pairs_of_an_order_that_was_detached_after_its_end(alice, bob):
+    with alice() as first, alice() as second:
+        order = first.create_measure("b", "bob", **KEY)
+        incoming = bob.receive()
+        theirs = len(next(incoming))
+        incoming.cancel()
+        theirs += sum(map(len, incoming))
+        order.outcome()
+        with pytest.raises(entlink.HeldElsewhere):
+            second.create_measure("b", "bob", **KEY)
+        order.detach()
+        assert sum(map(len, second.create_measure("b", "bob", **KEY))) == theirs
+
+
+def test_a_repeat_of_a_stored_order_has_its_voids(alice):
+    wanted = STORED | {"pairs": 1}
+    with alice() as first, alice() as second:
+        order = first.create_keep("b", "bob", **wanted)  # which bob never reads
+        assert list(order) and eventually(lambda: order.void)
+        assert second.create_keep("b", "bob", **wanted).void == order.void

@@ -18,7 +18,7 @@ from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import backups, disks
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
-from tests.support.cluster import FAST, PATIENCE_S
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 
 PAIR = {("a", "b"): FAST}
@@ -89,6 +89,30 @@ def test_a_disk_from_which_a_neighbour_is_catching_up_stays(cluster, tmp_path, m
     assert disks.copy(layout.node_disk("b")) == before
 
 
+def test_an_order_that_two_backups_bring_back_is_not_fulfilled_after_it_failed(cluster, tmp_path):
+    layout, supervisor = cluster.layout, cluster.supervisor
+    with Client(cluster.credential("b", "bob")) as bob:
+        bob.accept("*/alice")
+        with Client(cluster.credential("a", "alice")) as alice:
+            order = alice.create_measure("b", "bob", pairs=10, min_fidelity=0.5, deadline_ms=900e3)
+            order.detach()
+            for node in "ab":
+                assert command(layout, "backup", node, tmp_path / node) == 0
+            alice.cancel(order.name)
+    for node in "ab":
+        assert command(layout, "stop", node, "--now") == 0
+    supervisor.kill("a:b")
+    supervisor.start("a:b")
+    for step in ("restore", "start"):
+        for node in "ab":
+            files = [tmp_path / node] * (step == "restore")
+            assert command(layout, step, node, *files) == 0
+    await_link(layout, "a", "b")
+    with Client(cluster.credential("a", "alice"), timeout_s=PATIENCE_S) as alice:
+        assert str(alice.resume(order.cursor).outcome()) == "unconfirmed: history_lost"
+    eventually(lambda: not list(layout.directory.glob("data/*/restored")))
+
+
 def test_another_networks_backup_is_refused(cluster, make_cluster, tmp_path, capsys):
     other = make_cluster(PAIR)
     assert command(other.layout, "backup", "b", tmp_path / "b") == 0
@@ -108,7 +132,7 @@ def test_a_backup_of_an_earlier_release_restores(tmp_path, release):
         for name, content in disks.copy(source).items():
             archive.writestr(str(name), content)
     assert command(layout, "restore", "a", tmp_path / "old.zip") == 0
-    assert disks.copy(layout.node_disk("a")) == disks.copy(source)
+    assert disks.copy(layout.node_disk("a")) == disks.copy(source) | {Path("restored"): b""}
 
 
 def test_a_copy_without_a_checkpoint_is_neither_written_nor_restored(cluster, tmp_path, capsys):

@@ -1,10 +1,13 @@
 """Each end of an order has one reader, and pairs that no reader can report are voided."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.stream import Cursor
+from entlink.link.host import Host
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
@@ -195,10 +198,11 @@ def test_no_order_comes_in_after_the_answer_to_an_accept_that_stops(cluster):
 
 
 @ENDS
-def test_a_standing_order_runs_to_its_end_without_its_receiver(cluster, requester, receiver):
+@pytest.mark.parametrize("fault", ["kill_app", "pause_app"])
+def test_a_standing_order_runs_to_its_end_without_its_receiver(cluster, requester, receiver, fault):
     order = acknowledged(cluster, requester, receiver, STANDING)
     cluster.run(4.5)
-    cluster.inject("kill_app", receiver, for_s=1000)
+    cluster.inject(fault, receiver, for_s=1000)
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
@@ -294,3 +298,80 @@ def test_pairs_whose_acknowledgement_two_old_disks_lost_are_not_void(cluster):
     cluster.run(150)
     assert not cluster.operator("b").ask(wire.LookUp, order=order.name).void
     assert not told(seen, events.PairsVoided)
+
+
+def test_sets_that_a_crashed_requester_may_have_saved_are_not_void(cluster, monkeypatch):
+    monkeypatch.setattr("entlink.node.node.Host", partial(Host, is_alive=lambda _: False))
+    seen = cluster.app("b").watch()
+    order = acknowledged(cluster, "a", "b", Terms.standing(1, 0.9, 100, 80))
+    cluster.run(1.5)
+    had = order.cursor.through
+    cluster.inject("kill_app", "a", for_s=2)
+    cluster.inject("power_cut", "a", for_s=0.1)
+    cluster.run(10)
+    assert all(each.positions.start >= had for each in told(seen, events.PairsVoided))
+
+
+@ENDS
+def test_a_restart_does_not_forget_that_a_holder_has_let_go(cluster, requester, receiver):
+    holder = raw_holder(cluster, requester, receiver, "first", pairs=5000)
+    holder.send("let_go", order=f"{requester}/app/k", peer=receiver)
+    cluster.run(0.1)
+    cluster.inject("power_cut", requester, for_s=0.1)
+    cluster.run(1)
+    assert take_over(RawClient(cluster, requester, "app"), receiver, if_abandoned=True)["holding"]
+
+
+@ENDS
+def test_a_holder_that_comes_back_after_letting_go_is_not_free_to_be_replaced(
+    cluster, requester, receiver
+):
+    holder = raw_holder(cluster, requester, receiver, "first", pairs=5000)
+    holder.send("let_go", order=f"{requester}/app/k", peer=receiver)
+    assert take_over(holder, receiver, lifeline="first")["holding"]
+    cluster.inject("wipe", requester, for_s=0.1)
+    cluster.run(1)
+    repeat = RawClient(cluster, requester, "app")
+    assert not take_over(repeat, receiver, if_abandoned=True).get("holding")
+
+
+def test_an_order_is_offered_again_to_none_of_the_clients_that_let_it_go(cluster):
+    order = acknowledged(cluster, "a", "b", key(5000))
+    clients = [accepting(cluster, name) for name in "xy"]
+    cluster.inject("kill_app", "b", for_s=1000)
+    for _ in range(4):
+        cluster.run(3)
+        for client in clients:
+            if client.of_type("incoming"):
+                client.send("let_go", order=order.name, peer="a")
+    assert [len(client.of_type("incoming")) for client in clients] == [1, 1]
+
+
+def test_a_standing_order_is_taken_over_once_the_station_is_back(cluster):
+    order, app = acknowledged(cluster, "a", "b", Terms.standing(1, 0.9, 100, 900)), cluster.app("a")
+    app.post(lambda: app.session.detach(order, app.now()))
+    cluster.inject("kill_station", "a:b", for_s=3)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(1)
+    heir = app.session.resume(Cursor(order.name, "b", period=0), app.now())
+    app.nudge()
+    cluster.run(5)
+    assert heir.holding
+
+
+@pytest.mark.parametrize("fault", ["cancel", "dead node"])
+def test_an_heir_that_could_not_take_over_is_not_left_waiting(cluster, fault):
+    cluster.inject("pause_app", "b", for_s=1000)
+    holder, app = raw_holder(cluster), cluster.app("a")
+    cluster.run_until(lambda: holder.of_type("measured_pairs"))
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(1)
+    order = app.session.resume(Cursor("a/app/k", "b", 10), app.now())
+    app.nudge()
+    cluster.run(1)
+    if fault == "cancel":
+        app.post(lambda: app.session.cancel(order, app.now()))
+    else:
+        cluster.inject("kill", "a", for_s=1000)
+    run_to_end(cluster, order, within_s=1 if fault == "cancel" else 60)
+    assert order.outcome.state == "unconfirmed"

@@ -197,3 +197,14 @@ def test_a_holder_that_is_cut_off_gives_the_reason_that_the_nodes_do(cluster):
     assert run_to_end(cluster, order) == ["failed: deadline"]
     cluster.run(3)
     assert cluster.operator("b").ask(wire.LookUp, order=order.name).reason == "deadline"
+
+
+@ENDS
+@pytest.mark.parametrize("seed", range(4))
+def test_the_receivers_cancel_ends_as_cancelled_although_it_costs_a_pair(requester, receiver, seed):
+    cluster = Cluster([link(success_prob=2e-3)], seed=seed)
+    cluster.inject("delay", "a:b", for_s=10, value=5)
+    order = acknowledged(cluster, requester, receiver, Terms("keep", 2000, 0.9, 60_000))
+    cluster.run(0.05)
+    cluster.app(receiver).ask(wire.Cancel, order=order.name)
+    assert run_to_end(cluster, order) == ["failed: cancelled"]

@@ -43,7 +43,7 @@ def run(args: argparse.Namespace) -> int:
     # One node at a time, so that each finds its neighbours running.
     with files.locked(disk.parent), steering.alone(layout, args):
         _check(network, snapshot, disk, args)
-        with disk_swap.staged(disk, snapshot):
+        with disk_swap.staged(disk, {**snapshot, Path(disk_swap.RESTORED): b""}):
             hold = _stop(layout, network, args)
             replaced = disk_swap.swap(disk)
         print(f"Restored {disk}.", flush=True)

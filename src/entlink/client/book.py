@@ -63,10 +63,15 @@ class OrderBook:
         self.known[name] = self.open[name] = order
 
     def remove(self, order: Order) -> None:
-        """Forget an open order."""
-        if self.open.get(order.name) is order:
-            del self.known[order.name]
+        """Forget it, unless its verdict may have to be repeated."""
+        name = order.name
+        if self.open.get(name) is order:
+            del self.known[name]
             self._close(order)
+        elif self.known.get(name) is order and not order.is_requester:
+            del self.known[name]
+            self.finished.pop(name, None)
+            self.voidable.pop(name, None)
 
     def review(self, order: Order) -> None:
         """Call after anything that may have changed the order."""

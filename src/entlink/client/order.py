@@ -8,17 +8,14 @@ from collections.abc import Callable
 from operator import index
 from typing import Any, ClassVar
 
-from msgspec import Struct, field
-
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.events import Outcome, OutcomeState
-from entlink.client.outbox import Outbox
+from entlink.client.order_state import OrderState
 from entlink.client.past import Past
-from entlink.client.stream import Cursor, Pairs, PairStream
-from entlink.client.voids import Voids
-from entlink.model.limits import SHORT_HOLD_NS
+from entlink.client.stream import Cursor, Pairs
+from entlink.model.limits import SHORT_HOLD_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
@@ -31,117 +28,8 @@ CANCEL_PATIENCE_NS = SECOND
 """How long the holder of a stored order, which nobody else can fulfil, waits for the nodes."""
 
 
-class Order(Struct, eq=False):
+class Order(OrderState, eq=False):
     """Applications read its attributes. They act on it through the session."""
-
-    name: str
-    peer: str
-    is_requester: bool
-    stream: PairStream
-    _out: Outbox
-    _clock: str = ""
-    claim: int = 0
-    """Tells the answers to this client's `resume` from those to one that it has given up."""
-    opened: int = 0
-    """The node's number for it, once known."""
-    submitted_ns: int | None = None
-    chance: float | None = None
-    """Set once the order is acknowledged."""
-    declined: Quote | wire.Status | None = None
-    """Its refusal, or what the node said of an order that is another client's."""
-    outcome: Outcome | None = None
-    is_over: bool = False
-    """Whether it has either of those two."""
-    voids: Voids = field(default_factory=Voids)
-    context: Any = None
-    """The application's own."""
-    holding: bool = False
-    """Whether the outcome is this client's to decide."""
-    resuming: bool = False
-    if_gone: str | None = None
-    """It is resuming only if the holder has let go, or is the one with this lifeline."""
-    reports_gap: bool = False
-    """Whether the application is told of positions that it is moved past."""
-    may_be_anothers: bool = False
-    """Until it is answered: whether another client may have made it, or may yet fulfil it."""
-    displaced: bool = False
-    """Whether another client has taken this one's place."""
-    resumed: bool = False
-    """Whether an earlier client placed it, or this one resumed it."""
-    cancelling: bool = False
-    detached: bool = False
-    unrecorded: bool = False
-    """Whether the nodes have yet to record this client's verdict."""
-    active_at: int = -NEVER
-    """When it last did something that the nodes may have more to say about."""
-    more_may_follow: bool = False
-    """Whether it has failed, but its node still has it open."""
-    fail_at: int = NEVER
-    scheduled_at: int = NEVER
-    """The time of its timer in the `OrderBook`."""
-    is_resumable: bool = True
-    _keeps: bool = False  # whether it is known to be for stored pairs
-    _request: wire.Order | None = None  # until it is answered
-    _sent: bool = False
-    _release_by: int = 0  # when the application should have released what it last took
-    _unread: list[Block] = []  # reported as lost, and not yet taken
-    _deadline: int = NEVER
-    _known_deadline: int | None = None  # also before and after it holds the order
-    _resumed_at: int = -NEVER
-    _complete_through: int = NEVER  # as the node's `complete` says
-    _ending: wire.Status | None = None  # waits for the last pairs
-
-    def __repr__(self) -> str:
-        return f"<Order {self.name}: {self.outcome or 'open'}>"
-
-    @property
-    def terms(self) -> Terms:
-        if self.stream.terms is None:
-            raise InvalidRequest(f"the node has not given the terms of {self.name}")
-        return self.stream.terms
-
-    @property
-    def void(self) -> Runs:
-        return self.voids.known
-
-    @property
-    def cursor(self) -> Cursor:
-        """The place after everything that has been reported."""
-        stream, timing = self.stream, (self._known_deadline, self._clock)
-        place = self.name, self.peer, stream.reported, stream.lost
-        past = stream.last_seen, stream.settled, self.voids.untaken
-        fields = (*place, *timing, *past)
-        return Cursor(*fields, opened=self.opened)
-
-    @property
-    def unread_from(self) -> int:
-        """The application has been given every position before this."""
-        return self._unread[0].position if self._unread else self.stream.reported
-
-    @property
-    def is_unanswered(self) -> bool:
-        return self._request is not None and not self.is_over
-
-    @property
-    def wake_at(self) -> int:
-        return self.fail_at if self._request else min(self.fail_at, self.stream.expires_at)
-
-    @property
-    def has_blocks(self) -> bool:
-        """If not, `take` would give nothing."""
-        return bool(self.stream.waiting or self._unread)
-
-    @property
-    def may_be_admitted(self) -> bool:
-        return self.declined is None and (self._sent or self._request is None)
-
-    @property
-    def may_be_voided(self) -> bool:
-        """Whether it has pairs that the other end may yet turn out to have lost."""
-        is_whole = (
-            self.outcome and self.outcome.fulfilled and not (self._keeps and self.is_resumable)
-        )
-        return self.stream.seen > 0 and not is_whole
 
     # The ways to begin
 
@@ -173,6 +61,8 @@ class Order(Struct, eq=False):
     def recall(self, status: wire.Status, now: int) -> None:
         """It is an earlier client's, and has ended so."""
         self.resumed, self.chance = True, status.chance
+        self.stream.skip_to(status.acknowledged[0], status.lost, status.settled, None)
+        self.voids.add(status.void)
         match status.state:
             case "fulfilled" | "failed" | "unconfirmed":
                 self.outcome = Outcome(status.state, status.reason, now)
@@ -195,7 +85,7 @@ class Order(Struct, eq=False):
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""
-        if not self._out.online or self.declined is not None:
+        if not self._out.online or self.declined is not None or self.detached:
             return
         if self._request and not self.outcome:
             self._request.now = now
@@ -288,7 +178,8 @@ class Order(Struct, eq=False):
 
     def detach(self, now: int) -> None:
         self.detached = True
-        self._let_go()
+        if not self.is_over:
+            self._let_go()
         self._out.events.append(events.OrderDetached(now, self))
 
     def abandon_stored_pairs(self, now: int) -> None:
@@ -362,10 +253,15 @@ class Order(Struct, eq=False):
         elif now - self._resumed_at > GAP_RETRY_NS:
             self.repeat(now)  # ask for the gap
 
+    def _receive_lost(self, pairs: wire.LostPairs, now: int) -> None:
+        self._is_cancelled |= pairs.cancelled
+        self._receive_pairs(pairs, now)
+
     def _receive_period(self, news: wire.Period, now: int) -> None:
         """Only a standing order has periods."""
 
     def _receive_void(self, message: wire.Void, now: int) -> None:
+        self._is_cancelled |= message.cancelled
         self.stream.settle(message.settled)
         self._expect_more(message.more, now)
         self._add_voids(message.lost, now)
@@ -438,10 +334,14 @@ class Order(Struct, eq=False):
         self._set_terms(status.terms, status.bases or self.stream.bases)
         self._skip_to(status.acknowledged[not self.is_requester], status, now)
         self.reports_gap = True
-        if self.is_requester and status.holding and status.state == "running":
+        if self.is_requester and status.state == "running":
             remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
             deadline = self._known_deadline or self._resumed_at + int(remaining_ns)
-            self._hold_until(deadline, self.terms.verdict_margin_ns)
+            self.is_heir = not status.holding
+            if status.holding:
+                self._hold_until(deadline, self.terms.verdict_margin_ns)
+            elif self._known_deadline or status.remaining_ms is not None:
+                self.fail_at = max(deadline, now + VERDICT_GRACE_NS)
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
         for run in self.void:  # from the cursor
             self._out.events.append(
@@ -528,10 +428,13 @@ class Order(Struct, eq=False):
 
     def _fail(self, reason: Reason, now: int) -> None:
         """A cancel comes first. It stops the two ends at different moments, and can cost a pair."""
-        self.end("failed", Reason.CANCELLED if self.cancelling else reason, now)
+        is_cancelled = self.cancelling or self._is_cancelled
+        self.end("failed", Reason.CANCELLED if is_cancelled else reason, now)
 
     def _time_out(self, now: int) -> None:
         """The nodes say `deadline` of any order that they have, whoever was out of reach."""
+        if self.is_heir:
+            self.end("unconfirmed", None, now)
         self._fail(Reason.DEADLINE if self.may_be_admitted else Reason.NODE_UNREACHABLE, now)
 
     def _fulfil(self, now: int) -> None:
@@ -558,7 +461,7 @@ class Order(Struct, eq=False):
         wire.Refused: _receive_refused,
         wire.StoredPairs: _receive_pairs,
         wire.MeasuredPairs: _receive_pairs,
-        wire.LostPairs: _receive_pairs,
+        wire.LostPairs: _receive_lost,
         wire.Void: _receive_void,
         wire.Complete: _receive_complete,
         wire.Ended: _receive_end,

@@ -245,7 +245,8 @@ class Session:
         past = last_seen, settled, cursor.period or 0
         check(wire.Resume(*place, 0, False, deadline, *past, opened=cursor.opened, now=now))
         decided = self._orders.unrecorded.get(cursor.order)
-        if cursor.order in self._orders.open or (decided and decided.chance is not None):
+        is_decided = decided and decided.chance is not None and not decided.detached
+        if cursor.order in self._orders.open or is_decided:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
@@ -443,7 +444,7 @@ class Session:
     def _let_go(self, order: Order, now: int) -> None:
         """A receiver whose `resume` had no answer has not had the order, and may be offered it."""
         offer_again = order.resuming and not order.is_requester
-        if self._orders.open.get(order.name) is order:
+        if self._orders.known.get(order.name) is order and not order.detached:
             self._out.send(wire.LetGo(order.name, order.peer, offer_again, now=now))
             if not offer_again:
                 self._leavings.add(order, now)
@@ -488,6 +489,8 @@ class Session:
             if order.is_over:
                 pass
             elif not order.holding or (detach and order.is_resumable and not order.cancelling):
+                if order.is_heir and not detach:
+                    self._send_cancel(order, now)
                 order.abandon_stored_pairs(now)
                 self._let_go(order, now)
                 continue

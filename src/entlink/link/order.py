@@ -65,8 +65,8 @@ class Order(Struct, eq=False):
     """Whether this process has had a sign, other than silence, that the holder is gone."""
     vouched: bool = False
     """Whether this process knows that a client of the receiver has gone on with the order."""
-    released_by: str = ""
-    """The last client at this end, if it has let go."""
+    declined_by: set[str] = field(default_factory=set)
+    """The receiving clients that have let go."""
     seen_unfulfilled: bool = False
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     left_at: int = 0
@@ -118,8 +118,15 @@ class Order(Struct, eq=False):
     def is_released(self) -> bool:
         """Whether its holder, or its last receiving client, has let go."""
         record = self.record
-        last = record.holder if self.side == REQUESTER else record.notes.reader[1]
-        return self.released_by == last != ""
+        if self.side == RECEIVER:
+            return record.notes.reader[1] in self.declined_by
+        return not self.holder
+
+    @property
+    def holder(self) -> str:
+        """Empty once it has let go. To hold the order again, it must take it over."""
+        record = self.record
+        return "" if record.notes.released >= (record.taken_over or 1) else record.holder
 
     @property
     def has_missed_pairs(self) -> bool:

@@ -91,7 +91,7 @@ class Link:
             self.progress.answer_claim(order, now)
         self.readers.report(order, now)
         if order.record.doubted:
-            self.verdicts.fulfil_for_waiting_heir(order, now)
+            self.verdicts.speak_for_waiting_heir(order, now)
         if self.verdicts.unrecorded:
             self.verdicts.confirm(order)
         if self.waits.by_order:

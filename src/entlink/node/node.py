@@ -182,6 +182,10 @@ class Node:
         """With it, each flow pays for the time that its orders take to judge."""
         self._host.turns.cpu_ns = cpu_ns
 
+    def note_restored(self) -> None:
+        """It has started from a backup, or with no disk."""
+        self._host.is_restored = True
+
     def stop(self) -> None:
         """Before a planned exit: the next output asks for a last sync."""
         self._log.hurry()

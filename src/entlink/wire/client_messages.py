@@ -368,6 +368,8 @@ class LostPairs(_Pairs):
 
     in_doubt: bool = False
     """They may never have been made, or an earlier client may have had them."""
+    cancelled: bool = False
+    """Somebody has cancelled the order, which may be why."""
 
 
 class Void(_Event):
@@ -379,6 +381,8 @@ class Void(_Event):
     """The client need no longer list its own runs that end before this position."""
     more: bool = False
     """The order has failed, but pairs or voids may follow: resume it until told otherwise."""
+    cancelled: bool = False
+    """As in `lost_pairs`."""
 
 
 class Complete(_Event):

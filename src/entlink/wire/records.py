@@ -111,6 +111,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     restored: int = 0
     """A bit for each side that came back with a backup or no disk, while the other restarted."""
     cancelled: bool = False
+    released: int = 0
+    """The record's revision when a holder last let go."""
 
 
 class Record(Struct, array_like=True):
@@ -155,6 +157,8 @@ class Record(Struct, array_like=True):
     notes: Notes = Notes()
     landmark: tuple[int, ...] = ()
     """Until it ends: the position, epoch, nonce and number of the pair just before `commits`."""
+    taken_over: int = 0
+    """The stamp at which the holder last changed."""
 
     @property
     def granted(self) -> int:

@@ -165,8 +165,11 @@ def _inherit(
         raise Refused(name, Quote(0.0, Reason.ID_IN_USE))
     held_at, give_up_at = after(HANG_UP_S), after(client.timeout_s) + VERDICT_GRACE_NS
     start, is_cancelled = _start_of(name, order.peer, terms), False
-    while status.state == "running":  # The node checks again as it acts: the holder may be back.
+    while True:  # The node checks again as it acts, since the holder may be back by then.
         is_own = status.lifeline != "" and status.lifeline == client.session.show_life()
+        is_unread = terms.is_resumable and status.acknowledged[0] < status.committed
+        if status.state != "running" and not (is_unread and status.attended and not is_own):
+            break
         gone = status.lifeline if is_own or is_alive(status.lifeline) is False else ""
         if status.attended and not is_own:
             if now_ns() >= held_at:
@@ -191,10 +194,10 @@ def _inherit(
             raise NodeBusy(f"the nodes cannot yet tell what became of {name}")
         yield from pause(ASK_AGAIN_S)
         status = yield from _caught_up_status(client, name)
-    has_lost_pairs = status.state != "fulfilled" and status.acknowledged[0] < status.committed
-    if (terms.is_resumable or has_lost_pairs) and status.state != "unknown":
+    may_have_losses = status.state != "fulfilled" and status.committed > 0
+    if (terms.is_resumable or may_have_losses) and status.state != "unknown":
         with suppress(HeldElsewhere):  # Another client is reading what is left.
-            if not status.attended:
+            if is_own or not status.attended:
                 return (yield from _resume(client, start, auto_ack, if_gone=""))
     order.recall(status, now_ns())
     return Reader(client.session, order, auto_ack=auto_ack)

@@ -67,7 +67,7 @@ def apply(record: Record, change: Change) -> None:
             _trim(record)
         case TakenOver(_, stamp, holder, replaced) if stamp > record.revision:
             record.revision, record.holder, record.replaced = stamp, holder, replaced
-            record.lifeline = change.lifeline
+            record.lifeline, record.taken_over = change.lifeline, stamp
         case Rebased(_, stamp, deadline, clock) if stamp > record.revision:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
         case Noted(_, notes):
@@ -207,7 +207,7 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.forsaken, other.forsaken)
     reader, short = max(one.reader, other.reader), max(one.short, other.short)
     flags = one.restored | other.restored, one.cancelled or other.cancelled
-    return Notes(reader, (requester, receiver), short, *flags)
+    return Notes(reader, (requester, receiver), short, *flags, max(one.released, other.released))
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -185,8 +185,9 @@ class Lead:
             if record.grant or record.ended:
                 return
         acknowledged = rules.acknowledged(record)
-        if is_over and has_requester and not attended:  # It costs the receiver only its own sets.
-            acknowledged = record.cursors[records.REQUESTER].through
+        is_waiting = is_over and has_requester and acknowledged < record.committed
+        if is_waiting and (not attended or self._standing.is_overdue(order, now)):
+            acknowledged = record.cursors[records.REQUESTER].through  # Only the receiver loses.
         if order.failing:
             self._decide(records.Ended(order.name, self._epochs.stamp(), order.failing))
         elif acknowledged == record.committed and (

@@ -8,10 +8,11 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.order import Order
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.interface import Delays, Job
-from entlink.wire.records import Grant
+from entlink.wire.records import Grant, Record
 
 _PATIENCE_NS = 2 * SECOND
 """A first period may start so late."""
+_LAST_WAIT_NS = SECOND // 2
 _RETIME_EVERY = 4
 """Periods. Other orders' chances allow for how long its applications keep their qubits."""
 
@@ -38,12 +39,22 @@ class StandingOrders:
             return True
         if not self._epochs.is_equipped():
             return False
-        ends = record.starts + terms.periods * terms.period_ns + terms.period_grace_ns
-        if now < (over_at := end.clock.local_after(ends)):
+        if now < (over_at := end.clock.local_after(_ends(record))):
             end.alarms[self._advance, order] = over_at
         if job := self._admissions.job_of(order, now):
             self._watch(order, job, now)
         return attended and now >= over_at
+
+    def is_overdue(self, order: Order, now: int) -> bool:
+        """Whether its receiver has had its time, after the last period, to acknowledge its sets."""
+        end, record = self._end, order.record
+        if not self._epochs.is_equipped():
+            return False
+        ends = _ends(record)
+        due = end.clock.local_after(ends + min(_LAST_WAIT_NS, (record.deadline - ends) // 2))
+        if now < due:
+            end.alarms[self._advance, order] = due
+        return now >= due
 
     def _watch(self, order: Order, job: Job, now: int) -> None:
         """A grant that misses its periods is planned anew."""
@@ -91,6 +102,12 @@ class StandingOrders:
         """Its grant misses periods, perhaps for a plan that is out of date."""
         self._admissions.timings.retime(order.record.ticket, now)
         self._end.fence(order, now)
+
+
+def _ends(record: Record) -> int:
+    """When the last period's set can no longer come."""
+    terms = record.ticket.terms
+    return record.starts + (terms.periods or 0) * terms.period_ns + terms.period_grace_ns
 
 
 def _hand_over_ns(delays: Delays) -> int:

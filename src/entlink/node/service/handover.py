@@ -94,7 +94,8 @@ def lost_pairs(end: End, order: Order, client: str, start: int, stop: int) -> It
                 end.link, order, commit, max(start, commit.position), min(stop, commit.end)
             )
             may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
-            yield LostPairs(*pairs, commit.in_doubt or (may_be_sent and not is_only_client))
+            in_doubt = commit.in_doubt or (may_be_sent and not is_only_client)
+            yield LostPairs(*pairs, in_doubt, record.notes.cancelled)
 
 
 def _left_ms(end: End, terms: Terms, opens: int, now: int) -> float:

@@ -10,8 +10,9 @@ from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
+from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Status
-from entlink.wire.records import REQUESTER
+from entlink.wire.records import REQUESTER, Noted, Notes
 
 MAX_STEP_NS = 150 * MS
 """The most that counts of the time between two questions, as the node may have been paused."""
@@ -62,6 +63,18 @@ class Holders:
             return True
         is_sure = order.is_released or record.lifeline in ("", gone) or record.verdict is not None
         return self.is_abandoned(order, asker, gone, now) and is_sure
+
+    def decline(self, order: Order, client: str) -> None:
+        """A receiving client has let go. Those that have since hung up will say so again."""
+        last, find = order.record.notes.reader[1], self._clients.find
+        order.declined_by = {c for c in order.declined_by if c == last or find(order.app, c)}
+        order.declined_by.add(client)
+
+    def release(self, order: Order, now: int) -> None:
+        """Its holder has let go."""
+        if order.holder and order.name in self._end.book.open and not order.record.verdict:
+            order.left_at, notes = now, Notes(released=order.record.revision)
+            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
     def keep_house(self) -> None:
         is_open = self._end.book.open.__contains__

@@ -18,15 +18,19 @@ def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
         return
     if statements.is_whole(record) or not end.replica.is_safe(order):
         return
-    if record.doubted and start < order.witnessed_from:
-        return  # Old disks may have lost their acknowledgement.
-    may_have_them = start < order.witnessed_from or any(run.end > start for run in order.sent)
-    if may_have_them and not (is_last_chance or _is_gone(end, order)):
+    if start < order.witnessed_from:  # A restart may have lost their acknowledgement.
+        if record.doubted or not is_last_chance:
+            return
+    elif any(run.end > start for run in order.sent) and not (
+        is_last_chance or _is_gone(end, order)
+    ):
         return
     forsaken = (record.committed, 0) if order.side == REQUESTER else (0, record.committed)
     end.replica.publish(Noted(order.name, Notes(forsaken=forsaken)), Pace.URGENT)
 
 
 def _is_gone(end: End, order: Order) -> bool:
-    is_dead = order.side == REQUESTER and end.host.is_alive(order.record.lifeline) is False
+    """The successor of a standing order's client may have a cursor, which says what that had."""
+    has_no_successor = order.side == REQUESTER and not order.standing
+    is_dead = has_no_successor and end.host.is_alive(order.record.lifeline) is False
     return is_dead or order.is_released

@@ -30,6 +30,8 @@ class _Claim:
     request: client.Resume
     is_wanted: bool = True
     """If not, its client has let go, but the lead may yet make it the holder."""
+    needs_the_time: bool = False
+    """Only the link's clock can tell whether the order may be taken over."""
 
 
 class Progress:
@@ -57,19 +59,17 @@ class Progress:
             self._publish(order, acked, now)
 
     def let_go(self, order: Order, connection: Connection, request: client.LetGo, now: int) -> None:
-        who, record = connection.client, order.record
+        who = connection.client
         self._in_line.get(order.name, {}).pop(who, None)
+        self._readers.stop_watching(order, connection)
         if (claim := self.claims.get(order.name)) and claim.connection.client == who:
             claim.is_wanted = False
-        self._readers.stop_watching(order, connection)
-        if order.side == REQUESTER:
-            is_last = who == record.holder
-        else:
-            is_last = who == record.notes.reader[1] and not request.offer_again
-        if is_last and not order.is_released:
-            order.released_by, order.left_at = who, now
-        elif not is_last and order.released_by == who:
-            order.released_by = ""
+        elif order.side == REQUESTER and who == order.holder:
+            self._holders.release(order, now)
+        if order.side == RECEIVER and request.offer_again:
+            order.declined_by.discard(who)
+        elif order.side == RECEIVER:
+            self._holders.decline(order, who)
         if self._readers.connection_of(order) is connection:
             self._readers.detach(order, now)
 
@@ -114,14 +114,17 @@ class Progress:
             self._readers.watch(order, connection, now, request.claim)
             self._end.changed(order, now)
             return
-        if order.released_by == connection.client:
-            order.released_by = ""
-        stranger = order.side == REQUESTER and record.holder != connection.client
+        order.declined_by.discard(connection.client)
+        stranger = order.side == REQUESTER and order.holder != connection.client
         if order.side == REQUESTER and (request.take_over or not stranger):
             order.holder_left = stranger  # a take-over is the application's word for that
         takes_over = request.take_over and record.ticket.terms.is_resumable
         if stranger and not (takes_over or self._may_read_the_rest(order, connection, request)):
             _answer(connection, request, self._holders.status(order, now))
+            return
+        is_untimed = order.standing and record.doubted and order.expires is None
+        if stranger and takes_over and is_untimed and not record.ended:
+            self.claims[order.name] = _Claim(connection, request, needs_the_time=True)
             return
         acked = self._believed(order, connection, request, now)
         seen = 0 if stranger else request.send_from
@@ -134,7 +137,7 @@ class Progress:
             self._end.role.tell(TakeOver(order.name, connection.client, request.lifeline), now)
         order = self._publish(order, acked, now) if acked else order
         if is_barred and not order.record.verdict:
-            if request.claim and not (record.failure or self._readers.has_holder(order)):
+            if request.claim and not self._readers.has_holder(order):
                 self._grant(order, connection, request, False, now, reading=True)
             else:
                 _answer(connection, request, status(self._end, order, now))
@@ -170,10 +173,14 @@ class Progress:
         if (claim := self.claims.get(order.name)) is None:
             return
         connection, request, record = claim.connection, claim.request, order.record
+        if claim.needs_the_time:
+            if order.expires is not None or record.ended or not claim.is_wanted:
+                self._start_over(order.name, now)
+            return
         replica = self._end.replica
         if request.send_from < order.cursor.through and not replica.is_safely_settled(order):
             return
-        holding = order.side == RECEIVER or record.holder == connection.client
+        holding = order.side == RECEIVER or order.holder == connection.client
         if request.take_over and order.side == REQUESTER:
             holding &= not self._is_past_knowing(order)
             is_over = record.ended or order.name not in self._end.book.open
@@ -187,9 +194,11 @@ class Progress:
         del self.claims[order.name]
         if not claim.is_wanted:
             if holding and order.side == REQUESTER:
-                order.released_by, order.left_at = connection.client, now
+                self._holders.release(order, now)
         elif not connection.closed:
-            self._grant(order, connection, request, holding, now)
+            is_heir = request.take_over and request.claim > 0 and not holding
+            reading = is_heir and not self._readers.has_holder(order)
+            self._grant(order, connection, request, holding, now, reading=reading)
         self._take_up(self._in_line.pop(order.name, {}).values(), now)
 
     def _is_past_knowing(self, order: Order) -> bool:
@@ -224,7 +233,7 @@ class Progress:
         # The client counts from when it asked, which may be long ago.
         waited_ns = max(connection.clock.at_least(now) - request.now, 0)
         remaining_ns = deadlines.remaining_ns(order, now) + waited_ns
-        answer.remaining_ms = remaining_ns / MS
+        answer.remaining_ms = None if reading and order.expires is None else remaining_ns / MS
         answer.last_seen = statements.landmark(self._end.link, order)
         answer.reading = reading or (not holding and answer.state != "running")
         if holding and _is_short(order, connection, request, now):
@@ -243,10 +252,12 @@ class Progress:
             is_moot = claim.connection.closed or not claim.is_wanted
             if self.claims.get(name) is claim and (is_moot or claim.request.if_abandoned):
                 order = self._end.book.open.get(name)
-                if order and order.record.holder == claim.connection.client:
+                if order and order.holder == claim.connection.client:
                     continue  # It is not lacking.
-                del self.claims[name]
-                self._take_up([claim, *self._in_line.pop(name, {}).values()], now)
+                self._start_over(name, now)
+
+    def _start_over(self, name: str, now: int) -> None:
+        self._take_up([self.claims.pop(name), *self._in_line.pop(name, {}).values()], now)
 
     def _take_up(self, claims: Iterable[_Claim], now: int) -> None:
         for claim in claims:
@@ -263,8 +274,8 @@ class Progress:
         end = self._end
         for name, claim in list(self.claims.items()):
             order, who = end.book.open.get(name), claim.connection.client
-            is_stranger = order and order.side == REQUESTER and order.record.holder != who
-            if is_stranger and claim.request.take_over:
+            is_stranger = order and order.side == REQUESTER and order.holder != who
+            if is_stranger and claim.request.take_over and not claim.needs_the_time:
                 end.role.tell(TakeOver(name, who, claim.request.lifeline), now)
 
     def _believed(

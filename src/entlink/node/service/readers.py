@@ -60,7 +60,7 @@ class Readers:
 
     def has_holder(self, order: Order) -> bool:
         reader = self._readers.get(order.name)
-        return reader is not None and reader.connection.client == order.record.holder
+        return reader is not None and reader.connection.client == order.holder
 
     def has_told_the_end(self, order: Order, connection: Connection) -> bool:
         reader = self._readers.get(order.name)
@@ -73,7 +73,7 @@ class Readers:
     def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
-        holds = order.side == REQUESTER and connection.client == order.record.holder
+        holds = order.side == REQUESTER and connection.client == order.holder
         reader = self._readers[order.name] = _Reader(
             connection, sent, resume_from is not None, holds
         )
@@ -331,7 +331,8 @@ class Readers:
         position = settled.position if is_safe else reader.settled
         if runs != reader.void or position != reader.settled:
             reader.void, reader.settled = runs, position
-            reader.connection.send(client.Void(order.name, runs, position, reader.more))
+            about = reader.more, order.record.notes.cancelled
+            reader.connection.send(client.Void(order.name, runs, position, *about))
 
     def _conclude(self, order: Order, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
@@ -339,7 +340,7 @@ class Readers:
         event: client.Complete | client.Ended
         if record.failure:
             connection.incoming.discard(order.name)  # its verdict may take a while
-        if order.side == RECEIVER or record.holder != connection.client:
+        if order.side == RECEIVER or order.holder != connection.client:
             state, reason = outcome(self._end, order)
             if state == "running":
                 return

@@ -89,7 +89,7 @@ class Receiving:
         """The last reader, or once that has had time to come back, the newest with room for it."""
         terms, (_, last) = order.record.ticket.terms, order.record.notes.reader
         accepting = self._clients.accepting(order.app, order.name)
-        accepting = [each for each in accepting if each.client != order.released_by]
+        accepting = [each for each in accepting if each.client not in order.declined_by]
         for connection in accepting:
             if connection.client == last and takes_periods(connection, terms):
                 return connection

@@ -83,12 +83,14 @@ class Verdicts:
         if is_over or not order.stored:
             self.unrecorded.pop(order.name).send(client.Recorded(order.name))
 
-    def fulfil_for_waiting_heir(self, order: Order, now: int) -> None:
+    def speak_for_waiting_heir(self, order: Order, now: int) -> None:
         """It has said that the holder is gone, but had every pair and so could not take over."""
-        reader, record = self._readers.connection_of(order), order.record
-        is_heir = reader and reader.client not in (record.holder, *record.replaced)
+        reader = self._readers.connection_of(order)
+        is_heir = reader and reader.client != order.holder
         if is_heir and order.side == REQUESTER and self._end.replica.is_safe(order):
             self.fulfil_for_lost_holder(order, now)
+            if order.record.failure and order.only_holder_knows and not order.record.verdict:
+                self._speak(order, Verdict("unconfirmed", Reason.HISTORY_LOST), now)
 
     def fulfil_for_lost_holder(self, order: Order, now: int) -> None:
         """Both applications have every pair, and the holder was gone before it could time out."""

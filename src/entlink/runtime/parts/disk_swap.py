@@ -17,6 +17,8 @@ from entlink.runtime.errors import NetworkError
 from entlink.storage.directory import LOCK
 
 STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
+RESTORED = "restored"
+"""An empty file that says that the disk is old, until its node has caught up on every link."""
 _NOT_DATA = {LOCK, STAGING, _INCOMING, _OUTGOING, "lost+found"}
 
 

@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 
 from entlink import lifeline
 from entlink.model.machine import Machine
@@ -25,6 +26,7 @@ from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
+from entlink.storage.directory import ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 
@@ -39,12 +41,17 @@ class NodeHost:
         try:
             links = [link_name(config.name, end.peer) for end in config.links]
             disk_swap.finish_if_begun(folder)
+            self._restored = folder / disk_swap.RESTORED
+            self._is_restored = self._restored.exists()
+            is_empty = not ledger_files(folder)
             merge_ledgers(folder, links, config.retention_s)
             self._disk = SlowDisk(folder, config.name)
             self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
+        if self._is_restored or is_empty:
+            self._node.note_restored()
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_stopwatch(time.thread_time_ns)
         if machine:
@@ -59,6 +66,10 @@ class NodeHost:
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener
+        if self._is_restored and all(link.is_caught_up for link in node.links):
+            self._is_restored = False
+            with suppress(OSError):
+                self._restored.unlink()
         while True:
             now = now_ns()
             if listener.wake_at <= now:
