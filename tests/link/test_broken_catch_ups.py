@@ -264,6 +264,16 @@ def test_an_order_that_was_never_safe_stays_forgotten_however_old_its_disk(
     assert (LONG in other.book.open) != is_same_history
 
 
+def test_an_acknowledgement_that_comes_by_a_catch_up_erases_outcomes():
+    crashed, peer = Writer(), Writer()
+    for writer in (crashed, peer):
+        writer.save(r.Known(record(LONG, 1, pairs=5)))
+    crashed.save(r.Outcomes(LONG, 1, bytes(5), b"\1" * 5))
+    peer.save(r.Acked(LONG, r.REQUESTER, r.Cursor(3)))
+    catch_up(crashed, peer)
+    assert crashed.book.open[LONG].outcomes[1].bits == b"\0\0\0\1\1"
+
+
 def test_the_next_epoch_is_past_every_order_of_an_unfinished_catch_up():
     """The peer may lose its disk, and no decision with a lower stamp would then count."""
     ahead, behind, stamp = Writer(), Writer(), 6 << r.STAMP_BITS

@@ -44,9 +44,9 @@ def test_a_pause_does_not_use_up_the_time_for_unsaved_outcomes(paused):
 
 
 def test_nor_the_time_of_a_finished_order():
-    cluster = Cluster([FAST], retention_s=30, checkpoint_bytes=200)
+    cluster = Cluster([FAST], retention_s=80)
     order = fulfil(cluster)
-    cluster.run(5)
+    cluster.run(65)  # for the checkpoint that archives it
     cluster.inject("pause", "a", for_s=100)
     cluster.run(100 + 1)
     fulfil(cluster)
