@@ -6,7 +6,7 @@
 
 **Cause.** It was planned anew within the new reserve.
 
-**Fix.** An admitted order may have the room that its promised share needs.
+**Fix.** An admitted order may have the room that its promised share needs, up to three quarters of the link.
 
 **Cost.** The new reserve holds only once it has ended.
 

@@ -6,14 +6,16 @@ import random
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.cli import main
 from entlink.model.orders import Terms
-from entlink.scenario import Fault, Scenario, blocks, write_scenario
+from entlink.scenario import Fault, Order, Scenario, blocks, write_scenario
 from entlink.virtual.forecast import recorded_traffic
 
 SENSING = "-n", 8, "--together", "--min-fidelity", 0.9, "--deadline-ms", 200, "--hold-ms", 5
 ROOMY = blocks.make_link(0, 1, 8, 8, 60, 2, 2e-3)
+SLOW = replace(ROOMY, emitters=1, success_prob=5e-6, decay_ms=600_000)
 FLEETING = blocks.make_link(0, 1, 8, 8, 1.5, 2, 2e-3)
 """Real processes take about 1 ms to hand a pair over, and fulfil under 1% of its orders."""
 ONE_PAIR = Terms("keep", 1, 0.9, 30, together=True, hold_ms=1)
@@ -62,6 +64,23 @@ def write_results(folder, handover_ms, answer_ms, count=400):
         "\n".join(["handover_ms,answer_ms,submit_ms", *rows, ",0.5,0"])
     )
     return folder
+
+
+def plan_of(entlink, folder, link, orders, *options):
+    write_scenario(Scenario([link], orders), folder)
+    return entlink("plan", folder, "--target", 0.9, *options)[1]
+
+
+def test_a_long_stored_order_is_played_to_its_end(entlink, tmp_path):
+    order = Order(0, "app", SLOW.a, SLOW.b, "keep", 8, 0.6, 120_000, True, 5)
+    assert "fulfils 100.0%" in plan_of(entlink, tmp_path / "long", SLOW, [order], "--orders", 2)
+
+
+def test_a_scenario_whose_queue_grows_is_warned_of(entlink, tmp_path):
+    link = replace(ROOMY, qubits=1, emitters=1, success_prob=1e-4)
+    terms = "measure", 10, 0.8, 120_000, False, 0
+    orders = [Order(n / 1.5, "app", SLOW.a, SLOW.b, *terms) for n in range(100)]
+    assert "still open" in plan_of(entlink, tmp_path / "growing", link, orders, "--orders", 40)
 
 
 def test_a_virtual_run_shows_the_delays_that_it_was_given_or_up_to_a_third_more(

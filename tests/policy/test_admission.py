@@ -128,6 +128,13 @@ def test_bookings_leave_the_reserve_to_newcomers(reserve):
     assert booked("a/third") >= 1
 
 
+def test_a_chance_allows_for_the_heralds_flight():
+    """Each pair keeps one of the four qubits for 4.9 ms longer."""
+    far = policy_for(replace(link(qubits=4, success_prob=0.01), km=1000))
+    assert far.quote(job(Terms("keep", 100, 0.9, 150)), NOW).reason
+    assert far.quote(job(Terms("keep", 100, 0.9, 300)), NOW).reason is None
+
+
 def test_the_queue_is_bounded():
     policy, terms = policy_for(), key(1, HOUR_MS)
     quotes = [policy.admit(job(terms, f"a/app{n}"), NOW) for n in range(2 * PLACES)]

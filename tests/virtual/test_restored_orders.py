@@ -11,6 +11,7 @@ from entlink.model.orders import MAX_DEADLINE_MS, Terms
 from entlink.policy import policies
 from entlink.policy.schedule import Schedule
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.search.sweep import sweep
 from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, key, link, recorded, run_to_end, tunable
 
@@ -89,6 +90,19 @@ def test_a_standing_order_that_its_link_can_no_longer_serve_fails_at_once(change
     cluster.run(1)
     cluster.recalibrate(replace(link(), **change))
     assert run_to_end(cluster, order, within_s=2) == [f"failed: {reason}"]
+
+
+def test_so_does_one_that_would_take_the_reserve_of_a_smaller_memory():
+    cluster = Cluster([link(success_prob=1e-3)])
+    order = cluster.app("a").order("b", Terms.standing(8, 0.6, 100, 1000, hold_ms=80))
+    cluster.run(1)
+    cluster.recalibrate(link(qubits=8, success_prob=2.5e-3))
+    assert run_to_end(cluster, order, within_s=2) == ["failed: over_share"]
+
+
+def test_a_node_sleeps_while_a_failing_order_s_grant_is_being_closed():
+    (result,) = sweep(range(92001112, 92001113), jobs=1, draw="standing")
+    assert not result.failures
 
 
 @pytest.mark.parametrize("best", [None, 0.99])

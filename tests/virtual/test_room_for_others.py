@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.audit import records
+from entlink.model.names import pair_id
 from entlink.model.orders import Terms
-from tests.support.virtual import SENSING
-from tests.virtual.test_workloads import Request, Run, traffic
+from entlink.virtual.cluster import Cluster
+from tests.support.virtual import SENSING, link, recorded, run_to_end
+from tests.virtual.test_workloads import LARGE, Request, Run, traffic
 
 HELD = replace(SENSING, hold_ms=50)
 
@@ -28,3 +31,37 @@ def test_an_application_that_orders_in_bursts_is_expected_back():
     bursts = [Request(8 * n + at_s, "rare", SENSING) for n in range(5) for at_s in (0, 0.3)]
     run = Run(bursts + traffic(34, flood=(replace(SENSING, deadline_ms=2000), 40)), 34)
     assert run.share_fulfilled("rare", after_s=8) > 0.7
+
+
+def test_a_flood_that_never_fits_beside_a_modest_order_makes_way_for_it():
+    run = Run(
+        traffic(60, modest=(SENSING, 2), flood=(LARGE, 12)),
+        61,
+        link(success_prob=1e-4, decay_ms=600),
+    )
+    assert run.share_fulfilled("modest") > 0.85
+    assert run.fulfilled("flood") > 80
+
+
+def test_a_set_that_fits_in_no_gap_may_go_before_a_standing_order_that_can_afford_it():
+    terms = Terms.standing(8, 0.9, 100, 600, use_within_ms=10, confidence=0.9)
+    run = Run(
+        [Request(0, "standing", terms), *traffic(58, new=(SENSING, 1))],
+        62,
+        link(success_prob=1e-4, decay_ms=775),
+    )
+    (standing,) = run.orders("standing")
+    assert run.share_fulfilled("new") > 0.8
+    assert run.pairs(standing) >= standing.chance * 8 * 600
+
+
+def test_the_released_qubits_of_a_set_are_free_for_others():
+    cluster = Cluster([link()], ["app", "other"])
+    run_to_end(cluster, cluster.app("a").order("b", Terms("keep", 15, 0.8, 3000, True, 60_000)))
+    for node in "ab":
+        (stored,) = recorded(cluster, records.Stored, node)
+        app, pairs = cluster.app(node), [pair_id(stored.prefix, seq) for seq in stored.seqs[1:]]
+        app.post(app.session.release, pairs, app.now())
+    cluster.run(0.1)
+    order = cluster.app("a", "other").order("b", replace(SENSING, deadline_ms=1000))
+    assert run_to_end(cluster, order) == ["fulfilled"]

@@ -180,17 +180,14 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
 
 def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
     run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
-    assert run.share_fulfilled("modest") > 0.75
-    if run.share_fulfilled("modest") <= 0.85:
-        pytest.xfail("It is to get 85%, and gets 83 ± 3%: an idle link takes the flood's order")
+    assert run.share_fulfilled("modest") > 0.85
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
-    """The modest application's share is 0.67, give or take 0.05 from seed to seed."""
     requests = traffic(40, modest=(SENSING, 2), flood=(SENSING, 50))
     runs = [Run(requests, 41, hardware(20, 20, 55), seed=seed) for seed in range(4)]
-    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.6
-    assert all(run.fulfilled() / 40 > 14 for run in runs)
+    assert all(run.share_fulfilled("modest") > 0.7 for run in runs)
+    assert all(run.fulfilled() / 40 > 9 for run in runs)
 
 
 def test_a_link_does_not_stand_idle_for_a_flow_that_has_gone():

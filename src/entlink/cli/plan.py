@@ -87,7 +87,7 @@ def _conclude(tries: list[Forecast], args: argparse.Namespace) -> int:
     print(f"\nFor {target} it needs {numbers.counted(qubit=least.link.qubits)} at each end.")
     if close := [each.link.qubits for each in tries if abs(each.share - args.target) < each.margin]:
         print(f"With {', '.join(map(str, close))} it is too close to be sure: play more --orders.")
-    if args.rate and least.queued > _USUALLY_QUEUED * least.orders:
+    if least.queued > _USUALLY_QUEUED * least.orders:
         print(
             f"{least.queued / least.orders:.0%} of the orders were still open when the traffic "
             "ended. The queue may be growing: play more --orders."

@@ -368,9 +368,10 @@ class End:
             self.changed(order, now)
 
     def _on_freed(self, hold: Hold, now: int) -> None:
-        self.applications.freed(hold, now)
+        if not hold.halves:
+            self.applications.freed(hold, now)
         if now < hold.since + hold.hold_ns - _EARLY_NS:
-            self.role.tell(peer.Freed(hold.herald.halves[0]), now)
+            self.role.tell(peer.Freed(hold.herald.halves[0], len(hold.halves)), now)
 
     # The peer
 

@@ -59,7 +59,7 @@ class Judgement(NamedTuple):
 class Admission(Schedule):
     def __init__(self, link: Calibration, reserve: float) -> None:
         super().__init__(link, reserve)
-        self._shares = Shares()
+        self._shares = Shares(self._needs_room)
         self._flows: dict[Job, Flow] = {}  # of the admitted jobs
         self.waiting: dict[Job, Flow] = {}
         """The jobs whose answers are put off, in the order in which to judge them."""
@@ -70,7 +70,7 @@ class Admission(Schedule):
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
-            self._shares = Shares()
+            self._shares = Shares(self._needs_room)
         super().begin(clock, now)
         for flow in self._flows.values():
             flow.queued = 0
@@ -103,9 +103,13 @@ class Admission(Schedule):
         judgement = self.judge(job, flow, now)
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
-            return Quote(judgement.chance)
-        if self._puts_off(job, flow, judgement, now):
+        elif self._puts_off(job, flow, judgement, now):
             return None
+        if judgement.entry and self._shares.level < math.inf and self._shares.is_modest(flow):
+            is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
+            self._shares.answered(job, is_crowded, now)
+        if judgement.cause is None:
+            return Quote(judgement.chance)
         if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
             self.queue.warm_for(recipe.warmth, now)
         return self._answer(job, flow, judgement, now)
@@ -131,6 +135,8 @@ class Admission(Schedule):
         self.waiting.pop(job, None)
         if flow := self._flows.pop(job, None):
             flow.queued -= 1
+            if not flow.queued:
+                self._shares.left(flow, now)
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
         """A queued order keeps its place only for its first pairs, while its readers keep up."""
@@ -159,7 +165,10 @@ class Admission(Schedule):
         if judgement.cause in (Cause.QUEUE, Cause.RESERVE):
             narrower = TIGHT if self.queue.entries else BARE
             if narrower < worth:
-                return self._judge_queued(job, self.plan(job, narrower), flow, now)
+                judgement = self._judge_queued(job, self.plan(job, narrower), flow, now)
+        if judgement.cause is Cause.QUEUE and self.standing.bookings and self._is_light(flow):
+            ruling = standing_admission.before_the_turns(self, job, now)
+            return Judgement(ruling[0], None, ruling[1], costs=ruling[2]) if ruling else judgement
         return judgement
 
     def _note(self, job: Job, now: int) -> Flow:
@@ -185,9 +194,9 @@ class Admission(Schedule):
         self._seat(job, flow)
         for booking, cost in judgement.costs.items():
             booking.spent += cost
-        if judgement.entry:
-            flow.had += flow.grain
-            self.enter(judgement.entry, judgement.changes, now)
+        if entry := judgement.entry:
+            self._shares.took(flow, entry.time[0], entry.expires + entry.plan.kept_ns, now)
+            self.enter(entry, judgement.changes, now)
         elif judgement.line:
             self.queue.change(judgement.changes)
             self.book(job, judgement.line, now)
@@ -253,6 +262,7 @@ class Admission(Schedule):
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
+        wanted += is_passed and flow.blame > 0
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if self._takes_the_reserve(entry, now):
@@ -260,6 +270,7 @@ class Admission(Schedule):
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._is_light(flow) and self.bookings.behind_ns(now) > 0
+        is_behind |= now < flow.rests_until and not shares.is_modest(flow)
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
         if self.bookings.active and entry.work.leaves and self._holds_up_bookings(entry, now):
@@ -341,7 +352,7 @@ class Admission(Schedule):
         that is soon over, or that the others are unlikely to meet.
         """
         queue = self.queue
-        examples = [flow for flow in room.examples if self._needs_room(flow, now)]
+        examples = [flow for flow in room.examples if self._needs_room(flow.job)]
         is_idle = not queue.entries and self.standing.part < self.reserve
         if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
             return True
@@ -372,8 +383,7 @@ class Admission(Schedule):
         own = sum([count for _, count in entry.work.leaves])
         return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
 
-    def _needs_room(self, flow: Flow, now: int) -> bool:
-        job = flow.job
+    def _needs_room(self, job: Job) -> bool:
         if job.terms.periods or is_booking(job.terms):
             return False
         chance = explanations.alone(self.plan(job, TIGHT), job.terms, is_warm=False)

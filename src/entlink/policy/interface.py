@@ -136,8 +136,8 @@ class Policy(Protocol):
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         """The station has bound these to a stored job, and had `spare` left."""
 
-    def freed(self, first_half: int, end: int, now: int) -> None:
-        """One end's qubits of those are free early."""
+    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
+        """One end's qubits of those are free early, but for `left` of them."""
 
     def forget_holds(self) -> None:
         """All the qubits that applications held are being reset."""

@@ -3,6 +3,7 @@
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
+from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.orders import MAX_DEADLINE_MS, Quote, Reason, Terms
 from entlink.model.physics import Calibration
 from entlink.policy import explanations, standing_admission
@@ -15,28 +16,35 @@ def to_judge(terms: Terms) -> Terms:
     return terms if terms.confidence >= LEAST_CHANCE else replace(terms, confidence=LEAST_CHANCE)
 
 
-def obstacle(calibrated: Calibration, link: Calibration, terms: Terms) -> Reason | None:
+def obstacle(
+    calibrated: Calibration, link: Calibration, reserve: float, terms: Terms
+) -> Reason | None:
     """Why an admitted order cannot be served. Only `link_noisy` can pass."""
-    if reason := _dead_end(calibrated, terms):
+    if reason := _dead_end(calibrated, reserve, terms):
         return reason
     if link == calibrated:
         return None
-    is_too_noisy = _dead_end(link, terms) or explanations.is_too_noisy(calibrated, link, terms)
+    is_too_noisy = _dead_end(link, reserve, terms) or explanations.is_too_noisy(
+        calibrated, link, terms
+    )
     return Reason.LINK_NOISY if is_too_noisy else None
 
 
-def _dead_end(link: Calibration, terms: Terms) -> Reason | None:
-    """Pairs that come one by one are of use even if they are too few. Sets must have a chance."""
+def _dead_end(link: Calibration, reserve: float, terms: Terms) -> Reason | None:
+    """Pairs that come one by one are of use even if they are too few. Sets must have a chance.
+
+    A standing order must leave the reserve, though that may have been raised since its admission.
+    """
     if quote := explanations.impossible(link, terms):
         return quote.reason
     if not (terms.mode == "keep" and terms.together):
         return None
     terms = replace(terms, confidence=LEAST_CHANCE)
     if terms.periods:
-        quote = standing_admission.objection(link, 0.0, terms)
+        quote = standing_admission.objection(link, min(reserve, DEFAULT_RESERVE), terms)
     else:
         quote = explanations.objection(link, terms)
-    return Reason.HOPELESS if quote and quote.reason is Reason.HOPELESS else None
+    return quote.reason if quote else None
 
 
 def bounded(quote: Quote) -> Quote:

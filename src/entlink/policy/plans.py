@@ -145,7 +145,7 @@ class Plan:
                 work = given_up(work, self.source, pairs, holds, self.deadline_ns)
         else:
             batch_ns = (recipe.batch - 1) / self.source.rate_beside(recipe.batch // 2)
-            kept_ns = self.kept_ns + min(recipe.patience_ns, batch_ns) * 0.6
+            kept_ns = self.delay_ns + self.kept_ns + min(recipe.patience_ns, batch_ns) * 0.6
             work = one_by_one_work(self.source, pairs, kept_ns, holds)
         mean, variance, third = work.time
         mean += (pairs - 1) // self.grant * self.regrant_ns

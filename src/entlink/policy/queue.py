@@ -23,6 +23,8 @@ _PLAN = attrgetter("plan")
 _Risk = Callable[[float, float, float, float], float]
 _SAFE_SPREADS = 12
 """A job that is this many standard deviations early runs no risk worth working out."""
+BEFORE_THE_TURNS = -NEVER
+"""The rank of a job that goes before the standing orders too."""
 _BURST_NS = 4 * SECOND
 """Newcomers can use so much of a long job's reserve ahead of its time."""
 
@@ -56,7 +58,7 @@ class Entry:
     """A measured job has its place until it has had so many pairs."""
 
     def reserve_ns(self, now: int) -> float:
-        return max(min(self.kept_ns, self.keep * (self.expires - now - NEWCOMER_WAITS_NS)), 0)
+        return max(min(self.kept_ns, self.keep * (self.expires - now)), 0)
 
 
 class Change(NamedTuple):
@@ -76,8 +78,8 @@ class _Held:
     count: int
     free_at: int
     kept_ns: float = NEVER
-    freed_by: int | None = None
-    """The end that has let go early, if only one has."""
+    left: tuple[int, int] = NEVER, NEVER
+    """What each end has said that it still holds."""
 
 
 class Queue:
@@ -112,11 +114,13 @@ class Queue:
             times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
             self._held[-lot] = _Held("", len(times), max(times, default=0))
 
-    def freed(self, first_half: int, end: int, now: int) -> None:
+    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
         if held := self._held.get(first_half):
-            if held.freed_by == 1 - end:
+            held.left = (held.left[0], left) if end else (left, held.left[1])
+            if count := min(max(held.left), held.count):
+                held.count = count
+            else:
                 held.free_at = min(held.free_at, now)
-            held.freed_by = end
 
     def holds(self, start: float, position: int = 0) -> Holds:
         """The qubits that are held when the job at `position` starts, as it does at `start`."""
@@ -180,7 +184,7 @@ class Queue:
         own, limit = work.time, expires - now - waits - taken_ns
         is_first, is_warm = not (self.entries or variance), not bookings.active
         warm_ns = self._warmth_for(plan, now) if is_first and is_warm and work.gathering else 0.0
-        if self._standing.bookings:
+        if self._standing.bookings and rank > BEFORE_THE_TURNS:
             plans = [plan, *map(_PLAN, self.entries[:position])]
             ahead = waits + taken_ns, variance, third
             late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)

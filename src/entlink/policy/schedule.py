@@ -188,8 +188,8 @@ class Schedule:
         self.queue.hold(job.flow, entry.plan.kept_ns, halves, at)
         self.queue.progressed(entry, spare, at)
 
-    def freed(self, first_half: int, end: int, now: int) -> None:
-        self.queue.freed(first_half, end, now)
+    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
+        self.queue.freed(first_half, end, left, now)
 
     def forget_holds(self) -> None:
         self.queue.forget_holds()
@@ -247,7 +247,7 @@ class Schedule:
         """
         rooms, tried = [self.room_for(job)], []
         if self.rate == 1:  # The reserve may have been raised since.
-            rooms += 1 - self.reserve, 1 - min(self.reserve, DEFAULT_RESERVE), 1.0
+            rooms += 1 - self.reserve, 1 - min(self.reserve, DEFAULT_RESERVE)
         for delays, room in product((job.delays, job.first_delays or job.delays), rooms):
             rhythm = rhythm_for(self.link, self.rate, job.terms, delays, most_for(job.terms, room))
             if 1 - rhythm.risk > job.share * (1 - rhythm.plan.miss):

@@ -6,7 +6,9 @@ in proportion to their weights.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import islice
 from typing import NamedTuple
 
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -23,6 +25,12 @@ _SIGMAS = 3
 _QUICKER, _CLEARLY = 4, 0.85
 _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
+_TOLERATED, _FORGIVEN = 0.045, 1.5
+"""A flow over its share may keep out this part of the modest flows' orders, and so many more."""
+_EASES_AFTER = 12
+"""After so many in a row that it has not kept out, its blame fades twice as fast."""
+_SLOWING, _SLOWEST = 1.5, 8
+"""Each further one slows it by this factor, down to one part in so many of the link."""
 _MAX_FLOWS = 16_384
 
 
@@ -59,6 +67,9 @@ class Flow:
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
+    blame: float = 0.0
+    """How many more orders of modest flows its own have kept out than is tolerated."""
+    rests_until: int = 0
 
     def interval_ns(self, now: int) -> int:
         """About how long it may be until its next order."""
@@ -80,7 +91,9 @@ class Room(NamedTuple):
 
 
 class Shares:
-    def __init__(self) -> None:
+    def __init__(self, needs_room: Callable[[Job], bool]) -> None:
+        """Room is kept only for orders that `needs_room` picks."""
+        self._needs_room = needs_room
         self.flows: dict[str, Flow] = {}
         self.level = math.inf
         """Infinite while the link has time for everything that is asked of it."""
@@ -96,6 +109,10 @@ class Shares:
         self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] = []
+        self._in_the_way: tuple[Flow, float] | None = None  # the last over its share, until when
+        self._blamed: list[Flow] = []
+        self._kept_out: Flow | None = None
+        self._answered_at = self._unharmed = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
@@ -137,9 +154,41 @@ class Shares:
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
+    def took(self, flow: Flow, time_ns: float, until: float, now: int) -> None:
+        """Its order has been admitted. If it is to blame, it must then leave the link idle."""
+        flow.had += flow.grain
+        if self.is_modest(flow):
+            return
+        self._in_the_way = flow, until
+        if flow.blame > _FORGIVEN and now < self._answered_at + 2 * MEMORY_NS:
+            flow.rests_until = now + int(time_ns * _SLOWING ** (flow.blame - _FORGIVEN))
+
+    def left(self, flow: Flow, now: int) -> None:
+        """Its last order in the queue has ended, and is in the way only for its hold."""
+        if self._in_the_way and self._in_the_way[0] is flow:
+            self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
+
+    def answered(self, job: Job, is_crowded_out: bool, now: int) -> None:
+        """A modest flow's order. No forecast can keep room where two orders never fit together."""
+        is_forgotten, self._answered_at = now > self._answered_at + 2 * MEMORY_NS, now
+        self._unharmed += 1
+        ease = 1 + self._unharmed / _EASES_AFTER
+        for flow in self._blamed:
+            flow.blame = 0.0 if is_forgotten else max(flow.blame - _TOLERATED * ease, 0)
+        if is_crowded_out and self._in_the_way and self._needs_room(job):
+            self._kept_out = self.flows.get(job.flow)
+            flow, until = self._in_the_way
+            if job.deadline - job.terms.deadline_ns < until:
+                flow.blame = min(flow.blame + 1, _FORGIVEN + math.log(_SLOWEST, _SLOWING))
+                self._blamed.append(flow)
+                self._in_the_way, self._unharmed = None, 0  # One order is blamed once.
+        if self._blamed:
+            self._blamed = [flow for flow in dict.fromkeys(self._blamed) if flow.blame]
+
     def is_light(self, flow: Flow, reserve: float) -> bool:
         """Whether it is within its share of what bookings leave, or else within the reserve."""
-        share = self.level if self.level < math.inf else reserve / flow.job.weight
+        share = min(self.share, reserve / flow.job.weight)
+        share = max(self.level, share) if self.level < math.inf else share
         excess = flow.asked - share
         return excess <= 0 or excess * excess <= _SIGMAS**2 * share / 2 * flow.grain
 
@@ -200,7 +249,10 @@ class Shares:
                 under, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0]
             )
             widest = sorted(under, key=lambda f: -f.plan.pairs * f.plan.is_set)
-            self._examples = list(dict.fromkeys([*tightest[:2], *widest[:2]]))
+            for ranked in tightest, widest:
+                self._examples += islice((f for f in ranked[:16] if self._needs_room(f.job)), 2)
+            self._examples += [flow for flow in under if flow is self._kept_out]
+            self._examples = list(dict.fromkeys(self._examples))
 
 
 def _has_less(other: Flow, flow: Flow) -> bool:

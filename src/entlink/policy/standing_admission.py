@@ -28,9 +28,17 @@ from entlink.model.physics import Calibration
 from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.interface import Delays, Job
+from entlink.policy.interruptions import shares_halves
 from entlink.policy.periods import best_share, most_for, promise, rhythm_for
-from entlink.policy.plans import BARE, plan_for
-from entlink.policy.queue import Change
+from entlink.policy.plans import (
+    BARE,
+    BRIEF_HOLD_NS,
+    MOST_CONFIDENT,
+    NEWCOMER_WAITS_NS,
+    TIGHT,
+    plan_for,
+)
+from entlink.policy.queue import BEFORE_THE_TURNS, Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import allowed
 from entlink.policy.standing import Booking, place
@@ -103,6 +111,34 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
             return Ruling(Quote(share), new, changes)
         cause = Cause.QUEUE
     return _refuse(schedule, job, share, cause, now)
+
+
+def before_the_turns(
+    schedule: Schedule, job: Job, now: int
+) -> tuple[float, Entry, dict[Booking, float]] | None:
+    """The reserve lies in gaps that can be too short for a set. So a newcomer's order may go first,
+    if the standing orders can afford that. Returns its chance, and the periods that it costs each.
+    """
+    queue, terms, plan = schedule.queue, job.terms, schedule.plan(job, TIGHT)
+    if queue.entries or not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS:
+        return None
+    entry = queue.forecast(job, plan, BEFORE_THE_TURNS, 0.0, now)
+    chance = min((1 - entry.risk) * (1 - plan.miss), MOST_CONFIDENT)
+    if chance < terms.confidence or plan.kept_ns > BRIEF_HOLD_NS:
+        return None
+    holds, costs = queue.holds(now), {}
+    for booking in schedule.standing.bookings.values():
+        busy_ns = entry.time[0] + math.sqrt(entry.time[1])
+        busy_ns += booking.shared.busy[0] / 2 * (not shares_halves(plan, booking.rhythm.plan))
+        for_ns = busy_ns + plan.kept_ns
+        taken = [
+            (busy_ns, schedule.link.qubits),
+            *((busy_ns + at, n) for at, n in entry.work.leaves),
+        ]
+        costs[booking] = booking.cost(holds, taken, for_ns, entry.expires + plan.kept_ns, now)
+        if costs[booking] > booking.credit(for_ns, 0, now):
+            return None
+    return chance, entry, costs
 
 
 def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:

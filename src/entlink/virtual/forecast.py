@@ -38,6 +38,7 @@ _LIVES_A_RUN = 20
 """A run lasts this many times as long as any order, so that its empty start hardly matters."""
 _IDLE_S = 2
 """A link that has had no work for this long is as it would be after any longer pause."""
+_MOST_DRAIN_S = 3600
 _HOPELESS_FACTOR = 4
 """With so many times the qubits and no gain, it is not qubits that are short."""
 
@@ -165,9 +166,16 @@ def _start_worker(parent: int) -> None:
     gc.freeze()
 
 
+def _drain_s(run: Scenario) -> float:
+    """A stored order keeps no pace by which to judge it, so it is played to its end."""
+    single = [order for order in run.orders if order.mode == "keep" and not order.terms.periods]
+    last_s = max([order.at_s + order.deadline_ms / 1000 for order in single], default=0)
+    return min(max(last_s - run.last_order_s, DEFAULT_DRAIN_S), _MOST_DRAIN_S)
+
+
 def _play(link: Link, timing: Timing, run: Scenario, seed: int) -> Forecast:
     run = replace(run, links=[link])
-    cluster = play(run, seed, DEFAULT_DRAIN_S, DEFAULT_POLICY, None, None, timing)
+    cluster = play(run, seed, _drain_s(run), DEFAULT_POLICY, None, None, timing)
     results = collect_results(run, cluster.audit())
     setbacks = Counter[Setback](
         (r.outcome, r.reason or "", r.cause) for r in results if not r.on_pace

@@ -102,6 +102,8 @@ class Freed(Struct, frozen=True, array_like=True, tag=45):
     """The sender's qubits of one herald are free again, well before their hold is up."""
 
     first_half: int
+    left: int = 0
+    """Or all but so many."""
 
 
 class Condition(Struct, frozen=True, array_like=True, tag=46):

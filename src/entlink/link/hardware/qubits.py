@@ -137,13 +137,17 @@ class Qubits:
 
     def forget(self, app: str, pairs: Iterable[str], now: int) -> list[int]:
         """Stop holding those of these pairs that are the application's. Returns their halves."""
-        halves = []
+        halves, holds = [], dict[Hold, None]()
         for pair in pairs:
             if hold := self.hold_of(app, pair):
                 del self.by_pair[pair]
                 halves.append(hold.halves.pop(pair))
-                if not hold.halves:
-                    self._forget_all(hold, now)
+                holds[hold] = None
+        for hold in holds:
+            if hold.halves:
+                self._freed(hold, now)
+            else:
+                self._forget_all(hold, now)
         return halves
 
     def waive(self, order: Order, lost: Runs, client: str, now: int) -> bool:

@@ -117,7 +117,7 @@ class Admissions:
             return True
         end, terms = self._end, limits.to_judge(order.record.ticket.terms)
         links = end.config.calibration, end.calibration
-        reason = self.guarded(order, now, limits.obstacle, *links, terms)
+        reason = self.guarded(order, now, limits.obstacle, *links, end.host.reserve, terms)
         if reason in (None, Reason.LINK_NOISY) and now >= end.clock.local_after(order.due):
             reason = Reason.DEADLINE
         if reason and reason is not Reason.LINK_NOISY:
@@ -211,8 +211,8 @@ class Admissions:
             self._advance(order, now)
 
     def _fail(self, order: Order, reason: Reason, now: int) -> None:
-        order.failing = order.failing or reason
-        self._end.alarms[self._expire, order] = now
+        if not order.failing:
+            order.failing, self._end.alarms[self._expire, order] = reason, now
 
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""

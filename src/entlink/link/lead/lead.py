@@ -300,7 +300,7 @@ class Lead:
             self.advance(order, now)
 
     def _on_freed(self, freed: peer.Freed, end: int, now: int) -> None:
-        self._policy.freed(freed.first_half, end, self._end.clock.at_least(now))
+        self._policy.freed(freed.first_half, end, freed.left, self._end.clock.at_least(now))
 
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition
