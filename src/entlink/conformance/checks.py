@@ -289,6 +289,7 @@ def _memory(probe: Probe) -> None:
     probe.begin()
     probe.ask_for(qubits + 1, NEVER // 4)
     pairs = probe.heralded(qubits, slowness=10 * emitters)
+    _expect(len(pairs) <= qubits, "a pair was heralded into a full memory")  # with the last one
     _expect(len({half for half, _ in pairs}) == qubits, f"{qubits} qubits got the pairs {pairs}")
     _expect_no_herald(probe, "into a full memory", probe.pair_ns * emitters)
     probe.command(device.Release([pairs[0].half], by_application=True))
