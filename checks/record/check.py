@@ -815,12 +815,8 @@ class Checker:
                 if block["at"] < line["t"]
             }
             missing = set(range(line["line"]["through"])) - had
-            receivers = order.clients(1).items()
-            if order.standing and all(
-                self.left_at(x) < line["t"] or self.broke(client, order.began, line["t"])
-                for client, x in receivers
-            ):
-                continue  # It runs to its end without a receiver that is away.
+            if order.standing and self.faults(order, order.began, line["t"]):
+                continue  # It runs to its end without a receiver that is away or held up.
             self.expect(
                 "J9",
                 not missing,

@@ -128,7 +128,8 @@ def test_positions_between_a_cursor_and_the_nodes_come_as_lost(script, were_lost
 def test_periods_between_a_cursor_and_the_nodes_come_as_missed(script):
     order = script.session.resume(Cursor(OWN, "b", 2, period=1), script.now, report_gap=True)
     script.say(running(STANDING, acknowledged=(6, 6), period=3))
-    blocks = list(iter(lambda: script.take(order), None))
+    gap, *blocks = iter(lambda: script.take(order), None)
+    assert (gap.position, gap.end, gap.period) == (2, 6, None)
     assert [(b.period, b.lost, b.in_doubt) for b in blocks] == [(1, True, True), (2, True, True)]
 
 

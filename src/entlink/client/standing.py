@@ -128,9 +128,8 @@ class StandingOrder(Order, eq=False):
             self._missed_at = self._saved_missed_at
 
     def _skip_to(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
-        """The periods that are skipped stand for their sets."""
         stream, given = self.stream, self.stream.periods_given
-        stream.skip_to(position, news.lost, news.settled, news.last_seen)
+        super()._skip_to(position, news, now)
         if news.period > given:
             stream.skip_periods(news.period)
             if self.reports_gap and not self.is_over:
