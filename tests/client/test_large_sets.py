@@ -1,46 +1,98 @@
-"""A set of a thousand qubits can be worked on as a whole, on real processes."""
+"""A set of a thousand qubits can be worked on as a whole."""
 
 import asyncio
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from entlink import AsyncClient
+from entlink import AsyncClient, Terms
+from entlink.client import events
+from entlink.client.calls import qubits
+from entlink.client.calls.base import BaseClient
 from entlink.runtime.config import changes
 from entlink.runtime.config.network_file import save_network
+from entlink.scenario import Link
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.wire.client_messages import Rotation
 from tests.support.cluster import FAST
+from tests.support.virtual import run_to_end
+
+HERE, THERE = "a" * 64, "b" * 64  # which make the longest pair IDs
+PERFECT = replace(FAST, qubits=1024, emitters=100, fidelity=1, decay_ms=1e12)
+WANTED = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 10_000}
+RESERVE = 0  # or a quarter of the qubits could not be held for so long
 
 
-def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(make_cluster):
-    here, there = "a" * 64, "b" * 64  # which make the longest pair IDs
-    perfect = replace(FAST, qubits=1024, emitters=100, fidelity=1, decay_ms=1e12)
-    cluster = make_cluster({(here, there): perfect})
+class VirtualClient(BaseClient):
+    """Makes the library's calls as a virtual application, which keeps its qubits."""
+
+    def __init__(self, cluster, node):
+        self.cluster, self.app, self.seen = cluster, cluster.app(node), []
+        super().__init__(self.app.credential, 5, self.seen.append)
+        self._session = self.app.session
+        self.app.on_event, self.app.habits = self._dispatch, Habits(hoard=1)
+
+    def _act(self, action):
+        self.app.post(action)
+
+    def call(self, function, monkeypatch):
+        """On the one block that it has been given."""
+        for module in "qubits", "waiting":
+            monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", self.app.now)
+        (block,) = (each.block for each in self.seen if isinstance(each, events.PairsReported))
+        steps = function(self, block)
+        try:
+            while next(steps):
+                self.app.nudge()
+                self.cluster.run(0.001)
+        except StopIteration as stop:
+            return stop.value
+
+
+def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(monkeypatch):
+    cluster = Cluster([Link(HERE, THERE, **asdict(PERFECT))])
+    lead = cluster.nodes[HERE]
+    lead.config = replace(lead.config, reserve=RESERVE)
+    cluster.inject("kill", HERE, for_s=0)
+    cluster.run(3)
+    clients = [VirtualClient(cluster, node) for node in (HERE, THERE)]
+    order = cluster.app(HERE).order(THERE, Terms("keep", together=True, **WANTED))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert all(client.call(qubits.correct, monkeypatch) for client in clients)
+    bits, other = (client.call(qubits.measure, monkeypatch) for client in clients)
+    assert other == bits and len(bits) == 1024 and set(bits) == {0, 1}
+
+
+def test_real_processes_carry_it_too(make_cluster):
+    """A machine that stalls in the hand-over loses the set. Its lines are then just as long."""
+    cluster = make_cluster({(HERE, THERE): PERFECT})
     with changes.editing(cluster.layout) as network:
-        network.reserve = 0  # or a quarter of the qubits could not be held for so long
+        network.reserve = RESERVE
         save_network(cluster.layout, network)
-    cluster.kill_and_restart(here)
-    wanted = {"pairs": 1024, "min_fidelity": 0.9, "deadline_ms": 20_000, "hold_ms": 10_000}
+    cluster.kill_and_restart(HERE)
 
     async def work(client, order):
         block = await anext(order)
         if block.lost:
-            return None
-        assert await client.correct(block)
-        return await client.measure(block), (await order.outcome()).fulfilled
+            bits = await client.operate(Rotation(pair, "z", 0.0) for pair in block.ids)
+        else:
+            assert await client.correct(block)
+            bits = await client.measure(block)
+        return block, bits, str(await order.outcome())
 
     async def main():
         async with (
-            AsyncClient(cluster.credential(here, "alice")) as alice,
-            AsyncClient(cluster.credential(there, "bob")) as bob,
+            AsyncClient(cluster.credential(HERE, "alice")) as alice,
+            AsyncClient(cluster.credential(THERE, "bob")) as bob,
         ):
             await bob.accept("*/alice")
-            for _ in range(3):  # A machine that stalls for the time of a hand-over loses the set.
-                order = await alice.create_keep(there, "bob", together=True, **wanted)
-                ends = await asyncio.gather(work(alice, order), work(bob, await bob.receive()))
-                if None not in ends:
-                    break
-                await asyncio.sleep(1)  # for the lost halves to be reset
-            return ends
+            order = await alice.create_keep(THERE, "bob", together=True, **WANTED)
+            return await asyncio.gather(work(alice, order), work(bob, await bob.receive()))
 
-    (bits, fulfilled), other = asyncio.run(main())
-    assert other == (bits, fulfilled) and fulfilled
-    assert len(bits) == 1024 and set(bits) == {0, 1}
+    (ours, theirs), (bits, other), outcomes = zip(*asyncio.run(main()), strict=True)
+    assert ours.ids == theirs.ids and len(ours) == len(bits) == len(other) == 1024
+    if ours.lost or theirs.lost:
+        assert outcomes == ("failed: handover_missed",) * 2
+    else:
+        assert outcomes == ("fulfilled",) * 2
+        assert other == bits and set(bits) == {0, 1}
