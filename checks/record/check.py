@@ -116,17 +116,20 @@ class Checker:
         self.orders = [Order(name, lines) for name, lines in by_order.items()]
         self.agreements = Counter()
         for order in self.orders:
-            order.is_forgotten = any(
-                fault["action"] == "two_old_disks" and {*fault["targets"]} == {*order.nodes}
+            forgettings = [
+                fault["since"] for fault in self.of["fault"]
+                if fault["action"] == "two_old_disks" and {*fault["targets"]} == {*order.nodes}
                 and order.began < fault["t"] and fault["copied"] < max(x["t"] for x in order.lines if not x.get("last")) + 70 * S
-                for fault in self.of["fault"]
-            )  # fmt: skip
+            ]  # fmt: skip
+            order.is_forgotten = bool(forgettings)
+            order.is_reused = len(order.holders) > 1 and any(
+                since < holder["t"] for since in forgettings for holder in order.holders.values()
+            )
 
     def expect(self, promise, holds, order, text, like=None):
         if getattr(order, "is_forgotten", False) and promise not in WITHOUT_HISTORY:
             return
-        is_reused = getattr(order, "is_forgotten", False) and len(order.holders) > 1
-        if is_reused and promise != "B2":
+        if getattr(order, "is_reused", False) and promise not in ("B2", "B3"):
             return  # Both disks lost the order, and its name then made another.
         self.checked[promise] += 1
         if not holds:
@@ -320,7 +323,9 @@ class Checker:
         for block in order.of["PairsReported"]:
             bells.update(enumerate(block["bells"], block["position"]))
             if block.get("fidelity") is not None:
-                holds = block["fidelity"] >= order.terms["min_fidelity"]
+                asked = order.calls if order.is_reused else [order.first]
+                least = min(x["terms"]["min_fidelity"] for x in asked if x.get("terms"))
+                holds = block["fidelity"] >= least
                 self.expect("B3", holds, order, f"a pair's bound is {block['fidelity']}")
             if None in block.get("bases", ()):
                 self.expect(
