@@ -10,7 +10,7 @@ from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient, pair_ids, terms
-from tests.support.virtual import link
+from tests.support.virtual import link, occupied
 
 STORED = terms("keep", 2, 2000, together=True, hold_ms=500)
 MEASURED = terms(pairs=20)
@@ -277,3 +277,24 @@ def test_a_qubit_cannot_be_released_or_measured_before_it_is_handed_over(parties
     cluster.close()
     # The last release may have crossed the line with the pairs, and then it counts.
     assert all(r.t > sent_after for r in cluster.truth if isinstance(r, HalvesEnded))
+
+
+@pytest.mark.parametrize("request_type", ["release", "operate"])
+def test_nor_while_it_waits_for_a_receiver_that_is_away(parties, request_type):
+    cluster, other = parties.cluster, RawClient(parties.cluster, parties.there, "raw", "other")
+    parties.order(STORED)
+    cluster.run_until(lambda: any(occupied(cluster)))
+    cluster.inject("cut", "a:b", for_s=1)  # so that the grant stays
+    parties.receiver.close()
+    cluster.run_until(lambda: parties.requester.of_type("stored_pairs"))
+    cluster.run(0.002)
+    pairs = [*pair_ids(parties.requester).values()]
+    assert cluster.inspect(parties.there).links[0].held_qubits == 2
+    if request_type == "release":
+        other.send("release", pairs=pairs)
+    else:
+        actions = [{"type": "measure", "pair": pair, "basis": {}} for pair in pairs]
+        answer = other.answer_to(other.line("operate", ref=1, actions=actions))
+        assert answer["results"] == [None, None]
+    cluster.run(0.005)
+    assert cluster.inspect(parties.there).links[0].held_qubits == 2

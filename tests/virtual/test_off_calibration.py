@@ -52,6 +52,22 @@ def test_overlapping_noise_adds_up_and_the_audit_reports_the_pairs_apart():
     assert audited(cluster).pairs_off_calibration == 12
 
 
+@pytest.mark.parametrize(
+    ("hold_ms", "outcome", "sets"), [(5, "fulfilled", 2), (1000, "failed: handover_missed", 0)]
+)
+def test_a_station_that_stops_before_reading_a_keep_cuts_no_hold_short(hold_ms, outcome, sets):
+    """Only a short hold is safe without the device's answer."""
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", replace(SENSING, hold_ms=hold_ms))
+    cluster.run_until(lambda: any(isinstance(record, records.Born) for record in cluster.truth))
+    cluster.inject("pause_station", "a:b", 0.5)
+    assert run_to_end(cluster, order) == [outcome]
+    cluster.run(0.7)
+    assert len(recorded(cluster, records.Stored)) == sets
+    assert cluster.stations["a:b"].occupied() == (0, 0)
+    audited(cluster)
+
+
 def test_a_set_is_kept_though_the_station_stops_as_it_is_handed_over():
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", replace(SENSING, hold_ms=1000))

@@ -229,12 +229,16 @@ def test_a_set_that_a_lost_requester_never_reported_is_void(requester, receiver,
     assert [(len(e["seqs"]), e["in_doubt"]) for e in heir.of_type("lost_pairs")] == [(4, True)]
 
 
+@ENDS
 @pytest.mark.parametrize("seed", range(4))
-def test_a_closing_client_hears_of_its_last_stored_pairs_before_it_may_go(seed):
-    cluster, requester, receiver = Cluster([link(success_prob=2e-3)], seed=seed), "a", "b"
+@pytest.mark.parametrize(("fault", "target"), [("delay", "a:b"), ("disk_slow", "*")])
+def test_a_closing_client_hears_of_its_last_stored_pairs_before_it_may_go(
+    requester, receiver, seed, fault, target
+):
+    cluster = Cluster([link(success_prob=2e-3)], seed=seed)
     app = cluster.app(requester)
     order = acknowledged(cluster, requester, receiver, Terms("keep", 2000, 0.9, 60_000))
-    cluster.inject("delay", "a:b", for_s=10, value=5)
+    cluster.inject(fault, target, for_s=10, value=5)
     cluster.run(0.05)
     app.post(lambda: app.session.close(app.now()))
     cluster.run_until(lambda: app.session.closed and app.session.settled)
