@@ -11,3 +11,6 @@
 **Cost.** More holders are refused as `qubits`.
 
 **Test.** tests/virtual/test_lines.py.
+
+A random mix (`benchmarks/policy/lines.py`, seed 1098) then showed the same for an order's own holds, as 14 pairs on four
+qubits end with only two held. They are now costed at their fullest, and that seed is a test.

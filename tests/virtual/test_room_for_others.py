@@ -7,6 +7,7 @@ from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
+from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, link, recorded, run_to_end
 from tests.virtual.test_workloads import LARGE, Request, Run, traffic
 
@@ -65,3 +66,17 @@ def test_the_released_qubits_of_a_set_are_free_for_others():
     cluster.run(0.1)
     order = cluster.app("a", "other").order("b", replace(SENSING, deadline_ms=1000))
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_sender_that_acknowledges_nothing_does_not_fill_its_receiver():
+    cluster = Cluster([link()], ["app", "mute"])
+    receiver = cluster.app("b")
+    receiver.post(lambda: receiver.session.accept(["*/*"], receiver.now(), max_open=3))
+    cluster.run(0.1)
+    mute = RawClient(cluster, "a", "mute")
+    for number in range(3):
+        placed = {"id": f"o{number}", "terms": terms(pairs=1), "submitted": cluster.loop.now}
+        mute.send("order", peer="b", receiver="app", **placed)
+        cluster.run(0.2)
+    assert len(mute.of_type("acknowledged")) == 3
+    assert run_to_end(cluster, cluster.app("a").order("b", SENSING)) == ["fulfilled"]

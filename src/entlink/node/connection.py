@@ -49,7 +49,7 @@ class Connection:
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
-        """The orders that it receives, and that have not ended."""
+        """The orders that it receives, and that have not ended or been read in full."""
         self.wildcards = 0
         """In its `acceptance`."""
         self._named: dict[str, list[str]] = {}

@@ -303,7 +303,7 @@ class Admission(Schedule):
         first = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
         last = [(at - entry.time[0], count) for at, count in first if at > entry.time[0]]
         fullest = [last] if plan.is_set else [first, last]  # It takes each qubit as it comes free.
-        leaves, for_ns = entry.work.leaves, plan.kept_ns
+        leaves, for_ns = entry.fullest, plan.kept_ns
         if not plan.is_set:
             for_ns += (ends - now) / self.standing.free
         keep = 0 if self._shares.is_modest(flow) else 0.5
@@ -380,7 +380,7 @@ class Admission(Schedule):
         if entry.plan.kept_ns <= BRIEF_HOLD_NS:
             return False
         others = sum(self.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
-        own = sum([count for _, count in entry.work.leaves])
+        own = sum([count for _, count in entry.fullest])
         return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
 
     def _needs_room(self, job: Job) -> bool:

@@ -95,7 +95,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
     for entry in queue.entries:  # Pairs one by one keep qubits for as long as they come.
         if entry.work.leaves and not entry.plan.is_set:
             for_ns = entry.time[0] / max(standing.free - new.part, 0.01)
-            new.spent += new.cost([], entry.work.leaves, for_ns, math.inf, now)
+            new.spent += new.cost([], entry.fullest, for_ns, math.inf, now)
     if new.spent:
         share = promise(new.risk + new.spent / new.cadence.periods, terms)
         if share < terms.confidence:
