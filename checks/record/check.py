@@ -385,7 +385,8 @@ class Checker:
             if line["kind"] in ("OrderIncoming", "OrderResumed"):
                 starts[line["client"]] = line["position"]
             elif line["kind"] == "reading":
-                places[line["client"]] = [starts.get(line["client"], 0), line["period"] or 0]
+                start = min(starts.get(line["client"], 0), line["position"])  # or its cursor's
+                places[line["client"]] = [start, line["period"] or 0]
             elif line["kind"] == "read":
                 place, who = places[line["client"]], line["process"]
                 if line["end"] > line["position"]:
