@@ -9,6 +9,7 @@ import os
 import sys
 import time
 from collections import Counter
+from concurrent.futures import BrokenExecutor
 
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
@@ -32,7 +33,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         choices=DRAWS,
         default="mixed",
         help="what a seed stands for: any faults (default), restarts with old disks, "
-        "many lost runs, or standing orders among any of those",
+        "many lost runs, standing orders among any of those, "
+        "second clients and failed reads, removed links, or a short retention time",
     )
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(
@@ -49,7 +51,10 @@ def run(args: argparse.Namespace) -> int:
         return _replay(args.replay, args.draw, args.shrink)
     if args.shrink is not None:
         raise CommandError("--shrink needs --replay SEED")
-    return _search(range(args.first, args.first + args.seeds), args.draw, args.jobs)
+    try:
+        return _search(range(args.first, args.first + args.seeds), args.draw, args.jobs)
+    except BrokenExecutor:
+        raise CommandError("a worker was killed, so the search is incomplete") from None
 
 
 def _search(seeds: range, draw: str, jobs: int) -> int:

@@ -12,7 +12,7 @@ from entlink.client.credential import Credential
 from entlink.client.order import Order
 from entlink.client.session import Question, Session
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.virtual.loop import TRUE_CLOCK, Loop, SystemClock
 from entlink.virtual.node import NodeProcess
 from entlink.virtual.player import Habits, Notebook, QuirkyPlayer
@@ -21,6 +21,7 @@ from entlink.virtual.stream import Stream
 from entlink.virtual.timing import Timing
 
 ANSWER_WITHIN_NS = 5 * SECOND
+EXIT_WITHIN_NS = 20 * MS
 
 
 class ApplicationProcess(Process):
@@ -43,6 +44,7 @@ class ApplicationProcess(Process):
         self.on_event: Callable[[events.Event], object] | None = None
         """Sees each of the client's events, after the player has."""
         self._node = node
+        self._accepts = True
         self._record = record
         self._stream: Stream | None = None
         self.notebook = Notebook()
@@ -83,6 +85,19 @@ class ApplicationProcess(Process):
         self.on_event = seen.append
         return seen
 
+    def exit(self, *, detach: bool) -> None:
+        """Close the client, and end the process soon after. `revive` starts its successor."""
+        self.post(lambda: self.player.close(detach=detach))
+        self.loop.call_in(EXIT_WITHIN_NS, self.kill)
+
+    def second_client(self, record: Callable[[HistoryRecord], object]) -> "ApplicationProcess":
+        """Another process of this application, which accepts no orders."""
+        rng = Random(self.rng.getrandbits(64))
+        other = ApplicationProcess(self.credential, self._node, record, self.loop, self.timing, rng)
+        other.name, other._accepts = f"{self.name}'", False
+        other.start()
+        return other
+
     def disconnect(self, node_notices_after_ns: int) -> None:
         if self._stream:
             self._stream.sever((0, node_notices_after_ns))
@@ -119,7 +134,8 @@ class ApplicationProcess(Process):
         self.player = QuirkyPlayer(
             self.session, record, self.now, true_time, self.habits, self.notebook, self.rng
         )
-        self.player.begin()
+        if self._accepts:
+            self.player.begin()
         self.post(self._dial, self.session)
 
     def _true_time(self, reading: int) -> int:

@@ -3,14 +3,10 @@
 It has no model of its own: it replays the orders on a virtual cluster, through the shipped policy.
 """
 
-import gc
 import math
-import multiprocessing
 import os
-import signal
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from random import Random
@@ -21,11 +17,11 @@ from msgspec.structs import replace
 from entlink.bench.ending import DEFAULT_DRAIN_S
 from entlink.bench.report.results import collect_results
 from entlink.model.physics import LIMITS
-from entlink.runtime import linux
 from entlink.runtime.setup import DEFAULT_POLICY
 from entlink.scenario import Fault, Link, Order, Scenario
 from entlink.virtual.replay import play
 from entlink.virtual.timing import Timing
+from entlink.virtual.workers import worker_pool
 
 ORDERS = 2000
 """Enough to tell 99% from 98%."""
@@ -111,8 +107,7 @@ def forecaster(runs: Sequence[Scenario], timing: Timing, seed: int) -> Iterator[
         return Forecast(link, orders, orders - setbacks.total(), setbacks, queued)
 
     workers = min(len(runs), RUNS, len(os.sched_getaffinity(0)))
-    context = multiprocessing.get_context("fork")
-    with ProcessPoolExecutor(workers, context, _start_worker, (os.getpid(),)) as pool:
+    with worker_pool(workers) as pool:
         yield forecast
 
 
@@ -158,12 +153,6 @@ def _with_qubits(link: Link, qubits: int) -> Link:
     """Where every qubit emits, so does each new one."""
     emitters = qubits if link.emitters == link.qubits else min(link.emitters, qubits)
     return replace(link, qubits=qubits, emitters=emitters)
-
-
-def _start_worker(parent: int) -> None:
-    linux.die_with_parent(parent)
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
-    gc.freeze()
 
 
 def _drain_s(run: Scenario) -> float:

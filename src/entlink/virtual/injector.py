@@ -8,12 +8,13 @@ from msgspec import Struct
 
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
+from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.simulator.midpoint import Conditions
 from entlink.storage.interface import DiskError
 from entlink.storage.memory import Snapshot
-from entlink.virtual.application import ApplicationProcess
+from entlink.virtual.application import EXIT_WITHIN_NS, ApplicationProcess
 from entlink.virtual.loop import Loop
 from entlink.virtual.network import TAMPERING, Network
 from entlink.virtual.node import IO_STEPS, NodeProcess
@@ -24,11 +25,13 @@ from entlink.wire import client_messages as wire
 NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
 NODE_ACTIONS = NODE_KILLS | {
     "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
-    "drain", "rot",
+    "drain", "rot", "read_error",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
+CLOSES, DETACHES = 1, 2
+"""As the value of `kill_app`: the application exits in good order."""
 
 Heal = Callable[[], object]
 
@@ -121,7 +124,9 @@ class Injector:
     def _victims(self, fault: Fault) -> list[Process]:
         action, target = fault.action, fault.target
         victims: list[Process]
-        if action in NODE_ACTIONS:
+        if action == "unlink":
+            victims = [self._nodes[target.partition(">")[0]]]
+        elif action in NODE_ACTIONS:
             victims = [p for name, p in self._nodes.items() if target in (name, EVERYTHING)]
         elif action in STATION_ACTIONS:
             victims = [p for link, p in self._stations.items() if fault.covers_link(link)]
@@ -146,6 +151,10 @@ class Injector:
         if fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
             victim.disk.corrupt(victim.rng, round(fault.value))
             heal = victim.restart
+        elif fault.action == "kill_app" and fault.value and isinstance(victim, ApplicationProcess):
+            length_ns += EXIT_WITHIN_NS
+            victim.exit(detach=fault.value == DETACHES)
+            heal = victim.revive
         elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
             victim.kill()
@@ -156,7 +165,7 @@ class Injector:
             heal = victim.resume
         else:
             heal = self._hamper(fault, victim)
-        target = victim.name
+        target = link_name(*fault.target.split(">")) if fault.action == "unlink" else victim.name
         if isinstance(victim, ApplicationProcess):
             target, app, now = victim.credential.node, victim.credential.app, self._loop.now
             if fault.action == "pause_app":
@@ -201,6 +210,12 @@ class Injector:
             case "disk_error", NodeProcess():
                 victim.disk.fail_after(victim.rng.choice(IO_STEPS), DiskError("I/O error"))
                 return partial(victim.disk.fail_after, NEVER)
+            case "read_error", NodeProcess():
+                first = victim.disk.reads + victim.rng.choice((1, 1, 2, 3, 5))
+                victim.disk.failing_reads = range(first, first + round(fault.value))
+                return partial(setattr, victim.disk, "failing_reads", range(0))
+            case "unlink", NodeProcess():
+                return victim.unlink(fault.target.partition(">")[2])
             case "rot", NodeProcess():
                 victim.disk.corrupt(victim.rng, round(fault.value))
             case "rekey", NodeProcess():

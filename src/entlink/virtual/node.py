@@ -60,6 +60,13 @@ class NodeProcess(Process):
         self.config = config
         self.post(self._reconfigure, config)
 
+    def unlink(self, peer: str) -> Callable[[], None]:
+        """Remove the link to `peer`. The result adds it again."""
+        ends = self.config.links
+        removed = tuple(end for end in ends if end.peer == peer)
+        self.reload(replace(self.config, links=tuple(end for end in ends if end.peer != peer)))
+        return lambda: self.reload(replace(self.config, links=self.config.links + removed))
+
     def rekey(self) -> None:
         """Add a secret to each link and withdraw it, which ends every session but no process."""
         spare = (self.rng.randbytes(SECRET_BYTES),)

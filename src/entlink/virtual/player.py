@@ -136,6 +136,17 @@ class QuirkyPlayer(Player):
         self._record(records.Cancelled(*self._about(order.name, now)))
         self._session.cancel(order, now)
 
+    def close(self, *, detach: bool) -> None:
+        """From now on it only notes what it is told."""
+        now = self._clock()
+        for order in self._open.values():
+            if not (detach and order.is_resumable):
+                self._record(records.Cancelled(*self._about(order.name, now)))
+        self._chores.clear()
+        self._holds.clear()
+        self._on_answer.clear()
+        self._session.close(now, detach=detach)
+
     def cancel_by_name(self, name: str) -> None:
         """As the receiver would, or the requester from anywhere."""
         if order := self._open.get(name):
@@ -167,6 +178,9 @@ class QuirkyPlayer(Player):
             self._on_answer[ref] = on_answer
 
     def advance(self) -> None:
+        if self._session.closed:
+            self.wake_at = NEVER
+            return
         chores, now = self._chores, self._clock()
         while chores and chores[0][0] <= now:
             heapq.heappop(chores)[2]()
@@ -176,7 +190,7 @@ class QuirkyPlayer(Player):
     def handle(self, event: events.Event) -> None:
         if isinstance(event, events.Answered) and event.ref in self._on_answer:
             self._on_answer.pop(event.ref)(event.answer)
-        elif isinstance(event, events.PairsReady):
+        elif isinstance(event, events.PairsReady) and not self._session.closed:
             take, last_moment = partial(super().handle, event), event.order.stream.expires_at
             chores = len(self._chores)
             if last_moment < NEVER and self._does(self.habits.brink):

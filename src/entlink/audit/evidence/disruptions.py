@@ -73,7 +73,10 @@ class Disruptions:
         return any(self.killed(who, story.submitted) for who in applications(story))
 
     def withdrawn(self, story: Story) -> bool:
-        """Whether someone may have asked to cancel the order before it ended."""
+        """Whether someone may have cancelled the order before it ended, or removed its link."""
+        if story.verdict and story.verdict.reason == "no_such_link":
+            span = self.clocks.earliest(story.submitted), self.clocks.latest(story.open_until)
+            return self._on_link(story.link, faults.removes_link).touch(*span)
         cancelled_at = story.cancelled_at
         return (
             cancelled_at is not None and self.clocks.elapsed(cancelled_at, story.open_until)[1] >= 0
@@ -255,12 +258,16 @@ class Disruptions:
     def memory_upset(self, link: str, since: int, until: int) -> bool:
         """Whether, between two stamps, a fault may have cost the ends the halves that they held.
 
-        A node's restart resets its own, and its peer then drops their partners.
+        A node's restart resets its own, and its peer then drops their partners. So does a removal.
         """
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
         devices = self._on_link(link, faults.upsets_devices)
         nodes = *link.split(":"), "*"
-        return devices.touch(start, end) or self._struck(nodes, STOPS_NODE, start, end)
+        return (
+            devices.touch(start, end)
+            or self._struck(nodes, STOPS_NODE, start, end)
+            or self._on_link(link, faults.removes_link).touch(start, end)
+        )
 
     def requester_cut_off(self, story: Story) -> bool:
         """Whether, since the order, its node may have seen the requester's connection break."""

@@ -10,6 +10,7 @@ STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect", "hoard"})
 _STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "pause", "snapshot", "disk_full", "disk_error", "pause_station", "recalibrate",
+    "read_error", "unlink",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end waits a second for its station. A handshake can take the other half."""
@@ -62,6 +63,10 @@ def hides_count(fault: Fault) -> bool:
 def upsets_devices(fault: Fault) -> bool:
     """Whether the simulated memories may lose what they hold."""
     return fault.action in ("wipe_station", "power_cut_station")
+
+
+def removes_link(fault: Fault) -> bool:
+    return fault.action == "unlink"
 
 
 def hinders_orders(fault: Fault) -> bool:

@@ -176,6 +176,8 @@ class ProgressChecker:
             return False
         if self._disruptions.either_killed(story) or self._disruptions.history_lost(story):
             return False
+        if self._disruptions.withdrawn(story):
+            return False
         trouble = self._disruptions.trouble(story, start, deadline)
         taken = Spells((*self._busy_storing.within(start, deadline), *trouble))
         free_ns = deadline - start - BATCH_GAP_NS - taken.length_within(start, deadline)

@@ -12,9 +12,9 @@ from entlink.virtual.injector import Moment
 from entlink.virtual.player import Habits
 from entlink.virtual.timing import Timing
 
-Verb = Literal["cancel", "look_up"]
-Meddler = Literal["requester", "receiver", "operator", "far_operator"]
-"""The far operator is the one at the receiver's node."""
+Verb = Literal["cancel", "look_up", "repeat"]
+Meddler = Literal["requester", "receiver", "operator", "far_operator", "second_client"]
+"""The far operator is the one at the receiver's node. The second client is the requester's."""
 
 
 class Meddling(Struct, frozen=True):

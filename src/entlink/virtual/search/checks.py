@@ -13,9 +13,9 @@ from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.virtual.cluster import Cluster
-from entlink.virtual.injector import NODE_KILLS
+from entlink.virtual.injector import CLOSES, NODE_KILLS
 from entlink.virtual.player import parity_of
-from entlink.virtual.search.case import Case
+from entlink.virtual.search.case import Case, Request
 from entlink.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
 from entlink.virtual.search.noise import usual_notice_s
 from entlink.virtual.search.strikes import both_disks_lost
@@ -104,9 +104,22 @@ def patient_orders_fulfilled(case: Case, report: Report) -> Iterator[Failure]:
             and not any(meddling.verb == "cancel" for meddling in request.meddling)
             and not gone & {f"{node}/{request.app}" for node in (request.node, request.peer)}
             and not both_disks_lost(case.strikes, order.link)
+            and not (order.reason == "no_such_link" and _was_removed(case, order.link))
+            and not (order.reason == "cancelled" and _was_closed(case, request))
             and not (order.reason == "deadline" and _is_booked_up(case, report, order.link))
         ):
             yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
+
+
+def _was_removed(case: Case, link: str) -> bool:
+    faults = (strike.fault for strike in case.strikes if strike.fault.action == "unlink")
+    return any(link_name(*fault.target.split(">")) == link for fault in faults)
+
+
+def _was_closed(case: Case, request: Request) -> bool:
+    ends = {f"{node}/{request.app}" for node in (request.node, request.peer)}
+    faults = (strike.fault for strike in case.strikes if strike.fault.action == "kill_app")
+    return any(fault.value == CLOSES and fault.target in ends for fault in faults)
 
 
 def _is_booked_up(case: Case, report: Report, name: str) -> bool:

@@ -23,6 +23,7 @@ from entlink.virtual.player import Habits
 from entlink.virtual.search import amnesia
 from entlink.virtual.search.attrition import with_attrition
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
+from entlink.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.virtual.search.noise import with_noise
 from entlink.virtual.search.standing import with_standing
 from entlink.virtual.search.strikes import (
@@ -112,6 +113,21 @@ def draw_standing_case(seed: int) -> Case:
     return _perhaps_standing(draw, 1, seed)
 
 
+def draw_lifecycle_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed)
+    return _with_enough_retention(with_lifecycle(Random(f"lifecycle/{seed}"), case))
+
+
+def draw_removal_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed)
+    return _with_enough_retention(with_removal(Random(f"removal/{seed}"), case))
+
+
+def draw_forgetful_case(seed: int) -> Case:
+    """A plain case, whose nodes forget finished orders sooner than most faults end."""
+    return replace(_draw_plain_case(seed), retention_s=SHORT_RETENTION_S)
+
+
 def _perhaps_standing(draw: Callable[[int], Case], chance: float, seed: int) -> Case:
     case, rng = draw(seed), Random(f"standing/{seed}")
     return with_standing(rng, case, PATIENCE_S) if rng.random() < chance else case
@@ -122,6 +138,9 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "turmoil": partial(_perhaps_standing, draw_turmoil_case, STANDING_CHANCE),
     "attrition": partial(_perhaps_standing, draw_attrition_case, STANDING_CHANCE),
     "standing": draw_standing_case,
+    "lifecycle": draw_lifecycle_case,
+    "removal": draw_removal_case,
+    "forgetful": draw_forgetful_case,
 }
 
 

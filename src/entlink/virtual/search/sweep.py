@@ -1,7 +1,5 @@
 """Runs many seeds on many cores, and cuts a failing case down."""
 
-import multiprocessing
-import signal
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -12,6 +10,7 @@ from entlink.virtual.search.case import Case
 from entlink.virtual.search.draw import DRAWS
 from entlink.virtual.search.trial import Result, run_case
 from entlink.virtual.timing import Timing
+from entlink.virtual.workers import worker_pool
 
 SEEDS_PER_TASK = 5
 
@@ -21,14 +20,16 @@ def run_seed(seed: int, draw: str = "mixed") -> Result:
 
 
 def sweep(seeds: Sequence[int], jobs: int, draw: str = "mixed") -> Iterator[Result]:
-    """Each seed's result, in the order of the seeds."""
+    """Each seed's result, in the order of the seeds. `BrokenExecutor` if a worker dies."""
     run = partial(run_seed, draw=draw)
     if jobs == 1:
         yield from map(run, seeds)
         return
-    ignore_interrupt = (signal.SIGINT, signal.SIG_IGN)
-    with multiprocessing.Pool(jobs, signal.signal, ignore_interrupt) as pool:
-        yield from pool.imap(run, seeds, SEEDS_PER_TASK)
+    pool = worker_pool(jobs)
+    try:
+        yield from pool.map(run, seeds, chunksize=SEEDS_PER_TASK)
+    finally:
+        pool.shutdown(cancel_futures=True)
 
 
 def shrink(case: Case, kind: str) -> Case:

@@ -19,6 +19,7 @@ from entlink.virtual.search import checks
 from entlink.virtual.search.attrition import bounds_of
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request
 from entlink.virtual.search.checks import PROBE, Failure
+from entlink.virtual.search.repeats import Repeats
 
 MAX_CPU_S = 10
 """A hundred times what a case needs."""
@@ -44,7 +45,8 @@ def run_case(case: Case, trace: Trace | None = None) -> Result:
     with _alarms(failures), bounds_of(case):
         try:
             cluster = _build(case, trace)
-            _play(cluster, case)
+            repeats = Repeats(cluster)
+            _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
                 failures += checks.drains(cluster, case)
@@ -56,7 +58,8 @@ def run_case(case: Case, trace: Trace | None = None) -> Result:
             failures += checks.patient_orders_fulfilled(case, report)
             failures += checks.living_holders_heard(case, cluster)
             failures += checks.operations_done_once(cluster)
-            tally = _tally(cluster, report)
+            failures += repeats.failures()
+            tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
         except Exception as error:  # whatever the product raises is a finding
             failures.append(_crash(error))
     return Result(case.seed, failures, dict(tally))
@@ -77,7 +80,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
     return cluster
 
 
-def _play(cluster: Cluster, case: Case) -> None:
+def _play(cluster: Cluster, case: Case, repeats: Repeats) -> None:
     """Run until the last order is placed and the last fault is over."""
     for strike in case.strikes:
         cluster.faults.schedule(strike.fault, strike.moment)
@@ -86,6 +89,9 @@ def _play(cluster: Cluster, case: Case) -> None:
         cluster.at(request.at_s, requester.post, _place, requester, request)
         name = order_name(request.node, request.app, request.id)
         for meddling in request.meddling:
+            if meddling.verb == "repeat":
+                cluster.at(request.at_s + meddling.after_s, repeats.place, request)
+                continue
             who = _meddler(cluster, request, meddling.by)
             cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
     cluster.run(max((request.at_s for request in case.requests), default=0))
@@ -94,7 +100,8 @@ def _play(cluster: Cluster, case: Case) -> None:
 
 
 def _place(requester: ApplicationProcess, request: Request) -> None:
-    requester.player.place(request.peer, request.terms, id=request.id)
+    if not requester.session.closed:
+        requester.player.place(request.peer, request.terms, id=request.id)
 
 
 def _meddler(cluster: Cluster, request: Request, by: Meddler) -> ApplicationProcess:
@@ -103,6 +110,8 @@ def _meddler(cluster: Cluster, request: Request, by: Meddler) -> ApplicationProc
 
 
 def _meddle(who: ApplicationProcess, meddling: Meddling, name: str) -> None:
+    if who.session.closed:
+        return
     if meddling.verb == "cancel":
         who.player.cancel_by_name(name)
     else:

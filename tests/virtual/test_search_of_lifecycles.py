@@ -1,0 +1,50 @@
+"""The draws that close clients, use IDs again, fail reads, remove links and forget early."""
+
+import os
+import signal
+
+import pytest
+
+from entlink.cli import main
+from entlink.virtual.search import sweep as sweeping
+from entlink.virtual.search.sweep import run_seed, sweep
+
+SHARES = 4
+
+
+def open_bug(draw, seed, what):
+    return pytest.param(draw, seed, marks=pytest.mark.xfail(reason=what, strict=False))
+
+
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_lifecycle_breaks_a_promise(share):
+    results = list(sweep(range(share, 60, SHARES), jobs=1, draw="lifecycle"))
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    for step in ("IDs used again", "faults: read_error", "faults: kill_app"):
+        assert any(result.tally.get(step) for result in results)
+
+
+@pytest.mark.parametrize(
+    ("draw", "seed"),
+    [
+        open_bug("removal", 47, "a pair that its client takes after the removal is voided"),
+        open_bug("removal", 84, "that, and a pair that is lost is not voided"),
+        open_bug("removal", 16, "the other end goes on getting pairs that are never voided"),
+        open_bug("removal", 56, "a void that was on its way is dropped"),
+        open_bug("removal", 15, "a client is told that its own new order is another's"),
+        open_bug("removal", 172, "that order stays unconfirmed, with pairs at one end only"),
+        open_bug("removal", 86, "a receiver is told unconfirmed, though the holder runs"),
+        open_bug("removal", 13, "with one old disk, an acknowledged order is forgotten"),
+        open_bug("lifecycle", 172, "an archive that was unreadable at the start says unknown"),
+        open_bug("forgetful", 68, "a receiver that was away is told unconfirmed"),
+        open_bug("forgetful", 51, "after two old disks, unconfirmed comes before the deadline"),
+    ],
+)
+def test_a_seed_that_found_a_bug(draw, seed):
+    assert run_seed(seed, draw).failures == []
+
+
+def test_the_command_ends_if_a_worker_is_killed(monkeypatch, capsys):
+    monkeypatch.setattr(sweeping, "run_case", lambda _: os.kill(os.getpid(), signal.SIGKILL))
+    assert main(["search", "--seeds", "20", "--jobs", "2"]) == 2
+    assert "a worker was killed" in capsys.readouterr().err
