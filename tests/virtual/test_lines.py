@@ -281,3 +281,42 @@ def test_a_dim_link_does_not_blame_the_application():
 @pytest.mark.parametrize("seed", [0, 13, 1098])
 def test_random_mixes_keep_their_promises(seed):
     assert violations_of(seed) == []
+
+
+@pytest.mark.parametrize("held", [3, 8])
+@pytest.mark.parametrize("hold_ms", [900, 10_000])
+@pytest.mark.parametrize("holder_s", [0, 0.7])
+def test_a_rationed_order_keeps_its_chance_beside_other_holds(held, hold_ms, holder_s):
+    holder = keep(held, 20_000, together=True, hold_ms=hold_ms)
+    orders = [Request(0.5, "rationed", keep(150, 10_000, hold_ms=300))]
+    run = Run([*orders, *steadily("holder", holder, 2, holder_s, holder_s + 0.5)], 11, LINK)
+    (order,) = run.orders("rationed")
+    is_crowded_out = holder_s == 0 and hold_ms > 1000 and order.declined
+    assert is_crowded_out or order.outcome.fulfilled
+
+
+def test_a_rationed_order_uses_the_qubits_that_an_earlier_hold_leaves():
+    holder = Request(0, "holder", keep(8, 2000, together=True, hold_ms=30_000))
+    run = Run([holder, Request(0.5, "rationed", keep(150, 20_000, hold_ms=300))], 21, LINK)
+    assert run.fulfilled("rationed")
+
+
+@pytest.mark.parametrize(("qubits", "held"), [(4, 1), (20, 8)])
+def test_a_key_order_leaves_room_for_holds_that_it_can_afford(qubits, held):
+    holds = steadily("holder", keep(held, 1000, hold_ms=1000), 0.5, 2, 12)
+    hardware = link(qubits=qubits, success_prob=2e-3 / qubits, decay_ms=2000)
+    run = Run([Request(0, "key", key(50_000, 340_000)), *holds], 14, hardware)
+    assert run.share_fulfilled("holder") == 1 and run.most_behind_s("key") < 5
+
+
+def test_a_key_order_that_has_all_its_pairs_needs_no_place():
+    cluster = Cluster([LINK])
+    mute = RawClient(cluster, "a", "app")
+    small = {"mode": "measure", "pairs": 1, "min_fidelity": 0.8, "deadline_ms": 200_000}
+    for number in range(110):
+        submitted = cluster.loop.now
+        mute.send(
+            "order", id=f"o{number}", peer="b", receiver="app", terms=small, submitted=submitted
+        )
+        cluster.run(0.03)
+    assert len(mute.of_type("acknowledged")) == 110

@@ -146,10 +146,14 @@ class Admission(Schedule):
             is_unbooked = has_left or job.made + job.remaining > entry.most
         else:
             is_unbooked = job not in self.bookings.lines
-        if is_unbooked and job.remaining:
+        if is_unbooked and job.remaining and is_booking(job.terms):
+            self.restore(job, now)
+        elif is_unbooked and job.remaining:
             super().remove(job, now)
             self.book(job, booking_admission.unbooked(self, job, now), now)
         super().pace(job, attended, now)
+        if not job.remaining:
+            self.remove(job, now)
 
     def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
         self.count_gap(now)
@@ -336,14 +340,14 @@ class Admission(Schedule):
             busy_ns += self.bookings.claim(entry.rank, 0.0, now)[0]
             if busy_ns > limit - entry.kept_ns:
                 return True
+        is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
+        if is_slow and (held := queue.beside_ration(entry, now)):
+            return holds_too_many(self.link.qubits, *held, self.reserve)
         if plan.kept_ns <= NEWCOMER_WAITS_NS:
             return False
         own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
         own += sum([count for _, count in entry.work.leaves])
-        speed = plan.source.rate_beside(own + others) / plan.source.rate_beside(0)
-        left = speed * (self.standing.free - self.reserve**2)
-        is_in_the_way = speed < 1 and left < sum(self.bookings.booked(""))
-        return is_in_the_way or holds_too_many(self.link.qubits, own, others, self.reserve)
+        return holds_too_many(self.link.qubits, own, others, self.reserve)
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.

@@ -19,11 +19,12 @@ from entlink.policy.plans import (
     NEWCOMER_WAITS_NS,
     TIGHT,
     Plan,
+    may_hoard,
     plan_for,
-    within_reserve,
+    rationed,
 )
 from entlink.policy.schedule import Schedule
-from entlink.policy.shares import holds_too_many
+from entlink.policy.shares import holds_too_many, ration
 
 Trial = Callable[[Job], float | None]
 """A job's chance, if it would be admitted."""
@@ -115,6 +116,7 @@ def refusal(
     elif cause is Cause.COLD and job.judge_at:
         cause = Cause.QUEUE  # It has waited for the one in front.
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
+    is_crowded_out |= cause is Cause.QUBITS and clear_ns < MS
     if schedule.bookings.active:
         clear_ns += max(schedule.bookings.behind_ns(now), 0)
     if cause in (Cause.PLACES, Cause.RESERVE) or (is_crowded_out and not queue.entries):
@@ -192,13 +194,17 @@ def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
     return ()
 
 
+def _within_reserve(plan: Plan, reserve: float) -> Plan:
+    return rationed(plan, ration(plan.source.qubits, 0, reserve), 0) if may_hoard(plan) else plan
+
+
 def fits_an_idle_link(
     link: Calibration, reserve: float, terms: Terms, delays: Delays, rate: float = 1.0
 ) -> float:
     """The chance, if an idle link with an empty memory would admit the terms; otherwise 0."""
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
-    plan = within_reserve(plan_for(link, rate, terms, delays, BARE), reserve)
+    plan = _within_reserve(plan_for(link, rate, terms, delays, BARE), reserve)
     late_ns = MS + delays.peer_ns  # for its way here
     if not is_booking(terms):
         is_small = plan.alone.time[0] < 0.9 * reserve * terms.deadline_ns
@@ -253,7 +259,7 @@ def _nearby(
 ) -> Iterator[Iterator[Terms]]:
     """Families of terms, each from the nearest on."""
     plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
-    time, allowed_risk = within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
+    time, allowed_risk = _within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
     needs_ns = quantile(*time, allowed_risk * 0.8)
     needs_ns += max(needs_ns - SECOND, 0) * reserve / (1 - reserve) * (terms.mode == "keep")
     needs_ns = max(needs_ns, time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND))

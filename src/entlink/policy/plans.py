@@ -17,7 +17,7 @@ from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import Cumulants, plus, risk, stages
+from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
 from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
@@ -134,10 +134,13 @@ class Plan:
             mean, variance, third = measured_work(self.source, pairs, holds).time
             return Work((mean + self.regrant_ns, variance, third), [])
         if self.is_rationed and pairs > self.grant:
-            first, each = self._work(self.grant, holds), self._work(self.grant, []).time
+            # Others may come to hold all of the memory but its ration and one qubit.
+            others = [(FOREVER, max(self.source.qubits - self.grant - 1, 0))]
+            each = self._work(self.grant, others).time
+            first = max(self._work(self.grant, holds).time, each)
             rounds, pause_ns = (pairs - 1) // self.grant, self.kept_ns + self.regrant_ns
             rest = rounds * (each[0] + pause_ns) + pause_ns, rounds * each[1], rounds * each[2]
-            return Work(plus(first.time, rest), [(self.kept_ns, self.grant)])
+            return Work(plus(first, rest), [(self.kept_ns, self.grant)])
         if self.is_set:
             usable_ns = self.usable_ns
             work = set_work(self.source, pairs, usable_ns, recipe.cutoff_ns, self.kept_ns, holds)
@@ -202,16 +205,17 @@ def plan_for(
     return plan
 
 
-def within_reserve(plan: Plan, reserve: float) -> Plan:
+def may_hoard(plan: Plan) -> bool:
     """A long order that renews its holds would keep the memory full, unless it is rationed."""
-    is_long = plan.alone.time[0] > NEWCOMER_WAITS_NS >= plan.kept_ns > BRIEF_HOLD_NS
-    return _rationed(plan, reserve) if is_long and not plan.is_set else plan
+    return (
+        plan.alone.time[0] > NEWCOMER_WAITS_NS >= plan.kept_ns > BRIEF_HOLD_NS and not plan.is_set
+    )
 
 
 @lru_cache(maxsize=256)
-def _rationed(plan: Plan, reserve: float) -> Plan:
-    most = max(int((1 - reserve) * plan.source.qubits), 1)
-    if plan.source.rate_beside(most) * plan.kept_ns <= most / 2:
+def rationed(plan: Plan, most: int, held: int) -> Plan:
+    """To `most` qubits, if it would take more beside those that are `held` for long."""
+    if plan.source.rate_beside(most + held) * plan.kept_ns <= most / 2:
         return plan
     plan = copy(plan)
     plan.is_rationed, plan.grant = True, min(most, GRANT_PAIRS)

@@ -85,6 +85,7 @@ class _Held:
     count: int
     free_at: int
     kept_ns: float = NEVER
+    is_rationed: bool = False
     left: tuple[int, int] = NEVER, NEVER
     """What each end has said that it still holds."""
 
@@ -111,9 +112,11 @@ class Queue:
     def forget_holds(self) -> None:
         self._held.clear()
 
-    def hold(self, flow: str, kept_ns: float, halves: list[int], at: int) -> None:
+    def hold(
+        self, flow: str, kept_ns: float, halves: list[int], at: int, is_rationed: bool = False
+    ) -> None:
         self._held = {half: held for half, held in self._held.items() if held.free_at > at}
-        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns), kept_ns)
+        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns), kept_ns, is_rationed)
 
     def hold_leftovers(self, until: list[int]) -> None:
         """In four lots, each until its last is free."""
@@ -343,6 +346,29 @@ class Queue:
             if entry.plan.kept_ns > longer_ns:
                 counts += [(entry.job.flow, count) for _, count in entry.work.leaves]
         own = sum([count for whose, count in counts if whose == flow])
+        return own, sum([count for _, count in counts]) - own
+
+    def rationed_held(self, now: int) -> int:
+        return sum([h.count for h in self._held.values() if h.is_rationed and h.free_at > now])
+
+    def beside_ration(self, entry: Entry, now: int) -> tuple[int, int] | None:
+        """The qubits of slow holds with this entry's: its flow's, and others'.
+
+        They include a rationed order's, since that leaves the link to any job between its rounds.
+        None if there is no such order.
+        """
+        rationed = [each for each in self.entries if each.plan.is_rationed]
+        if not rationed:
+            return None
+        largest = max(rationed, key=lambda each: each.plan.grant)
+        counts = [(largest.job.flow, largest.plan.grant)]
+        for held in self._held.values():
+            if held.free_at > now and held.kept_ns > BRIEF_HOLD_NS and not held.is_rationed:
+                counts.append((held.flow, held.count))
+        for each in (*self.entries, entry):
+            if each.plan.kept_ns > BRIEF_HOLD_NS and not each.plan.is_rationed:
+                counts += [(each.job.flow, count) for _, count in each.fullest]
+        own = sum([count for whose, count in counts if whose == entry.job.flow])
         return own, sum([count for _, count in counts]) - own
 
     def cool(self, now: int) -> None:

@@ -11,10 +11,10 @@ from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings, Line, batch_ns
 from entlink.policy.interface import Job
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
-from entlink.policy.plans import Plan, plan_for, within_reserve
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, may_hoard, plan_for, rationed
 from entlink.policy.queue import Change, Entry, Queue
 from entlink.policy.service import Holds, speed_beside
-from entlink.policy.shares import allowed
+from entlink.policy.shares import allowed, ration
 from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
@@ -81,7 +81,10 @@ class Schedule:
 
     def plan(self, job: Job, worth: int) -> Plan:
         plan = plan_for(self.link, self.rate, job.terms, job.delays, worth)
-        return within_reserve(plan, self.reserve)
+        if not may_hoard(plan):
+            return plan
+        held = sum(self.queue.long_held("", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
+        return rationed(plan, ration(self.link.qubits, held, self.reserve), held)
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow's bookings of both kinds have, and the others'."""
@@ -185,7 +188,7 @@ class Schedule:
             self.queue.interrupted(booking.cadence.turn(job.period - 1, at).wakes, at)
             return
         job.remaining -= len(halves)
-        self.queue.hold(job.flow, entry.plan.kept_ns, halves, at)
+        self.queue.hold(job.flow, entry.plan.kept_ns, halves, at, entry.plan.is_rationed)
         self.queue.progressed(entry, spare, at)
 
     def freed(self, first_half: int, end: int, left: int, now: int) -> None:
@@ -232,12 +235,11 @@ class Schedule:
         """Rationed orders take turns, and each waits until half of its qubits are free."""
         queue, job, plan = self.queue, entry.job, entry.plan
         first = next(each for each in queue.entries if each.plan.is_rationed)
-        own, others = queue.long_held(job.flow, now, NEVER)
-        free = plan.grant - own - others if first is entry else 0
+        free = plan.grant - queue.rationed_held(now) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
         if 2 * free >= count:
             return min(count, free)
-        return int(job.remaining == job.terms.pairs or (first is entry and not own))
+        return int(job.remaining == job.terms.pairs)
 
     def _rhythm(self, job: Job) -> Rhythm:
         """The first of these that gathers its share of sets, or else the likeliest.

@@ -44,6 +44,11 @@ def allowed(total: float, others: float, reserve: float) -> float:
     return max(total - kept - others, (1 - reserve) * min(kept, total - others))
 
 
+def ration(qubits: int, held: int, reserve: float) -> int:
+    """The qubits for an order that renews its holds, beside those that are `held` for long."""
+    return max(int(allowed(qubits, held, reserve)), 1)
+
+
 def holds_too_many(qubits: int, own: int, others: int, reserve: float) -> bool:
     """For long. A flow's part is rounded up, but not to the last of several qubits."""
     is_last = reserve > 0 and own + others >= qubits > 1
