@@ -34,6 +34,8 @@ CAPPED = {
     "Grants.withdrawn": "an end's last 128 fenced grants",
     "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
+    "_cost_of_margin": "the policy's last 256 results of that function",
+    "_idle_offers": "counter-offers to the last 256 terms that an idle link refuses",
 }
 """Tables that are bounded by their length alone."""
 FAULTS = [
@@ -82,8 +84,7 @@ class Churn:
         roots = {f"node {name}": p.node for name, p in cluster.nodes.items() if p.alive}
         roots |= {f"station {name}": p.midpoint for name, p in cluster.stations.items() if p.alive}
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
-        unbounded = [f for f in _function_caches() if f.cache_info().maxsize is None]
-        cached = Counter({f.__qualname__: f.cache_info().currsize for f in unbounded})
+        cached = Counter({f.__qualname__: f.cache_info().currsize for f in _function_caches()})
         counts = {name: census(root) for name, root in roots.items()}
         return counts | {"any process": (cached, Counter())}
 

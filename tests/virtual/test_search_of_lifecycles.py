@@ -6,6 +6,8 @@ import signal
 import pytest
 
 from entlink.cli import main
+from entlink.storage.interface import DiskError
+from entlink.storage.memory import MemoryDisk
 from entlink.virtual.search import sweep as sweeping
 from entlink.virtual.search.sweep import run_seed, sweep
 
@@ -42,6 +44,20 @@ def test_no_lifecycle_breaks_a_promise(share):
 )
 def test_a_seed_that_found_a_bug(draw, seed):
     assert run_seed(seed, draw).failures == []
+
+
+def test_it_finds_a_failed_read_that_is_taken_for_an_empty_file(monkeypatch):
+    read = MemoryDisk.read
+
+    def read_or_nothing(*arguments):
+        try:
+            return read(*arguments)
+        except DiskError:
+            return b""
+
+    monkeypatch.setattr(MemoryDisk, "read", read_or_nothing)
+    results = sweep(range(60), jobs=1, draw="lifecycle")
+    assert any(each.kind == "order_forgotten" for result in results for each in result.failures)
 
 
 def test_the_command_ends_if_a_worker_is_killed(monkeypatch, capsys):

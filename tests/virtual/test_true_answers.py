@@ -119,7 +119,7 @@ def test_pairs_that_wait_for_held_qubits_get_their_true_chance(hardware, deadlin
     cluster = Cluster([hardware])
     order = cluster.app("a").order("b", Terms("keep", 50, 0.9, deadline_ms, False, 100))
     run_to_end(cluster, order)
-    assert ((order.chance or order.declined.chance) >= 0.95) == is_possible
+    assert ((order.chance or order.declined.chance) > 0.95) == is_possible
 
 
 @pytest.mark.parametrize("emitters", [1, 8])

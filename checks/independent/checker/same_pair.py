@@ -4,9 +4,12 @@ from collections import defaultdict
 from itertools import pairwise
 
 from .findings import Findings
-from .history import History, Order
+from .history import SECOND, History, Order
 from .outcomes import HARMLESS
 from .truth import Truth, link_of
+
+SILENCES = ("pause", "cut", "lose", "jumble")
+LONG_SILENCE = SECOND // 2  # an end waits 1 s for its station, and a handshake can take half
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -57,16 +60,15 @@ def _matches_truth(order: Order, history: History, truth: Truth, findings: Findi
 
 
 def _may_be_in_doubt(pair: dict, order: Order, history: History) -> bool:
-    """An end must have restarted, and a second fault have kept the others from telling it."""
+    """An end must have restarted, and a second part too, or been out of reach for long."""
     faults = history.faults_during(order.link, order.client.clock, order.submit["t"], pair["t"])
     parts = [fault for fault in faults if "app" not in fault]
-    restarted = any(
-        fault["target"] in order.link.split(":") and fault["action"] not in HARMLESS
-        for fault in parts
+    restarted = {fault["target"] for fault in parts if fault["action"] not in HARMLESS}
+    silenced = any(
+        fault["action"] in SILENCES and fault["end"] - fault["t"] >= LONG_SILENCE for fault in parts
     )
-    return pair.get("in_doubt", False) and (
-        not history.faults_known or (restarted and len(parts) > 1)
-    )
+    is_hidden = not restarted.isdisjoint(order.link.split(":")) and (len(restarted) > 1 or silenced)
+    return pair.get("in_doubt", False) and (is_hidden or not history.faults_known)
 
 
 def _reported_at_both_ends(order: Order, history: History, findings: Findings) -> None:

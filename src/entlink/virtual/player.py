@@ -18,10 +18,8 @@ from entlink.client.blocks import Block, MeasuredBlock
 from entlink.client.order import Order
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
-from entlink.model.names import link_name
 from entlink.model.orders import Terms
 from entlink.model.physics import Basis, X, Z
-from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import NEVER, US
 from entlink.wire import client_messages as wire
 
@@ -192,13 +190,10 @@ class QuirkyPlayer(Player):
             self._on_answer.pop(event.ref)(event.answer)
         elif isinstance(event, events.PairsReady) and not self._session.closed:
             take, last_moment = partial(super().handle, event), event.order.stream.expires_at
-            chores = len(self._chores)
             if last_moment < NEVER and self._does(self.habits.brink):
                 self._put_off(take, last_moment - self._rng.randint(1, BRINK_NS))
             else:
                 self._sooner_or_later(take)
-            if last_moment < NEVER and len(self._chores) > chores:
-                self._own_up_to_hoarding(link_name(self._node, event.order.peer))
         else:
             super().handle(event)
 
@@ -272,11 +267,6 @@ class QuirkyPlayer(Player):
             for pair, bit in zip(pair_ids, answer.results, strict=True):
                 if bit is not None:
                     self._notebook.flipped_bits[pair] = bit
-
-    def _own_up_to_hoarding(self, link: str) -> None:
-        """Pairs that are taken late keep their qubits, which no stated chance allows for."""
-        now = self._true_time(self._clock())
-        self._record(records.Fault(now, now + HANDOVER_LIMIT_NS, "hoard", link))
 
     def _sooner_or_later(self, chore: Callable[[], object]) -> None:
         if self._does(self.habits.dawdle):

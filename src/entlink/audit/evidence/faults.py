@@ -7,7 +7,7 @@ TOLERATED_LOSS = 0.01
 LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
 STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
-_STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect", "hoard"})
+_STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect"})
 _STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "pause", "snapshot", "disk_full", "disk_error", "pause_station", "recalibrate",
     "read_error", "unlink",
@@ -41,7 +41,7 @@ def is_outage(fault: Fault) -> bool:
 def holds_up_news(fault: Fault) -> bool:
     if fault.action in _SLOWS:
         return fault.value >= _LONG_DELAY_MS
-    return is_outage(fault) and fault.action != "hoard"
+    return is_outage(fault)
 
 
 def hides_hardware(fault: Fault) -> bool:

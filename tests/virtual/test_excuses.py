@@ -1,0 +1,83 @@
+"""What other tests or the audit let pass, held to the letter of the promises."""
+
+from random import Random
+
+import pytest
+
+from entlink.audit import records
+from entlink.model.orders import Terms
+from entlink.model.time import US
+from entlink.scenario.blocks import arrivals
+from entlink.virtual.cluster import Cluster
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import SENSING, audited, key, link, recorded, run_to_end
+from tests.virtual.test_full_machine import LINKS, offer, share_fulfilled
+
+
+def still_open(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+
+
+@still_open("an end that restarts waits only 1 s for its station's count")
+def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
+    cluster = Cluster([link(success_prob=1e-5)])
+    order = cluster.app("a").order("b", Terms("keep", 8, 0.5, 20_000, False, 5))
+    cluster.run(0.02)
+    cluster.inject("pause_station", "a:b", for_s=3)
+    cluster.inject("kill", "a", for_s=0.1)
+    run_to_end(cluster, order)
+    cluster.run(5)
+    assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
+
+
+@still_open("a full machine refuses modest orders too")
+def test_a_full_machine_refuses_no_order_that_is_owed_service():
+    cluster = Cluster(LINKS)
+    cpus = cluster.confine(2, turn_ns=600 * US)
+    offer(cluster, 40, for_s=3)
+    cpus.turn_ns = 20 * US
+    cluster.run(2)
+    audited(cluster)
+
+
+@still_open("the stated chance is 0.943")
+def test_pairs_that_wait_for_held_qubits_get_no_less_than_their_chance():
+    cluster = Cluster([link(qubits=4, success_prob=1e-4)])
+    order = cluster.app("a").order("b", Terms("keep", 50, 0.9, 2900, False, 100))
+    run_to_end(cluster, order)
+    assert (order.chance or order.declined.chance) > 0.95
+
+
+@still_open("on one slow CPU, about half of the modest orders are fulfilled")
+def test_a_flood_that_a_crowded_machine_has_thinned_still_leaves_room():
+    cluster, random = Cluster(LINKS[:1], ("modest", "flood")), Random(0)
+    cluster.confine(1, turn_ns=600 * US)
+    orders = {"modest": [], "flood": []}
+
+    def place(app):
+        orders[app].append(cluster.app("n0", app).order("n1", SENSING))
+
+    for app, per_s in (("modest", 2), ("flood", 50)):
+        for at_s in arrivals(random, 40, per_s):
+            cluster.at(at_s, place, app)
+    cluster.run(41)
+    assert any(o.declined and o.declined.cause == "cpu" for o in orders["flood"])
+    assert share_fulfilled(orders["modest"]) > 0.88
+
+
+@pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])
+def test_planning_that_gives_no_pairs_stops_no_order_of_another_application(waste):
+    cluster = Cluster([link()], ("app", "raw"))
+    client, bystanders = RawClient(cluster, "a", "raw"), []
+    for number in range(400):
+        if waste == "quotes":
+            client.send("get_quote", ref=number, peer="b", terms=terms())
+        else:
+            placing = {"id": str(number), "receiver": "raw", "submitted": cluster.loop.now}
+            client.send("order", peer="b", terms=terms(), **placing)
+            client.send("cancel", ref=number, order=f"a/raw/{number}")
+        if number % 100 == 50:
+            bystanders.append(cluster.app("a").order("b", key(10)))
+        cluster.run(0.0002)
+    assert run_to_end(cluster, *bystanders) == ["fulfilled"] * 4
+    assert client.of_type("quoted" if waste == "quotes" else "acknowledged")
