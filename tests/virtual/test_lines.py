@@ -320,3 +320,18 @@ def test_a_key_order_that_has_all_its_pairs_needs_no_place():
         )
         cluster.run(0.03)
     assert len(mute.of_type("acknowledged")) == 110
+
+
+def test_many_key_orders_of_one_pair_keep_their_chances_on_a_slow_link():
+    small = {f"key{n}": (key(1, 6000), 6) for n in range(2)}
+    others = {"near": (key(1, 620), 6), "holder": (keep(1, 620, hold_ms=300), 30)}
+    run = Run(traffic(40, **small, **others), 47, hardware(4, 4, 50, 5))
+    assert run.surprise() < 3 and run.fulfilled("key") > 200
+
+
+def test_a_chance_allows_for_a_turn_that_waits_for_held_qubits():
+    standing = steadily("standing", Terms.standing(10, 0.8, 500, 7, confidence=0.5), 0.25, 1.2, 58)
+    hoards = steadily("hoard", keep(73, 3500, hold_ms=300), 0.25, 1, 58)
+    short = traffic(60, short=(keep(2, 220, together=True), 30))
+    run = Run([*standing, *hoards, *short], 62, hardware(20, 1, 300, 200))
+    assert run.surprise() < 3 and run.fulfilled("hoard") and run.share_fulfilled("short") > 0.7

@@ -17,6 +17,7 @@ from entlink.policy import booking_admission, explanations, standing_admission
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS, Line
 from entlink.policy.duration import risk
+from entlink.policy.entries import Change, Entry
 from entlink.policy.interface import Job
 from entlink.policy.plans import (
     BARE,
@@ -28,7 +29,6 @@ from entlink.policy.plans import (
     Plan,
     worth_at,
 )
-from entlink.policy.queue import Change, Entry
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, allowed, holds_too_many

@@ -12,9 +12,9 @@ from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
 from entlink.policy.bookings import ROUND_NS, Line
 from entlink.policy.duration import quantile, risk
+from entlink.policy.entries import Change
 from entlink.policy.interface import Job
 from entlink.policy.plans import MOST_CONFIDENT, TIGHT, Plan
-from entlink.policy.queue import Change
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
 from entlink.policy.shares import allowed
@@ -92,6 +92,6 @@ def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: 
     """It ends early by its slack, and as much again for an order in front that overruns."""
     rate, limit = plan.source.rate_beside(0), max(limit, MS)
     slack_ns = max(min(ROUND_NS, limit / 20, spare_ns / 4), 0)
-    length_ns = max(limit - 2 * slack_ns - min(_LAST_PAIRS, 4 * pairs**0.5) / rate, limit / 2)
+    length_ns = max(limit - 2 * slack_ns - _LAST_PAIRS / rate, limit / 2)
     starts = now + plan.opening_ns
     return Line(pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made)

@@ -130,23 +130,24 @@ class Bookings:
     def served(self, time_ns: float, rank: int, now: int) -> float:
         """The link had so much time for instalments before `rank`. Returns what they took of it.
 
-        With no rank, the rest went to all by their weights.
+        With no rank and no instalments, it went to all by their weights. No last pair is guessed
+        at, as the lead hears of that at once.
         """
-        left_ns = time_ns
-        for job, line in self._instalments():
-            if job.rank < rank:
-                part = line.pace / self.rate_of(job)
-                taken_ns = min(max(line.through - line.expected, 0) * part, left_ns)
-                line.expected, left_ns = line.expected + taken_ns / part, left_ns - taken_ns
-        if rank == NEVER and left_ns:
+        if owed := [(job, line) for job, line in self._instalments() if job.rank < rank]:
+            job, line = owed[0]
+            ahead = line.expected + time_ns * self.rate_of(job) / line.pace
+            line.expected = max(min(ahead, line.through - 1 / line.pace), line.expected)
+            return time_ns
+        if rank == NEVER:
             active = [
                 (job, line) for job, line in self.lines.items() if line.attended and line.pace
             ]
             total = sum([line.weighed / self.rate_of(job) for job, line in active])
-            for _, line in active if total else ():
-                ahead = line.expected + left_ns * line.weighed / total / line.pace
+            for job, line in active if total else ():
+                ahead = line.expected + time_ns * line.weighed / total / line.pace
+                ahead = min(ahead, line.counted + (job.remaining - 1) / line.pace)
                 line.expected = max(self._capped(line, ahead, now), line.expected)
-        return time_ns - left_ns
+        return 0.0
 
     def behind_ns(self, now: int) -> float:
         """The link time by which they are behind their lines, together."""

@@ -2,16 +2,16 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from operator import attrgetter
-from typing import NamedTuple
 
 from entlink.model.slot import Warmth
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings
 from entlink.policy.duration import NOTHING, Cumulants, plus, risk
+from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
 from entlink.policy.interface import Job
 from entlink.policy.interruptions import shares_halves, waste_to_measuring
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
@@ -20,63 +20,10 @@ from entlink.policy.standing import Booking, Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
 _PLAN = attrgetter("plan")
-_Risk = Callable[[float, float, float, float], float]
-_SAFE_SPREADS = 12
-"""A job that is this many standard deviations early runs no risk worth working out."""
 BEFORE_THE_TURNS = -NEVER
 """The rank of a job that goes before the standing orders too."""
 _BURST_NS = 4 * SECOND
 """Newcomers can use so much of a long job's reserve ahead of its time."""
-
-
-@dataclass(slots=True, eq=False)
-class Entry:
-    job: Job
-    plan: Plan
-    rank: int
-    expires: int
-    """When its last pair must have come."""
-    work: Work
-    time: Cumulants
-    """What it has left."""
-    risk: float = 0.0
-    allowance: float = 0.0
-    """How much risk later orders may yet add to it, by going first."""
-    start_ns: float = 0.0
-    """How long it was to wait for its turn."""
-    counted: int = 0
-    """Its job's `remaining` when `work` was worked out."""
-    is_cramped: bool = False
-    """Whether others' qubits leave too few for all its pairs."""
-    served_ns: float = 0.0
-    """How long it has been first in line since its last news, before the present turn."""
-    keep: float = 0.0
-    kept_ns: float = 0.0
-    """Its chance leaves this part of its time to newcomers, of which so much is unused."""
-    attended: bool = False
-    most: int = 0
-    """A measured job has its place until it has had so many pairs."""
-
-    @property
-    def fullest(self) -> Holds:
-        """Its qubits when it holds most. Its last round of the memory may be only part of one."""
-        plan = self.plan
-        first = plan.work(min(self.job.remaining, plan.source.qubits, plan.grant or 1), []).leaves
-        return max(self.work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
-
-    def reserve_ns(self, now: int) -> float:
-        return max(min(self.kept_ns, self.keep * (self.expires - now)), 0)
-
-
-class Change(NamedTuple):
-    """What a new order does to an entry. It pays with some risk, or out of its reserve."""
-
-    entry: Entry
-    work: Work
-    time: Cumulants
-    risk: float
-    kept_ns: float
-    keep: float
 
 
 @dataclass(slots=True)
@@ -226,7 +173,7 @@ class Queue:
         if not position:
             entries[0].time = self._left_of_first(now)
         after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
-        risks: tuple[_Risk, _Risk] = risk, risk
+        risks: tuple[Risk, Risk] = risk, risk
         if standing.bookings:
             plans = list(map(_PLAN, entries))
             turns = standing.interruptions(plans, now)
@@ -238,7 +185,7 @@ class Queue:
                 time = max(old, work.time)  # What it has gathered may be taken, or reset.
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
             if leaves:  # It also has to do without the new one's qubits.
-                work, more = _beside(entry, self.holds(now + after[0], behind), leaves)
+                work, more = beside(entry, self.holds(now + after[0], behind), leaves)
                 time = plus(time, more)
             ago = ago + time[0] if leaves else NEVER
             before, after = plus(before, old), plus(after, time)
@@ -247,7 +194,7 @@ class Queue:
             most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
             if not (is_long and after[0] + claim[0] > most_ns):
                 ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
-                added = _added_risk(entry, ends, risks, now)
+                added = added_risk(entry, ends, risks, now)
             kept_ns = entry.kept_ns
             if added is None:
                 kept_ns = entry.reserve_ns(now) - (after[0] - before[0]) / standing.free
@@ -272,7 +219,7 @@ class Queue:
         """The same for bookings that now claim more. They may use the part `most` of a reserve."""
         if not self.entries:
             return []
-        late: _Risk = risk
+        late: Risk = risk
         if self._standing.bookings:
             late = self._standing.interruptions(list(map(_PLAN, self.entries)), now).risk
         return self._charge(before, self.claims(now), (late, late), most, now)
@@ -281,7 +228,7 @@ class Queue:
         self,
         before: list[Cumulants],
         after: list[Cumulants],
-        risks: tuple[_Risk, _Risk],
+        risks: tuple[Risk, Risk],
         most: float,
         now: int,
     ) -> list[Change] | None:
@@ -289,7 +236,7 @@ class Queue:
         for position, entry in enumerate(self.entries):
             ahead = plus(ahead, entry.time) if position else ahead
             ends = plus(ahead, before[position]), plus(ahead, after[position])
-            added, kept_ns, keep = _added_risk(entry, ends, risks, now), entry.kept_ns, entry.keep
+            added, kept_ns, keep = added_risk(entry, ends, risks, now), entry.kept_ns, entry.keep
             if added is None:
                 kept_ns, more_ns = entry.reserve_ns(now), ends[1][0] - ends[0][0]
                 if not 0 < more_ns <= most * kept_ns:
@@ -418,7 +365,27 @@ class Queue:
             others = [booking.rhythm.plan for booking in self._standing.bookings.values()]
             if warm_ns and all(shares_halves(plans[0], other) for other in others):
                 own = gathering.left(0, warm_ns)
-        return min(late, turns.risk(own[0] + ahead[0], own[1] + ahead[1], own[2] + ahead[2], limit))
+        time = plus(own, ahead)
+        if held_up_ns := self._turns_held_up_ns(limit, now):
+            late = min(late, risk(*time, turns.free_ns) if turns.free_ns > 0 else 1.0)
+        return min(late, turns.risk(time[0] + held_up_ns, time[1], time[2], limit))
+
+    def _turns_held_up_ns(self, limit: int, now: int) -> float:
+        """A turn that waits for slowly freed qubits keeps the link meanwhile."""
+        if not any(
+            held.kept_ns > BRIEF_HOLD_NS and held.free_at > now for held in self._held.values()
+        ):
+            return 0.0
+        renewed = [
+            e.fullest for e in self.entries if e.plan.kept_ns > BRIEF_HOLD_NS and not e.plan.is_set
+        ]
+        total_ns = 0.0
+        for booking in self._standing.bookings.values():
+            if (wakes := booking.cadence.turn(booking.job.period, now).wakes) < now + limit:
+                total_ns += max(
+                    map(booking.held_up_ns, (self.holds(max(wakes, now)), *renewed[:1]))
+                )
+        return total_ns
 
     def _left_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]
@@ -438,34 +405,3 @@ class Queue:
             if mean < first.expires - now
             else (max(first.expires - now, 0), 0, 0)
         )
-
-
-def _beside(entry: Entry, holds: Holds, leaves: Holds) -> tuple[Work, Cumulants]:
-    """Its work if `leaves` are held too, and how much longer that is.
-
-    A set starts anew. Pairs one by one still lack the time that earlier holds have cost them.
-    """
-    plan, pairs = entry.plan, entry.job.remaining
-    work = plan.work(pairs, sorted(holds + leaves))
-    without = entry.work if plan.is_set else plan.work(pairs, holds)
-    mean, variance, third = [max(a - b, 0) for a, b in zip(work.time, without.time, strict=True)]
-    more = mean, variance, third
-    return work if plan.is_set else work._replace(time=plus(entry.work.time, more)), more
-
-
-def _added_risk(
-    entry: Entry, ends: tuple[Cumulants, Cumulants], risks: tuple[_Risk, _Risk], now: int
-) -> float | None:
-    """From before a change to after it. None if the entry cannot afford that."""
-    (before, after), limit = ends, entry.expires - now
-    if risks[0] is risks[1] and before == after:
-        return 0.0
-    kept_ns = entry.reserve_ns(now) if entry.kept_ns else 0.0
-    if risks[1] is risk and limit - kept_ns - after[0] >= _SAFE_SPREADS * math.sqrt(after[1]):
-        return 0.0
-    late = risks[1](after[0] + kept_ns, after[1], after[2], limit)
-    added = late - risks[0](before[0] + kept_ns, before[1], before[2], limit)
-    is_harmed = added != 0 or before != after
-    if added > entry.allowance or (is_harmed and late > 1 - entry.job.terms.confidence):
-        return None
-    return max(added, 0)

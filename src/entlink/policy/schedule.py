@@ -9,10 +9,11 @@ from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings, Line, batch_ns
+from entlink.policy.entries import Change, Entry
 from entlink.policy.interface import Job
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
 from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, may_hoard, plan_for, rationed
-from entlink.policy.queue import Change, Entry, Queue
+from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.shares import allowed, ration
 from entlink.policy.standing import Standing

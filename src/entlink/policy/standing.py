@@ -83,6 +83,12 @@ class Booking:
         periods = min(max(for_ns / period_ns, 1), self.cadence.periods - turn.period)
         return max(self.late([*holds, *more]) - self.late(holds), 0) * periods
 
+    def held_up_ns(self, holds: Holds) -> float:
+        """How much longer a turn lasts that starts beside these."""
+        return min(
+            self.shared.work(holds).time[0] - self.shared.work([]).time[0], self.shared.window_ns
+        )
+
     def credit(self, for_ns: float, keep: float, now: int) -> float:
         """What holds of this length may cost it, if they leave the part `keep` for others."""
         periods, period_ns = self.cadence.periods, self.cadence.period_ns

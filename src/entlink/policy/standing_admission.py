@@ -27,6 +27,7 @@ from entlink.model.orders import (
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
 from entlink.policy import explanations
+from entlink.policy.entries import Change, Entry
 from entlink.policy.interface import Delays, Job
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.periods import best_share, most_for, promise, rhythm_for
@@ -38,7 +39,7 @@ from entlink.policy.plans import (
     TIGHT,
     plan_for,
 )
-from entlink.policy.queue import BEFORE_THE_TURNS, Change, Entry
+from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import allowed
 from entlink.policy.standing import Booking, place

@@ -1,0 +1,96 @@
+"""A job in the queue, and what it can afford of the orders that come after it."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from entlink.policy.duration import Cumulants, plus, risk
+from entlink.policy.interface import Job
+from entlink.policy.plans import Plan
+from entlink.policy.service import Holds, Work
+
+Risk = Callable[[float, float, float, float], float]
+_SAFE_SPREADS = 12
+"""A job that is this many standard deviations early runs no risk worth working out."""
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    job: Job
+    plan: Plan
+    rank: int
+    expires: int
+    """When its last pair must have come."""
+    work: Work
+    time: Cumulants
+    """What it has left."""
+    risk: float = 0.0
+    allowance: float = 0.0
+    """How much risk later orders may yet add to it, by going first."""
+    start_ns: float = 0.0
+    """How long it was to wait for its turn."""
+    counted: int = 0
+    """Its job's `remaining` when `work` was worked out."""
+    is_cramped: bool = False
+    """Whether others' qubits leave too few for all its pairs."""
+    served_ns: float = 0.0
+    """How long it has been first in line since its last news, before the present turn."""
+    keep: float = 0.0
+    kept_ns: float = 0.0
+    """Its chance leaves this part of its time to newcomers, of which so much is unused."""
+    attended: bool = False
+    most: int = 0
+    """A measured job has its place until it has had so many pairs."""
+
+    @property
+    def fullest(self) -> Holds:
+        """Its qubits when it holds most. Its last round of the memory may be only part of one."""
+        plan = self.plan
+        first = plan.work(min(self.job.remaining, plan.source.qubits, plan.grant or 1), []).leaves
+        return max(self.work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
+
+    def reserve_ns(self, now: int) -> float:
+        return max(min(self.kept_ns, self.keep * (self.expires - now)), 0)
+
+
+class Change(NamedTuple):
+    """What a new order does to an entry. It pays with some risk, or out of its reserve."""
+
+    entry: Entry
+    work: Work
+    time: Cumulants
+    risk: float
+    kept_ns: float
+    keep: float
+
+
+def beside(entry: Entry, holds: Holds, leaves: Holds) -> tuple[Work, Cumulants]:
+    """Its work if `leaves` are held too, and how much longer that is.
+
+    A set starts anew. Pairs one by one still lack the time that earlier holds have cost them.
+    """
+    plan, pairs = entry.plan, entry.job.remaining
+    work = plan.work(pairs, sorted(holds + leaves))
+    without = entry.work if plan.is_set else plan.work(pairs, holds)
+    mean, variance, third = [max(a - b, 0) for a, b in zip(work.time, without.time, strict=True)]
+    more = mean, variance, third
+    return work if plan.is_set else work._replace(time=plus(entry.work.time, more)), more
+
+
+def added_risk(
+    entry: Entry, ends: tuple[Cumulants, Cumulants], risks: tuple[Risk, Risk], now: int
+) -> float | None:
+    """From before a change to after it. None if the entry cannot afford that."""
+    (before, after), limit = ends, entry.expires - now
+    if risks[0] is risks[1] and before == after:
+        return 0.0
+    kept_ns = entry.reserve_ns(now) if entry.kept_ns else 0.0
+    if risks[1] is risk and limit - kept_ns - after[0] >= _SAFE_SPREADS * math.sqrt(after[1]):
+        return 0.0
+    late = risks[1](after[0] + kept_ns, after[1], after[2], limit)
+    added = late - risks[0](before[0] + kept_ns, before[1], before[2], limit)
+    is_harmed = added != 0 or before != after
+    if added > entry.allowance or (is_harmed and late > 1 - entry.job.terms.confidence):
+        return None
+    return max(added, 0)
