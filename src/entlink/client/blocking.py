@@ -1,6 +1,6 @@
 """The blocking client.
 
-A thread of its own keeps the connection, so that pings are answered and deadlines kept while the
+A background thread keeps the connection, so that pings are answered and deadlines kept while the
 application computes. Calls run in the caller's thread, under a lock, and any thread may make them.
 """
 
@@ -23,6 +23,7 @@ from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.session import logger
+from entlink.client.threads import ClientThread, assign_thread
 from entlink.client.timer import sleep_s
 from entlink.clock import now_ns
 from entlink.model.time import NEVER
@@ -72,17 +73,13 @@ def _order_method(
 
 
 class Client(BaseClient):
-    """An application's connection to its node. `on_event` runs in the client's own thread.
+    """An application's connection to its node. `on_event` runs in the client's thread.
 
     with Client("alice.json") as client:
         order = client.create_measure("b", "bob", pairs=99, min_fidelity=0.9, deadline_ms=5e3)
         for block in order:
             print(block.outcomes)
     """
-
-    _loop: asyncio.AbstractEventLoop
-    _closing: asyncio.Event
-    _thread_id: int
 
     create = _order_method(orders.create)
     create_keep = _order_method(orders.create_keep)
@@ -115,7 +112,9 @@ class Client(BaseClient):
     ) -> None:
         super().__init__(credential, timeout_s, on_event)
         self._lock = threading.RLock()
-        self._thread: threading.Thread | None = None
+        self._thread: ClientThread | None = None
+        self._closing = asyncio.Event()
+        self._has_ended = threading.Event()
         self._detaches: bool | None = None
         """Set by the first call to `close`."""
 
@@ -124,15 +123,14 @@ class Client(BaseClient):
         if self._thread:
             raise InvalidRequest("a client connects only once")
         connected: Future[None] = Future()
-        self._thread = threading.Thread(
-            target=asyncio.run, args=[self._serve(connected)], name="entlink client", daemon=True
-        )
+        self._thread = thread = assign_thread()
+        self._lock = thread.lock
         _connected.add(self)
-        self._thread.start()
+        self._in_loop(lambda: self._start(thread, connected))
         try:
             connected.result()
         except Exception:
-            self._thread.join()
+            self._await_end(thread)
             raise
         atexit.register(self._close_at_exit)  # or the last verdicts would die with the thread
         return self
@@ -145,8 +143,8 @@ class Client(BaseClient):
             self._in_loop(self._closing.set)
             # A signal's handler may have interrupted a call. The thread waits for that call's lock.
             has_lock = self._lock._is_owned()  # type: ignore[attr-defined]
-            if not has_lock and threading.get_ident() != self._thread_id:
-                self._thread.join()
+            if not has_lock and not self._thread.is_current:
+                self._await_end(self._thread)
                 atexit.unregister(self._close_at_exit)
 
     def __enter__(self) -> Self:
@@ -158,9 +156,20 @@ class Client(BaseClient):
     def _close_at_exit(self) -> None:
         self.close(detach=True)
 
+    def _start(self, thread: ClientThread, connected: Future[None]) -> None:
+        def end(task: asyncio.Task[None]) -> None:
+            _serving.discard(task)
+            thread.leave()
+            self._has_ended.set()
+
+        _serving.add(task := thread.loop.create_task(self._serve(connected)))
+        task.add_done_callback(end)
+
+    def _await_end(self, thread: ClientThread) -> None:
+        self._has_ended.wait()
+        thread.join_if_empty()
+
     async def _serve(self, connected: Future[None]) -> None:
-        self._loop, self._closing = asyncio.get_running_loop(), asyncio.Event()
-        self._thread_id = threading.get_ident()
         try:
             self._connection = Connection(self._source, self._dispatch, self._lock)
             self._session = self._connection.session
@@ -186,8 +195,8 @@ class Client(BaseClient):
     def _dispatch(self, event: Event) -> None:
         try:
             super()._dispatch(event)
-        except SystemExit:  # from `on_event`, whose thread cannot end the program
-            if threading.get_ident() != self._thread_id:
+        except (SystemExit, KeyboardInterrupt):  # from `on_event`, which cannot end the program
+            if not self._is_in_own_thread():
                 raise
             logger.warning("`on_event` called for an exit, so the client closes")
             self.close(detach=True)
@@ -197,6 +206,7 @@ class Client(BaseClient):
         if self._session:
             self._session.closed = True
         self._lock, self._thread, self._session = threading.RLock(), None, None
+        self._closing, self._has_ended = asyncio.Event(), threading.Event()
 
     def _act(self, action: Callable[[], object]) -> None:
         with self._lock:
@@ -224,7 +234,7 @@ class Client(BaseClient):
                     if subject in self._waiters:
                         self._stop_waiting(subject, wake)
                     subject, until = next(steps)
-                    if threading.get_ident() == self._thread_id:
+                    if self._is_in_own_thread():
                         raise InvalidRequest("`on_event` must not make a call that waits")
                     waiter.acquire(blocking=False)
                     self._waiters.setdefault(subject, []).append(wake)
@@ -240,12 +250,18 @@ class Client(BaseClient):
                 steps.close()
                 self._flush()
 
+    def _is_in_own_thread(self) -> bool:
+        return self._thread is not None and self._thread.is_current
+
     def _in_loop(self, callback: Callable[[], object]) -> None:
-        with suppress(RuntimeError):  # the client has closed, and its loop with it
-            self._loop.call_soon_threadsafe(callback)
+        if self._thread and not self._has_ended.is_set():
+            with suppress(RuntimeError):  # the client has just closed, and its loop with it
+                self._thread.loop.call_soon_threadsafe(callback)
 
 
 _connected: WeakSet[Client] = WeakSet()
+_serving: set[asyncio.Task[None]] = set()
+"""A loop does not keep its tasks alive."""
 
 
 def _disown_all() -> None:

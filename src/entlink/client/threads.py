@@ -1,0 +1,76 @@
+"""The threads that keep the blocking clients' connections.
+
+Their number is bounded. Thousands would all wake when their node goes, and then spend half a
+minute contending for the interpreter.
+"""
+
+import asyncio
+import os
+import threading
+
+MAX_THREADS = 32
+"""So many clients have one each. Further ones share them."""
+
+
+class ClientThread:
+    """Runs an event loop until its last client has left."""
+
+    def __init__(self) -> None:
+        self.clients = 0
+        self.lock = threading.RLock()
+        """One for all of its clients, since it can wait for none without holding up the others."""
+        self.loop = asyncio.new_event_loop()
+        self._is_empty = asyncio.Event()
+        self._thread = threading.Thread(target=self._run, name="entlink client", daemon=True)
+        try:
+            self._thread.start()
+        except RuntimeError:
+            self.loop.close()
+            raise
+
+    @property
+    def is_current(self) -> bool:
+        return threading.current_thread() is self._thread
+
+    def leave(self) -> None:
+        """From its own loop."""
+        with _pool.lock:
+            self.clients -= 1
+            if not self.clients:
+                _pool.threads.remove(self)
+                self._is_empty.set()
+
+    def join_if_empty(self) -> None:
+        if self._is_empty.is_set():
+            self._thread.join()
+
+    def _run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            asyncio.set_event_loop(self.loop)
+            runner.run(self._is_empty.wait())
+
+
+class _Pool:
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.lock = threading.RLock()
+        self.threads: list[ClientThread] = []
+
+
+_pool = _Pool()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_pool.reset)
+
+
+def assign_thread() -> ClientThread:
+    """For a new client, which must `leave` it. Never the caller's own, as the caller will wait."""
+    with _pool.lock:
+        others = [thread for thread in _pool.threads if not thread.is_current]
+        if len(_pool.threads) < MAX_THREADS:
+            _pool.threads.append(chosen := ClientThread())
+        else:
+            chosen = min(others, key=lambda thread: thread.clients)
+        chosen.clients += 1
+        return chosen
