@@ -10,7 +10,7 @@ import logging
 import resource
 import socket
 import ssl
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -35,6 +35,8 @@ READ_BYTES_PER_TURN = 8 * 1024
 READS_PER_TURN = 8
 TURN_NS = 500 * US
 """A party's turn ends after so many reads, or with the step that takes it past this time."""
+GREETING_READS = 4
+"""Enough for a TLS handshake and a `hello`."""
 MAX_UNSENT_BYTES = 16 << 20
 MAX_UNSENT_BYTES_IN_ALL = 128 << 20
 LINGER_NS = SECOND
@@ -66,7 +68,7 @@ class _Party:
 
     members: "dict[_Connection, None]" = field(default_factory=dict)
     """Oldest first."""
-    queue: "dict[_Connection, None]" = field(default_factory=dict)
+    queue: "OrderedDict[_Connection, None]" = field(default_factory=OrderedDict)
     """Those with input that waits for a later turn."""
     turn: int = 0
     reads: int = 0
@@ -85,10 +87,21 @@ class _Connection:
     unsent: bytearray = field(default_factory=bytearray)
     unread: bytes = b""
     """What its turn ended before."""
-    is_new: bool = True
-    """Nothing has been read from it."""
+    reads: int = 0
     closing: bool = False
     """The service is done with it: nothing more is read."""
+
+    @property
+    def awaits_handshake(self) -> bool:
+        return self.tls is not None and not self.reads
+
+
+def _next_in(party: _Party) -> _Connection:
+    """The newest handshake goes first. In a crowd, the oldest client is always about to give up."""
+    first = next(iter(party.queue))
+    if not first.awaits_handshake:
+        return first
+    return next(each for each in reversed(party.queue) if each.awaits_handshake)
 
 
 class Listener:
@@ -151,7 +164,7 @@ class Listener:
             self._drop(self._lingering.popleft()[1])
         for party in list(self._queued):
             while party.queue and self._has_turn(party):
-                self._take_turn(next(iter(party.queue)))
+                self._take_turn(_next_in(party))
             if not party.queue:
                 del self._queued[party]
         for number in self._gone:
@@ -190,7 +203,7 @@ class Listener:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
         elif connection in connection.party.queue:
-            if connection.is_new and connection.tls and events & _HUNG_UP:
+            if connection.awaits_handshake and events & _HUNG_UP:
                 self._drop(connection)  # It has tired of waiting, and needs no handshake.
         elif events & (EPOLLIN | _HUNG_UP):
             if not connection.party.queue and self._has_turn(connection.party):
@@ -207,6 +220,8 @@ class Listener:
     def _enqueue(self, connection: _Connection) -> None:
         party = connection.party
         party.queue[connection] = self._queued[party] = None
+        if party is self._strangers and 0 < connection.reads < GREETING_READS:
+            party.queue.move_to_end(connection, last=False)  # or its handshake may be wasted
         self.wake_at = min(self.wake_at, party.allowance.ready_at)
         self._rewatch(connection)
 
@@ -249,7 +264,8 @@ class Listener:
         party.unsent_bytes -= len(connection.unsent)
 
     def _read(self, connection: _Connection) -> bytes:
-        connection.is_new, tls = False, connection.tls
+        connection.reads += 1
+        tls = connection.tls
         try:
             if tls and tls.ended:
                 data = b""
