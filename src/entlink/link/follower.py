@@ -94,14 +94,14 @@ class Follower:
     def new_lags(self, apps: Iterable[str], now: int) -> None:
         """The lead hears of the applications that use this link, and of any that are far away."""
         lags, told = self._end.host.lags.by_app, self._lags
-        if apps := [app for app in apps if app in told or lags[app].is_far]:
+        if apps := [app for app in apps if app in lags and (app in told or lags[app].is_far)]:
             self._report_timing(apps, Pace.TWICE, now)
 
     def _report_timing(self, apps: Iterable[str], pace: Pace, now: int) -> None:
         """A slow herald is told again before it is forgotten."""
         end, load, told = self._end, self._end.host.load, self._lags
         lags = end.host.lags.by_app
-        news = {app: lags[app] for app in apps if lags.get(app) != told.get(app)}
+        news = {app: lags[app] for app in apps if app in lags and lags[app] != told.get(app)}
         grace_ns = coarse(end.hardware.grace_ns)
         busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)

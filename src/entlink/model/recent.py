@@ -18,6 +18,10 @@ class Recent(Generic[K, V]):
     def __contains__(self, key: K) -> bool:
         return key in self._entries
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._entries
+
     def get(self, key: K) -> V | None:
         entry = self._entries.get(key)
         return entry[1] if entry else None

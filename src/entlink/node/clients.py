@@ -7,6 +7,7 @@ from hmac import compare_digest
 from msgspec import UNSET
 
 from entlink.model.config import NodeConfig
+from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.orders import Reason, Terms
 from entlink.node.connection import Connection, wildcards_in
@@ -65,7 +66,7 @@ class Clients:
         connection.closed = True
         connection.incoming.clear()
         if self.connections.pop(connection.number, None):
-            self._wildcards[connection.app] -= connection.wildcards
+            count_down(self._wildcards, connection.app, connection.wildcards)
         self.strangers.pop(connection, None)
         self.lags.closed(connection)
         clients = self._by_app.get(connection.app, {})
@@ -110,6 +111,7 @@ class Clients:
 
     def reconfigure(self, config: NodeConfig) -> None:
         self.config = config
+        self.lags.keep_only(config.applications)
         for connection in self.connections.values():
             if connection.app and not self._admits(connection.app, connection.token_digest):
                 connection.reject(Error("busy", "this token has been withdrawn"))

@@ -3,6 +3,7 @@
 Hand-overs show it. Before the first, and when its orders are refused for being slow, pings do.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
@@ -59,6 +60,11 @@ class Lags:
 
     def closed(self, connection: Connection) -> None:
         self._pinging.pop(connection, None)
+
+    def keep_only(self, applications: Container[str]) -> None:
+        for app in [app for app in self._apps if app not in applications]:
+            del self._apps[app]
+            self.by_app.pop(app, None)
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _Application())

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.order import Order
+from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
@@ -150,7 +151,7 @@ class Placing:
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
         del self._end.host.link_of_request[name]
-        self._by_flow[flow_of(name)] -= 1
+        count_down(self._by_flow, flow_of(name))
         return self.asked.pop(name)
 
     def _tell(self, asked: _Asked, quote: Quote, now: int, *, final: bool = True) -> None:

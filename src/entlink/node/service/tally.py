@@ -92,8 +92,10 @@ class Tally:
             self._node_waits.add(wait_ns)
 
     def forget_before(self, at: int) -> None:
-        for refusals in self._refusals.values():
+        for flow, refusals in list(self._refusals.items()):
             refusals.forget_before(at)
+            if refusals.is_empty:
+                del self._refusals[flow]
         for series in self.setbacks.values():
             while series.recent and series.recent[0][-1] < at:
                 series.recent.popleft()

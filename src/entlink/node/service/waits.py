@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from entlink.link.end import End
 from entlink.link.order import Order
+from entlink.model.counts import count_down
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION
 from entlink.model.time import SECOND
 from entlink.node.connection import Connection
@@ -68,5 +69,5 @@ class Waits:
             waits.remove(wait)
             if not waits:
                 del self.by_order[wait.name]
-            self._by_app[wait.connection.app] -= 1
+            count_down(self._by_app, wait.connection.app)
             wait.answer(done, now)

@@ -1,0 +1,49 @@
+"""K14. A node's memory goes on rising long after its retention time.
+
+Steps: with a retention time of 2 s, four small orders a second, each with terms of its own.
+The nodes' memory is read after 70 s and after 130 s, since they tidy their heaps once a minute.
+Control: no orders after the first 5 s.
+Cause: the policy's caches are bounded by their length alone, and the heap keeps its high-water mark.
+This is the first two minutes of `benchmarks/soak.py`, which is the full test and has the same limit.
+"""
+
+from common import *
+
+LEVEL_KB = 1.0
+
+
+def private_kb(process):
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon:"))
+
+
+def main(control):
+    net = Net("--retention", 2)
+    net.receive()
+    rng, began, readings, fulfilled = random.Random(1), time.monotonic(), [], 0
+    with entlink.Client(net.alice) as alice:
+        for read_at_s in (70, 130):
+            while (now_s := time.monotonic() - began) < read_at_s:
+                time.sleep(0.25)
+                if control and now_s > 5:
+                    continue
+                terms = {"min_fidelity": rng.uniform(0.85, 0.9), "hold_ms": rng.uniform(1, 20)}
+                with suppress(entlink.Refused):
+                    order = alice.create_keep(
+                        "b", "bob", pairs=rng.randint(1, 4), deadline_ms=500, **terms
+                    )
+                    for block in order:
+                        alice.release(block)
+                    fulfilled += order.outcome().fulfilled
+            readings.append([private_kb(net.parts[node]) for node in net.nodes])
+    need(fulfilled > (5 if control else 200), f"only {fulfilled} orders were fulfilled")
+    rises = [after - before for before, after in zip(*readings, strict=True)]
+    return judge(
+        max(rises) < LEVEL_KB,
+        f"in that minute the nodes gained {rises} kB, from {readings[0]}",
+        f"less than {LEVEL_KB} kB each",
+    )
+
+
+if __name__ == "__main__":
+    run(main, limit_s=170)
