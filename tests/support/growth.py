@@ -34,8 +34,9 @@ CAPPED = {
     "Grants.withdrawn": "an end's last 128 fenced grants",
     "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
-    "_cost_of_margin": "the policy's last 256 results of that function",
-    "_idle_offers": "counter-offers to the last 256 terms that an idle link refuses",
+    "plans._cost_of_margin": "the policy's last 256 results of that function",
+    "explanations.objection": "whether a link could ever serve each of the last 256 terms",
+    "explanations._idle_offers": "counter-offers to the last 256 terms that an idle link refuses",
 }
 """Tables that are bounded by their length alone."""
 FAULTS = [
@@ -84,7 +85,7 @@ class Churn:
         roots = {f"node {name}": p.node for name, p in cluster.nodes.items() if p.alive}
         roots |= {f"station {name}": p.midpoint for name, p in cluster.stations.items() if p.alive}
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
-        cached = Counter({f.__qualname__: f.cache_info().currsize for f in _function_caches()})
+        cached = Counter({_name_of(f): f.cache_info().currsize for f in _function_caches()})
         counts = {name: census(root) for name, root in roots.items()}
         return counts | {"any process": (cached, Counter())}
 
@@ -140,6 +141,10 @@ def grown(before, after, slack):
         for holder, count in (after[process][0] - before[process][0]).items()
         if count > slack and holder not in CAPPED
     }
+
+
+def _name_of(function):
+    return f"{function.__module__.rpartition('.')[2]}.{function.__qualname__}"
 
 
 def _function_caches():
