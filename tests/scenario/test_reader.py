@@ -217,3 +217,9 @@ def test_an_optional_column_that_is_nearly_named_is_not_ignored(tmp_path, headin
 def test_faults_in_a_file_that_is_nearly_named_are_not_ignored(tmp_path):
     with pytest.raises(ScenarioError, match=r"Faults\.csv would be ignored"):
         read(tmp_path, Faults=FAULTS + "1,kill,x,2,0\n")
+
+
+def test_rows_that_were_sorted_above_the_header_are_not_taken_for_a_title(tmp_path):
+    text = "Links,2027\n101,102,4,1,1,1e5,1e-4,0.98,300\n" + GOOD["links"]
+    with pytest.raises(ScenarioError, match=r"csv, row 2: this looks like data.* in row 3$"):
+        read(tmp_path, links=text)

@@ -2,11 +2,10 @@
 
 A running node is drained and stopped first, and runs again afterwards. The command then waits
 until it has learnt from its neighbours what has happened since the copy. The disk that it replaces
-is kept for as long as it may hold the only record of something.
+is kept, as it may hold the only record of something.
 """
 
 import argparse
-import shutil
 import time
 from pathlib import Path
 
@@ -48,13 +47,12 @@ def run(args: argparse.Namespace) -> int:
             replaced = disk_swap.swap(disk)
         print(f"Restored {disk}.", flush=True)
         try:
-            if _resume(layout, args, hold) and replaced:
-                shutil.rmtree(replaced)
+            _resume(layout, args, hold)
         finally:
-            if replaced and replaced.exists():
+            if replaced:
                 print(
-                    f"Its former disk is kept in {replaced}, as it may know of orders that no "
-                    "neighbour does. Restore that folder to go back, or else delete it."
+                    f"Its former disk is kept in {replaced}, as it may hold outcomes and orders "
+                    "that no neighbour has. Restore that folder to go back, or else delete it."
                 )
     return 0
 
@@ -103,23 +101,21 @@ def _catching_up(layout: Layout, network: Network, node: str) -> list[str]:
     return sorted(peers)
 
 
-def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> bool:
-    """Whether its neighbours have given it all that the former disk knew."""
+def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
     node = args.node
     if hold not in (_WAS_RUNNING, _WAS_DOWN):
         print(f"{node} stays stopped until `entlink start {node}`.")
-        return False
+        return
     files.remove([layout.hold(node, "stopped")])
     if hold == _WAS_DOWN:
         print(f"{node} was not running. It catches up when it starts from {args.dir}.")
-        return False
+        return
     steering.await_start(layout, args)
     histories = _await_catch_up(layout, args)
     if unheard := [peer for peer, state in histories.items() if state in steering.UNHEARD]:
         print(f"{node} runs, but cannot reach {', '.join(unheard)}, and catches up when it does.")
     else:
         print(f"{node} has caught up.")
-    return set(histories.values()) == {"whole"}
 
 
 def _await_catch_up(layout: Layout, args: argparse.Namespace) -> dict[str, History]:

@@ -137,6 +137,11 @@ class Table:
                 last_row = row
                 if any(self._hides_a_row(cell) for cell in row if "\n" in cell):
                     raise self._open_quote(number)
+                if number < header_row and _looks_like_data(row, width):
+                    above = (
+                        f": this looks like data, but the header is below it, in row {header_row}"
+                    )
+                    self._problems[number] = {"": above}
                 if number <= header_row or not "".join(row).strip():
                     continue
                 if len(row) != width:
@@ -179,6 +184,12 @@ def _read_text(path: Path) -> str:
 
 def _rows(text: str, delimiter: str) -> Iterator[list[str]]:
     return csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+
+
+def _looks_like_data(row: list[str], width: int) -> bool:
+    """A title does not fill most of the columns, with numbers among them."""
+    cells = [numerals.digits_of(cell) for cell in row if cell.strip()]
+    return len(cells) > width / 2 and any(map(numerals.is_numeral, cells))
 
 
 def _column_name(cell: str) -> str:
