@@ -51,7 +51,7 @@ def kept(layout):
     return sorted(layout.directory.glob("data/*/replaced-*"))
 
 
-def test_restores_in_turn_each_catch_up_and_leave_no_old_disk(cluster, tmp_path):
+def test_restores_in_turn_each_catch_up_and_keep_the_old_disk(cluster, tmp_path):
     layout = cluster.layout
     for node in "ab":
         assert command(layout, "backup", node, tmp_path / node) == 0
