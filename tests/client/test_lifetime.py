@@ -15,8 +15,9 @@ import msgspec
 import pytest
 
 import entlink
-from entlink import AsyncClient, Client, Credential
+from entlink import AsyncClient, Client, Credential, now_ns
 from entlink.client import connection, dialling, events
+from entlink.client.reader import Reader
 from entlink.wire import client_messages as wire
 from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S, eventually
@@ -102,6 +103,8 @@ def test_a_forked_child_keeps_no_client_alive_and_cannot_use_one(node):
     def child():
         with pytest.raises(entlink.ClientClosed):
             client.links()
+        with pytest.raises(entlink.ClientClosed):
+            reader.wait()
         os.write(to_parent, b"refused")
         time.sleep(10 * PATIENCE_S)
 
@@ -110,10 +113,15 @@ def test_a_forked_child_keeps_no_client_alive_and_cannot_use_one(node):
     try:
         with node.client() as client:
             client.timeout_s = 0.1
+            order = client.session.place(
+                "b", "bob", entlink.Terms("measure", 9, 0.9, 1e6), now_ns()
+            )
+            reader = Reader(client.session, order, auto_ack=True)
             worker.start()
             os.close(to_parent)
             assert os.read(from_child, 10) == b"refused"
-        assert node.line.recv(1) == b""
+        while node.line.recv(4096):
+            pass
     finally:
         worker.kill()
         worker.join()

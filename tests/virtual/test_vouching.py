@@ -150,3 +150,14 @@ def test_a_long_lived_warm_memory_leaves_attempts_enough_to_show_half_the_rate(s
     order = cluster.app("a").order("b", Terms("measure", 600, 0.8, 4000))
     run_to_end(cluster, order)
     assert order.declined and order.declined.cause is Cause.DIM
+
+
+@pytest.mark.xfail(reason="holds leave no qubit for test pairs, and the policy keeps none for them")
+def test_a_healthy_link_whose_small_memory_is_kept_full_never_stops_vouching():
+    cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=1e5)], ("app", "other"))
+
+    def keep_it_full(second):
+        cluster.app("a").order("b", Terms("keep", 3, 0.9, 1000, True, 10_000))
+        cluster.app("a", "other").order("b", Terms("keep", 1, 0.9, 2000, False, 900))
+
+    assert seconds_until(cluster, lambda: loss(cluster), 300, keep_it_full) == 300

@@ -204,7 +204,7 @@ class Client(BaseClient):
     def _disown(self) -> None:
         """In a forked child, which has neither the client's thread nor its socket."""
         if self._session:
-            self._session.closed = True
+            self._session.closed, self._session.closed_at = True, 0  # no cancel is on its way
         self._lock, self._thread, self._session = threading.RLock(), None, None
         self._closing, self._has_ended = asyncio.Event(), threading.Event()
 
