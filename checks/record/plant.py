@@ -12,7 +12,8 @@ import sys
 
 sys.dont_write_bytecode = True
 
-from check import FINAL, Checker, Order, S, read
+from check import check
+from record import FINAL, Order, Record, S, read
 
 PLANTS = []
 
@@ -369,13 +370,13 @@ def a_period_is_not_reported(order):
 
 def main():
     lines = read(sys.argv[1])
-    checker = Checker(lines)
-    broken = {name for _, _, name, _ in checker.check()}
-    owned = {id(x) for order in checker.orders for x in order.lines}
+    whole = Record(lines)
+    broken = {name for _, name, _ in check(whole)}
+    owned = {id(x) for order in whole.orders for x in order.lines}
     rest = [x for x in lines if id(x) not in owned]
-    clean = [x for x in checker.orders if x.name not in broken and not x.is_forgotten]
+    clean = [x for x in whole.orders if x.name not in broken and not x.is_forgotten]
     # The checker excuses much around a fault, so the calmest order comes first.
-    clean.sort(key=lambda x: len(checker.faults(x, x.began - 3 * S, x.began + 14 * S)))
+    clean.sort(key=lambda x: len(whole.faults(x, x.began - 3 * S, x.began + 14 * S)))
     results = []
     for promise, suits, function in PLANTS:
         caught, tried = False, [x for x in clean if suits(x)][:5]
@@ -387,7 +388,7 @@ def main():
                 key=lambda x: x["t"],
             )
             if caught := any(
-                p == promise and name == order.name for p, _, name, _ in Checker(record).check()
+                p == promise and name == order.name for p, name, _ in check(Record(record))
             ):
                 break
         results.append(0 if caught else 1 if tried else 2)

@@ -30,6 +30,7 @@ from entlink.runtime.faults import Fault
 import check
 import common
 from common import Call, Net, need, run, until
+from record import DOWN, SILENT_HOLDER_S, read
 
 NODES, LINKS = "abc", ("a:b", "a:c", "b:c")
 FAULTS = {
@@ -352,7 +353,7 @@ class Load:
                         return self.operators[node].quote(peer, terms).reason
                     return "link_down"
 
-                until(lambda: refusal() not in check.DOWN, 15, 0.5)
+                until(lambda: refusal() not in DOWN, 15, 0.5)
                 self.note("probe", node=node, peer=peer, reason=refusal())
 
         def look_ups(places):
@@ -360,9 +361,9 @@ class Load:
                 with contextlib.suppress(entlink.EntlinkError):
                     yield name, node, entlink.now_ns(), self.operators[node].look_up(name)
 
-        calls = [x for x in check.read(self.folder) if x["kind"] == "call" and x["how"] == "new"]
+        calls = [x for x in read(self.folder) if x["kind"] == "call" and x["how"] == "new"]
         running = places = [(x["order"], node) for x in calls for node in (x["node"], x["peer"])]
-        give_up_at = time.monotonic() + 22 + check.SILENT_HOLDER_S
+        give_up_at = time.monotonic() + 22 + SILENT_HOLDER_S
         while running and time.monotonic() < give_up_at:
             time.sleep(1)
             running = [
@@ -405,9 +406,6 @@ def main():
     )
     parser.add_argument("--workers", type=int, default=3, help="orders that a requester has open")
     parser.add_argument("--out", type=Path, help="a new folder for the record")
-    parser.add_argument(
-        "--ignore-known", action="store_true", help="exit 0 if all look like listed bugs"
-    )
     options = parser.parse_args()
 
     def names(text):
@@ -429,7 +427,7 @@ def main():
         need(not any(folder.iterdir()), f"{folder} is not empty")
         Load(options, folder).go()
         print("The record is in", folder)
-        return check.report(check.read(folder), options.ignore_known)
+        return check.report(read(folder))
 
     run(scenario, options.seconds + 400 + 3 * options.long_s)
 
