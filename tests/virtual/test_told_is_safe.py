@@ -1,12 +1,9 @@
 """What a node tells an application outlives a restart, and is checked against its record."""
 
-from functools import partial
-
 import pytest
 
 from entlink.client import events
 from entlink.client.stream import Cursor
-from entlink.link.host import Host
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.virtual.cluster import Cluster
@@ -224,7 +221,7 @@ def test_the_station_recalls_a_failure_that_two_old_disks_lack(
 @ENDS
 @pytest.mark.parametrize("cancels", [False, True])
 def test_an_heir_gets_no_outcome_from_two_disks_that_are_known_to_be_old(
-    cluster, requester, receiver, cancels, monkeypatch
+    cluster, requester, receiver, cancels
 ):
     order = acknowledged(cluster, requester, receiver, key(3000))
     cluster.run(0.1)
@@ -232,7 +229,8 @@ def test_an_heir_gets_no_outcome_from_two_disks_that_are_known_to_be_old(
     if cancels:
         cluster.app(requester).cancel(order)
     run_to_end(cluster, order)
-    monkeypatch.setattr("entlink.node.node.Host", partial(Host, is_restored=True))
+    for node in cluster.nodes.values():
+        node.is_restored = True
     cluster.inject("kill_station", "a:b", for_s=0.1)
     assert heir_after_old_disks(cluster, order, disks) == ["unconfirmed: history_lost"]
 

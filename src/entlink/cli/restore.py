@@ -12,13 +12,13 @@ from pathlib import Path
 from entlink.cli import steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
-from entlink.model.config import History
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import disk_swap, locks
+from entlink.runtime.parts.desk import Answer
 from entlink.runtime.supervision import backups
 from entlink.runtime.supervision.disks import Snapshot
 
@@ -111,24 +111,29 @@ def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
         print(f"{node} was not running. It catches up when it starts from {args.dir}.")
         return
     steering.await_start(layout, args)
-    histories = _await_catch_up(layout, args)
-    if unheard := [peer for peer, state in histories.items() if state in steering.UNHEARD]:
+    answer = _await_catch_up(layout, args)
+    if answer.forgone:
+        raise CommandError(
+            f"{node} has caught up, but {', '.join(answer.forgone)} had already ended without some "
+            f"of the unsaved outcomes in {args.file}. To get those back, stop both ends of their "
+            "links, restore both, and then start them"
+        )
+    if unheard := [peer for peer, state in answer.histories.items() if state in steering.UNHEARD]:
         print(f"{node} runs, but cannot reach {', '.join(unheard)}, and catches up when it does.")
     else:
         print(f"{node} has caught up.")
 
 
-def _await_catch_up(layout: Layout, args: argparse.Namespace) -> dict[str, History]:
-    since_s = time.monotonic()
-    histories: dict[str, History] = {}
+def _await_catch_up(layout: Layout, args: argparse.Namespace) -> Answer:
+    since_s, last = time.monotonic(), Answer()
 
     def awaited() -> list[str]:
-        nonlocal histories
+        nonlocal last
         if (answer := steering.report(layout, args.node, args.timeout)) is None:
             return ["its neighbours, as it does not answer"]
-        histories = answer.histories
+        last, histories = answer, answer.histories
         behind = {peer for peer, state in histories.items() if state not in ("merged", "whole")}
         return sorted(behind - steering.absent_peers(layout, histories, since_s))
 
     steering.wait_for(awaited, args.timeout, f"{args.node} has not caught up with")
-    return histories
+    return last

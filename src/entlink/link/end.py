@@ -449,8 +449,6 @@ class End:
         is_new_session = replica.state is not SERVING
         if not replica.caught_up:
             self.fences.inherit(orders, now)
-            if epoch.cold and self.host.is_restored:
-                self._old_disks.note_restored(orders)
         replica.state, replica.caught_up = SERVING, True
         calibration = self.config.calibration
         self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0

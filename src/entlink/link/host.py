@@ -36,8 +36,6 @@ class Host:
     """For every open order."""
     random_bytes: Callable[[int], bytes]
     draining: bool = False
-    is_restored: bool = False
-    """Whether the node has started from a backup, or with no disk."""
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
     turns: Turns = field(default_factory=Turns)

@@ -1,7 +1,7 @@
 """Keeps two old disks from reviving an order that had ended, where anything else still knows.
 
 The station is a third witness of the failures of resumable orders, which no client may be left to
-recall. And a node knows when `entlink restore` has given it an old disk, or it has none.
+recall. And a catch-up marks the orders that only backups have.
 """
 
 from collections.abc import Callable
@@ -10,14 +10,14 @@ from entlink.link.history.replica import Replica
 from entlink.link.order import Order
 from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
-from entlink.wire.channel import Channel, Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Noted, Notes, Record
+from entlink.wire.channel import Channel
+from entlink.wire.records import BOTH_SIDES, Record
 from entlink.wire.station_messages import Failures
 
 
 def is_from_backups(record: Record) -> bool:
     """Whether both disks are known to be old, so that it may have ended in any way."""
-    return record.notes.restored == (1 << REQUESTER | 1 << RECEIVER)
+    return record.notes.restored == BOTH_SIDES
 
 
 class OldDisks:
@@ -47,13 +47,6 @@ class OldDisks:
         self._failed.add(failures.reasons)
         for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
             self.review(order, now)
-
-    def note_restored(self, orders: list[Order]) -> None:
-        """This end's disk is old, and the peer has restarted too."""
-        for order in orders:
-            if order.record.doubted:
-                notes = Notes(restored=1 << order.side)
-                self._replica.publish(Noted(order.name, notes), Pace.URGENT)
 
     def review(self, order: Order, now: int) -> None:
         record = order.record

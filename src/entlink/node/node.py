@@ -182,9 +182,13 @@ class Node:
         """With it, each flow pays for the time that its orders take to judge."""
         self._host.turns.cpu_ns = cpu_ns
 
-    def note_restored(self) -> None:
-        """It has started from a backup, or with no disk."""
-        self._host.is_restored = True
+    def note_restored(self, noted: Callable[[], None]) -> None:
+        """It has started from a backup. `noted` is called once its disk says so of each link."""
+        links = self._links
+        for book in [*(link.end.book for link in links), *links.removed.books.values()]:
+            book.apply(lacks := msgspec.structs.replace(book.lacks, is_restored=True))
+            self._log.append(book.link, lacks, urgent=True)
+        self._log.once_synced(next(iter(self._log.links), ""), noted)
 
     def stop(self) -> None:
         """Before a planned exit: the next output asks for a last sync."""

@@ -42,6 +42,8 @@ class NodeProcess(Process):
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
         self.syncs = 0
+        self.is_restored = False
+        """The mark that `entlink restore` leaves for the next start."""
         self.node: Node
         self._network = network
         self._checkpoint_bytes = checkpoint_bytes
@@ -116,6 +118,8 @@ class NodeProcess(Process):
                 self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes
             )
             self.node = Node(config, ledger, self.rng.randbytes, self.now())
+            if self.is_restored:
+                self.node.note_restored(lambda: setattr(self, "is_restored", False))
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()

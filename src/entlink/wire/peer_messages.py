@@ -18,6 +18,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """This end has not caught up since it started."""
     since_cold_ns: int = NEVER
     """How long ago both ends last restarted together, if this one knows."""
+    is_restored: bool = False
+    """Its disk is a backup, or has never served the link."""
 
 
 class Backlog(Struct, frozen=True, array_like=True, tag=31):

@@ -13,6 +13,7 @@ from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 
 REQUESTER, RECEIVER = 0, 1
+BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
 
 STAMP_BITS = 32
 """The lead stamps each of its decisions: the epoch's number above this many bits of count."""
@@ -109,7 +110,7 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     short: tuple[int, int] = (0, 0)
     """An epoch in which a client came back without all its pairs, and that epoch's lineage."""
     restored: int = 0
-    """A bit for each side that came back with a backup or no disk, while the other restarted."""
+    """`BOTH_SIDES` once each end has come back with a backup or no disk. Less means nothing."""
     cancelled: bool = False
     released: int = 0
     """The record's revision when a holder last let go."""
@@ -322,6 +323,8 @@ class Lacks(Struct, frozen=True, array_like=True, tag=22):
     """The peer could not read some of its archive after this position."""
     opened_after: int = NEVER
     """A catch-up is unfinished, so an order that was opened later may be missing and still run."""
+    is_restored: bool = False
+    """The disk is a backup, and has yet to be merged with the peer's."""
 
 
 class Removed(Struct, frozen=True, array_like=True, tag=23):

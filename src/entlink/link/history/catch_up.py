@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
+from entlink.link.history.left import LeftOrders, from_backups, is_worth_keeping
 from entlink.link.order import Order
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
@@ -48,12 +49,13 @@ class CatchUp:
         """Whether both ends have restarted, so that both disks may be old."""
         self.their_revisions: dict[str, int] = {}
         """Of the orders that the peer had open."""
+        self.left = LeftOrders(book, save)
         self._book = book
         self._channel = channel
         self._save = save
         self._theirs: Summary | None = None
         self._they_are_behind = False
-        self._stale: set[str] = set()  # open orders of a past that the link has left
+        self._they_are_left = False
         self._sent_from = self._sent_through = 0
         self._unsent_filed: deque[Filed] = deque()
         self._has_read_all = False
@@ -63,7 +65,9 @@ class CatchUp:
         self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
-        self._mine = Summary(replace(marks, filed_through=after), restarted, since_cold_ns)
+        is_restored = book.lacks.is_restored or not marks.epoch
+        marks = replace(marks, filed_through=after)
+        self._mine = Summary(marks, restarted, since_cold_ns, is_restored)
         channel.send(self._mine)
 
     @property
@@ -105,11 +109,13 @@ class CatchUp:
 
     def _begin(self, theirs: Summary) -> None:
         book, marks, self._theirs = self._book, theirs.marks, theirs
-        if _descends(marks, book.marks):
+        is_left = _has_been_left(self._mine, theirs)
+        if _descends(marks, book.marks) and not is_left:  # It may descend from an older copy.
             self._sent_from = self._sent_through = marks.filed_through
+        self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
-        if _has_been_left(self._mine, theirs):
-            self._stale = set(book.open)
+        if is_left:
+            self.left.names = set(book.open)
         elif not self.cold and marks.epoch > book.epoch:
             # Or their disk could later seem ahead.
             self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))
@@ -131,7 +137,8 @@ class CatchUp:
         whole = deque(
             Known(order.record)
             for name, order in orders.items()
-            if name not in self._stale and (name not in sent or sent[name][0] is not order)
+            if (name not in self.left.names or is_worth_keeping(order.record))
+            and (name not in sent or sent[name][0] is not order)
         )
         known = _part_of(whole)
         if whole:
@@ -152,8 +159,13 @@ class CatchUp:
         book, lacks = self._book, self._book.lacks
         if not filed:
             return
-        self._note(Lacks(min(lacks.filed_after, gap_after), book.marks.forgotten_through))
+        after, opened_after = min(lacks.filed_after, gap_after), book.marks.forgotten_through
+        self._note(replace(lacks, filed_after=after, opened_after=opened_after))
+        expired_through = self._expired_through() if self._they_are_left else 0
         for entry in filed:
+            if entry.record.opened <= expired_through and not book.has(entry.name):
+                continue
+            self.left.give_way(entry.record)
             if self._gives_way_to(entry.record) and (
                 entry.name in book.open or book.filed(entry.name) != entry
             ):
@@ -165,7 +177,11 @@ class CatchUp:
         book, over_through = self._book, self._over_through()
         for entry in known:
             name, record = entry.name, entry.record
+            if self._they_are_left:
+                self._take_left(record)
+                continue
             self.their_revisions.setdefault(name, record.revision)
+            outcomes = self.left.give_way(record)
             is_wanted, mine = self._gives_way_to(record), book.find(name)
             if mine is None and book.is_damaged(name):  # It had finished.
                 is_over = not record.ended
@@ -179,6 +195,24 @@ class CatchUp:
                 self._corrections.append(filed)  # whatever its position
             if is_wanted and not (mine and _adds_nothing(record, mine.record)):
                 self._save(entry)
+            for each in outcomes:
+                self._save(each)
+
+    def _take_left(self, record: Record) -> None:
+        """If this end has an order of that name, the peer takes that in place of its own."""
+        book, name = self._book, record.ticket.name
+        if book.find(name) is None:
+            if book.is_damaged(name) or record.opened <= self._expired_through():
+                self._corrections.append(Forgotten(name))
+            else:
+                self._save(Known(from_backups(record)))
+
+    def _expired_through(self) -> int:
+        """For a peer that has been left. Stamps of histories that began apart do not compare."""
+        assert self._theirs is not None
+        book, mine = self._book, self._mine.marks
+        is_one_line = set(mine.origins) <= set(self._theirs.marks.origins)
+        return max(mine.forgotten_through, book.removed.through) if is_one_line else 0
 
     def _over_through(self) -> int:
         """An open order of the peer's that this end lacks is over, if opened up to this stamp."""
@@ -195,9 +229,10 @@ class CatchUp:
     def _finish(self, gap_after: int) -> None:
         """Their archive is all here now, or forgotten. Only a running end's lineage is sure."""
         assert self._theirs is not None
-        for name in [name for name in self._book.open if name in self._stale]:
-            self._save(Forgotten(name))
-        self._stale.clear()
+        self.left.finish()
+        if self.cold and self._mine.is_restored and self._theirs.is_restored:
+            for order in list(self._book.open.values()):
+                self._save(Known(from_backups(order.record)))
         self._note(Lacks(gap_after))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
@@ -205,12 +240,9 @@ class CatchUp:
         self.awaits_sync = True
 
     def _gives_way_to(self, theirs: Record) -> bool:
-        """False if this end has a later order of that name. A stale copy is dropped for it."""
+        """False if this end has a later order of that name."""
         assert self._theirs is not None
         name = theirs.ticket.name
-        if name in self._stale:
-            self._stale.remove(name)
-            self._save(Forgotten(name))
         if (order := self._book.find(name)) is None or order.record.opened == theirs.opened:
             return True
         mine, here, there = order.record, self._mine, self._theirs

@@ -48,6 +48,8 @@ class Answer(Struct):
     """The parts that a supervisor's reload has added."""
     failing: dict[str, str] = {}
     """Why each part that a supervisor cannot start has failed."""
+    forgone: list[str] = []
+    """Some of a node's orders that have ended without outcomes which its disk had at its start."""
 
 
 class Caller:

@@ -18,7 +18,7 @@ from entlink.storage.directory import LOCK
 
 STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
 RESTORED = "restored"
-"""An empty file that says that the disk is old, until its node has caught up on every link."""
+"""An empty file that says that the disk is old, until its node has logged that for each link."""
 _NOT_DATA = {LOCK, STAGING, _INCOMING, _OUTGOING, "lost+found"}
 
 

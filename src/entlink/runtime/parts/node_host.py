@@ -8,7 +8,9 @@ from entlink import lifeline
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.node.api import reports
+from entlink.node.link import Link
 from entlink.node.node import Node
+from entlink.runtime.config import files
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
 from entlink.runtime.config.layout import Layout
@@ -26,9 +28,15 @@ from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
-from entlink.storage.directory import ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
+
+_MAX_NAMED = 10
+
+
+def _forgone(link: Link) -> set[str]:
+    catch_up = link.end.replica.catch_up
+    return catch_up.left.forgone if catch_up else set()
 
 
 class NodeHost:
@@ -42,16 +50,15 @@ class NodeHost:
             links = [link_name(config.name, end.peer) for end in config.links]
             disk_swap.finish_if_begun(folder)
             self._restored = folder / disk_swap.RESTORED
-            self._is_restored = self._restored.exists()
-            is_empty = not ledger_files(folder)
+            is_restored = self._restored.exists()
             merge_ledgers(folder, links, config.retention_s)
             self._disk = SlowDisk(folder, config.name)
             self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
             self._node = Node(config, self._ledger, os.urandom, now_ns())
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
-        if self._is_restored or is_empty:
-            self._node.note_restored()
+        if is_restored:
+            self._node.note_restored(self._remove_mark)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_stopwatch(time.thread_time_ns)
         if machine:
@@ -66,10 +73,6 @@ class NodeHost:
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener
-        if self._is_restored and all(link.is_caught_up for link in node.links):
-            self._is_restored = False
-            with suppress(OSError):
-                self._restored.unlink()
         while True:
             now = now_ns()
             if listener.wake_at <= now:
@@ -107,7 +110,9 @@ class NodeHost:
             link.end.config.peer: reports.history(link, self._started_at, now_ns())
             for link in self._node.links
         }
-        return Answer(None, [moved] if self._settings.has_moved else [], address, histories)
+        forgone = sorted(name for link in self._node.links for name in _forgone(link))
+        notes = [moved] if self._settings.has_moved else []
+        return Answer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
 
     def new_trouble(self) -> str | None:
         return None
@@ -133,6 +138,10 @@ class NodeHost:
 
     def abandon(self) -> None:
         """Its disk is left as a kill would leave it."""
+
+    def _remove_mark(self) -> None:
+        with suppress(OSError):
+            files.remove([self._restored])
 
     def _configure(self) -> None:
         self._node.reconfigure(self._settings.config(self._names), now_ns())

@@ -1,0 +1,161 @@
+"""Disks that `entlink restore` has put back, whether or not the other end runs."""
+
+import pytest
+
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.fixtures.write_ledger import pairs_read
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+
+ORDER = "a/key/unsaved"
+IN_TURN = pytest.mark.parametrize("turns", ["ab", "ba"])
+
+
+@pytest.fixture
+def cluster():
+    cluster = Cluster([link(), link("a", "c"), link("b", "c")], ("app", "key"), seed=1)
+    for node in "ab":
+        cluster.app(node, "key").kill()  # Raw clients stand in, which acknowledge nothing.
+    return cluster
+
+
+def restore(cluster, backups, nodes):
+    for node in nodes:
+        cluster.nodes[node].is_restored = True
+    restart(cluster, {node: backups[node] for node in nodes})
+    cluster.run(2)
+
+
+def lose_both_disks(cluster):
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(1)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+
+
+def begin_unsaved(cluster, pairs):
+    ends = {node: RawClient(cluster, node, "key") for node in "ab"}
+    ends["b"].send("accept", ref=1, senders=["*"])
+    cluster.run(0.1)
+    asked, now = terms(pairs=pairs, deadline_ms=600_000), cluster.loop.now
+    ends["a"].send("order", id="unsaved", peer="b", receiver="key", terms=asked, submitted=now)
+    cluster.run_until(lambda: all(len(pairs_read(end)) >= 100 for end in ends.values()))
+    return ends
+
+
+def hang_up(cluster, ends):
+    for client in ends.values():
+        client.close()
+    cluster.run(3)
+    return {node: pairs_read(client) for node, client in ends.items()}
+
+
+def resumed(cluster, node):
+    heir = RawClient(cluster, node, "key", "heir")
+    heir.send(
+        "resume", order=ORDER, peer="ab".replace(node, ""), through=0, take_over=True, claim=1
+    )
+    cluster.run(1)
+    return pairs_read(heir)
+
+
+@IN_TURN
+@pytest.mark.parametrize("pairs", [100, 10_000])
+def test_running_ends_that_have_lost_their_disks_get_back_unsaved_outcomes(cluster, turns, pairs):
+    unsaved = hang_up(cluster, begin_unsaved(cluster, pairs))
+    backups = copy_disks(cluster)
+    lose_both_disks(cluster)
+    for node in turns:
+        restore(cluster, backups, node)
+    for node in "ab":
+        assert len(unsaved[node]) >= 100
+        assert resumed(cluster, node)[: len(unsaved[node])] == unsaved[node]
+        assert not cluster.nodes[node].node.links.get("a:b").end.replica.catch_up.left.forgone
+    assert cluster.operator("a").ask(wire.LookUp, order=ORDER).state != "fulfilled"
+
+
+@IN_TURN
+def test_both_ends_learn_of_an_order_that_only_the_later_backup_has(cluster, turns):
+    first, second = turns
+    earlier = copy_disks(cluster)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(5)
+    later = copy_disks(cluster)
+    lose_both_disks(cluster)
+    restore(cluster, earlier, first)
+    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
+    cluster.run(5)
+    restore(cluster, later, second)
+    for node in "ab":
+        assert cluster.operator(node).ask(wire.LookUp, order=order.name).state == "fulfilled"
+
+
+def test_a_node_names_an_order_that_has_ended_without_its_backups_outcomes(cluster):
+    ends = begin_unsaved(cluster, 10_000)
+    earlier = copy_disks(cluster)
+    so_far = len(pairs_read(ends["b"]))
+    cluster.run_until(lambda: len(pairs_read(ends["b"])) > so_far)
+    hang_up(cluster, ends)
+    later = copy_disks(cluster)
+    lose_both_disks(cluster)
+    restore(cluster, earlier, "a")
+    restore(cluster, later, "b")
+    assert cluster.nodes["b"].node.links.get("a:b").end.replica.catch_up.left.forgone == {ORDER}
+
+
+def test_a_backup_from_before_both_ends_restarted_keeps_its_unsaved_outcomes(cluster):
+    unsaved = hang_up(cluster, begin_unsaved(cluster, 100))
+    backups = copy_disks(cluster)
+    restart(cluster, backups)
+    cluster.run(2)
+    restore(cluster, backups, "b")
+    assert resumed(cluster, "b") == unsaved["b"]
+
+
+def test_a_backup_does_not_bring_back_an_order_that_has_expired():
+    cluster = Cluster([link()], seed=1, retention_s=5)
+    order = acknowledged(cluster, "a", "b", key(1000))
+    cluster.run(3)
+    backups = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    restart(cluster, copy_disks(cluster))
+    cluster.run(200)
+    restore(cluster, backups, "a")
+    for node in "ab":
+        assert cluster.operator(node).ask(wire.LookUp, order=order.name).state == "unknown"
+
+
+@ENDS
+def test_a_link_that_has_caught_up_is_not_old_while_another_has_yet_to(
+    cluster, requester, receiver
+):
+    cluster.inject("kill", "c", for_s=1000)
+    for node in "ab":
+        restore(cluster, copy_disks(cluster), node)
+    order = acknowledged(cluster, requester, receiver, key(1000))
+    restart(cluster, {node: cluster.nodes[node].disk.snapshot() for node in "ab"})
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@IN_TURN
+def test_a_key_order_outlives_a_restore_of_each_end_at_different_restarts(cluster, turns):
+    order = acknowledged(cluster, "a", "b", key(3000))
+    for node in turns:
+        cluster.inject("kill", "*", for_s=0.1)
+        cluster.nodes[node].is_restored = True
+        cluster.run(2)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_backup_is_still_known_to_be_old_after_a_restart_with_no_catch_up(cluster):
+    order = acknowledged(cluster, "a", "b", key(3000))
+    cluster.run(3)
+    backups = copy_disks(cluster)
+    cluster.inject("kill", "b", for_s=5)
+    restore(cluster, backups, "a")
+    assert not cluster.nodes["a"].is_restored
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.nodes["b"].is_restored = True
+    assert run_to_end(cluster, order) == ["failed: history_lost"]
