@@ -5,11 +5,12 @@ from msgspec.structs import replace
 
 from benchmarks.policy.lines import violations_of
 from entlink.model.orders import Terms
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient
-from tests.support.virtual import key, link, run_to_end
+from tests.support.virtual import audited, key, link, run_to_end
 from tests.virtual.test_workloads import Request, Run, hardware, restart_with, traffic
 
 LINK = link(success_prob=1e-4, decay_ms=2000)
@@ -335,3 +336,46 @@ def test_a_chance_allows_for_a_turn_that_waits_for_held_qubits():
     short = traffic(60, short=(keep(2, 220, together=True), 30))
     run = Run([*standing, *hoards, *short], 62, hardware(20, 1, 300, 200))
     assert run.surprise() < 3 and run.fulfilled("hoard") and run.share_fulfilled("short") > 0.7
+
+
+def slow_disks():
+    """The pause between two grants is then long enough for a few pairs."""
+    timing = Timing(sync=Span(25 * MS, 30 * MS))
+    return Cluster([hardware(8, 8, 3000, 25)], ["holder", "long", "first"], timing=timing)
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_no_later_hold_slips_between_the_grants_of_a_long_order(node, peer):
+    cluster = slow_disks()
+    long = cluster.app("a", "long").order("b", keep(1000, 11_000))
+    cluster.run(0.2)
+    holder = cluster.app(node, "holder").order(peer, keep(6, 30_000, hold_ms=10_000))
+    assert run_to_end(cluster, long, holder) == ["fulfilled"] * 2
+    audited(cluster)
+
+
+def test_a_long_order_allows_for_holds_that_already_have_their_grant():
+    cluster = slow_disks()
+    cluster.app("a", "first").order("b", key(150, 1500))
+    cluster.run(0.1)
+    holder = cluster.app("a", "first").order("b", keep(6, 30_000, hold_ms=10_000))
+    cluster.run(0.1)
+    long = cluster.app("a", "long").order("b", keep(600, 7500))
+    run_to_end(cluster, long, holder)
+    assert holder.outcome.fulfilled
+    assert long.outcome.fulfilled if long.chance else long.declined.chance < 0.5
+
+
+def test_an_order_that_waits_for_its_grant_loses_its_place_with_its_reader():
+    cluster = Cluster([hardware(8, 8, 3000, 25)], ["first", "gone", "last"])
+    orders = []
+    for app, terms in (
+        ("first", keep(600, 8000)),
+        ("gone", keep(600, 30_000, hold_ms=20)),
+        ("last", keep(2, 60_000, hold_ms=1000)),
+    ):
+        orders.append(cluster.app("a", app).order("b", terms))
+        cluster.run(0.2)
+    cluster.app("b", "gone").kill()
+    cluster.run(6)
+    assert orders[1].chance and orders[0].outcome.fulfilled and orders[2].outcome.fulfilled

@@ -42,6 +42,8 @@ class Entry:
     attended: bool = False
     most: int = 0
     """A measured job has its place until it has had so many pairs."""
+    ungranted: int = 0
+    """A stored job's pairs that still need a grant. The station serves others until each comes."""
 
     @property
     def fullest(self) -> Holds:

@@ -62,7 +62,7 @@ class Job(Struct, eq=False):
     judge_at: int = 0
     """If its answer is put off: until when."""
     grant_at: int = 0
-    """If it has been granted no pairs: when to ask again."""
+    """If it has been granted no pairs: when to ask again. `NEVER`: after another's grant or end."""
 
     # Of a standing order
     not_before: int = -NEVER

@@ -97,6 +97,13 @@ class Plan:
         assert self.recipe is not None
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
 
+    def outlasts_a_pause_of(self, other: "Plan") -> bool:
+        """Whether it would still have qubits that it took between two of the other's grants.
+
+        A rationed order is meant to leave the link to others between its rounds.
+        """
+        return self.kept_ns > other.regrant_ns and not other.is_rationed
+
     def work(self, pairs: int, holds: Holds) -> Work:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
 

@@ -132,7 +132,11 @@ class Queue:
         expires -= plan.others_syncs_ns * bool(self.entries)
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
+        if position and self.must_wait(plan, position):
+            waits += plan.opening_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
+        if 0 < plan.grant < job.remaining:
+            holds = sorted(holds + self._slipping(plan, position))
         taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
         if bookings.lines:
             claim = bookings.claim(rank, self.waste_ns(plan), now)
@@ -159,6 +163,22 @@ class Queue:
         is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits
         state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns
         return Entry(job, plan, rank, expires, work, own, *state)
+
+    def must_wait(self, plan: Plan, position: int) -> bool:
+        """For its grant, until the jobs before `position` have had their last ones."""
+        for entry in self.entries[:position]:
+            if entry.ungranted and plan.outlasts_a_pause_of(entry.plan):
+                return True
+        return False
+
+    def _slipping(self, plan: Plan, position: int) -> Holds:
+        """What the jobs from `position` on may take between its grants, as they have their own."""
+        holds = []
+        for entry in self.entries[position:]:
+            granted, qubits = entry.job.remaining - entry.ungranted, plan.source.qubits
+            if granted > 0 and entry.plan.outlasts_a_pause_of(plan):
+                holds.append((entry.plan.kept_ns * max(granted / qubits, 1), min(granted, qubits)))
+        return holds
 
     def passing(self, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
         """What going first costs each job behind the new one. None if one cannot afford it.

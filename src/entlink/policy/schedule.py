@@ -172,10 +172,14 @@ class Schedule:
             return count, slot
         plan = entry.plan
         assert plan.recipe is not None
-        count = min(job.remaining, plan.grant)
-        if plan.is_rationed:
+        count, queue = min(job.remaining, plan.grant), self.queue
+        if queue.entries[0] is not entry and queue.must_wait(plan, queue.entries.index(entry)):
+            count, job.grant_at = 0, NEVER
+        elif plan.is_rationed:
             count = self._ration(entry, count, now)
-        self.queue.warmth = plan.recipe.warmth
+        entry.ungranted = job.remaining - count
+        if count:
+            queue.warmth = plan.recipe.warmth
         recipe = plan.recipe
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             recipe = replace(recipe, batch=1)
@@ -238,9 +242,7 @@ class Schedule:
         first = next(each for each in queue.entries if each.plan.is_rationed)
         free = plan.grant - queue.rationed_held(now) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
-        if 2 * free >= count:
-            return min(count, free)
-        return int(job.remaining == job.terms.pairs)
+        return min(count, free) if 2 * free >= count else 0
 
     def _rhythm(self, job: Job) -> Rhythm:
         """The first of these that gathers its share of sets, or else the likeliest.

@@ -47,6 +47,7 @@ class Admissions:
         self._expire = expire
         self._advance = advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
+        self._held_back: dict[Order, Job] = {}  # until the orders in front need no more grants
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
 
     def restart(self) -> None:
@@ -163,9 +164,10 @@ class Admissions:
         end.alarms.pop((self.remove, order), None)
         planned = self.guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
         if planned and planned[0]:
+            if self._held_back:
+                end.alarms[self._let_go, None] = now
             return planned
-        if job.grant_at:
-            end.alarms[self._ask_again, order] = end.clock.local_after(job.grant_at)
+        self._await_grant(order, job)
         return None
 
     def bound(self, order: Order, job: Job, herald: Herald, now: int) -> None:
@@ -182,6 +184,8 @@ class Admissions:
             self._watch_the_lines()
             if self._waiting:
                 self._end.alarms[self._judge_again, True] = now
+            if self._held_back:
+                self._end.alarms[self._let_go, None] = now
 
     def make_room_for_tests(self, now: int) -> None:
         """A memory that is full makes few test pairs, so a recovery would go unseen for long."""
@@ -205,6 +209,18 @@ class Admissions:
                 if order := end.book.open.get(name):
                     self._advance(order, now)
             self._watch_the_lines()
+
+    def _await_grant(self, order: Order, job: Job) -> None:
+        end = self._end
+        if job.grant_at == NEVER:
+            self._held_back[order] = job
+        elif job.grant_at:
+            end.alarms[self._ask_again, order] = end.clock.local_after(job.grant_at)
+
+    def _let_go(self, _: None, now: int) -> None:
+        held_back, self._held_back = self._held_back, {}
+        for order in sorted(held_back, key=lambda order: held_back[order].rank):
+            self._ask_again(order, now)
 
     def _ask_again(self, order: Order, now: int) -> None:
         if order.name in self.jobs:
@@ -294,9 +310,9 @@ class Admissions:
         """The order's record is its answer. It leaves at once, so that both disks work together."""
         end, ticket = self._end, request.ticket
         self.jobs[ticket.name] = job
-        if ticket.terms.mode == "keep":
-            count, slot = self.policy.grant(job, link_now)
-            grant = self._epochs.grant(0, count)
+        is_stored = ticket.terms.mode == "keep"
+        if is_stored and (planned := self.policy.grant(job, link_now))[0]:
+            grant, slot = self._epochs.grant(0, planned[0]), planned[1]
             stamp = grant.stamp
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
@@ -310,6 +326,8 @@ class Admissions:
         assert order is not None
         if not order.stored:
             self._backlogs.admitted(order)
+        elif not grant:
+            self._await_grant(order, job)
         order.attended_there = True  # A follower says so if it finds no reader.
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         self._watch_the_lines()

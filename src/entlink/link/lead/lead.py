@@ -184,6 +184,8 @@ class Lead:
                 self._close(order, grant, now)
             if record.grant or record.ended:
                 return
+        elif order.stored and not (attended or order.standing):
+            self._admissions.remove(order, now)  # It was waiting for a grant.
         acknowledged = rules.acknowledged(record)
         is_waiting = is_over and has_requester and acknowledged < record.committed
         if is_waiting and (not attended or self._standing.is_overdue(order, now)):
