@@ -4,13 +4,11 @@ import pytest
 
 from entlink.client import events
 from entlink.client.stream import Cursor
-from entlink.model.orders import Reason, Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
-from tests.support.scripted_node import MEASURE, Script, lost_run, measured
 from tests.support.virtual import key, link, run_to_end
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -46,21 +44,6 @@ def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     assert run_to_end(cluster, heir) != ["fulfilled"]
 
 
-def test_a_holder_that_is_away_until_its_deadline_gives_the_reason_that_others_heard(cluster):
-    order = acknowledged(cluster, "a", "b", key(1000, 5000))
-    cluster.inject("pause_app", "a", for_s=10)
-    cluster.app("b").ask(wire.Cancel, order=order.name)
-    run_to_end(cluster, order)
-    assert order.outcome.reason == look_up(cluster, "b", order).reason
-
-
-def test_a_holder_that_is_paused_for_over_a_minute_is_not_taken_for_lost(cluster):
-    order = acknowledged(cluster, "a", "b", Terms("keep", 1, 0.9, 1000))
-    cluster.inject("pause_app", "a", for_s=100)
-    cluster.run(70)
-    assert look_up(cluster, "b", order).state != "unconfirmed"
-
-
 def test_a_cancel_ends_an_order_that_has_no_holder_after_both_nodes_restart(cluster):
     order = acknowledged(cluster, "a", "b", key(3000))
     restart_applications(cluster)
@@ -89,13 +72,3 @@ def test_measured_pairs_that_an_application_never_saves_are_void_in_the_end():
     cluster.inject("pause_app", "a", for_s=1000)
     cluster.run(200)
     assert any(isinstance(each, events.PairsVoided) for each in seen)
-
-
-def test_a_void_reaches_a_client_that_has_since_had_300_other_failures():
-    script = Script()
-    for number in range(301):
-        name = f"b/bob/{number}"
-        script.say(wire.Incoming(name, "b", MEASURE, ()), measured(name, 0, 2))
-        script.say(wire.Ended(name, "failed", Reason.CANCELLED, 2))
-    script.say(wire.Void("b/bob/0", (lost_run(0, 2),)))
-    assert script.told(events.PairsVoided)

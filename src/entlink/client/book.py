@@ -3,6 +3,7 @@
 import heapq
 from collections import OrderedDict
 from collections.abc import Iterator
+from operator import attrgetter
 
 from entlink.client.backlog import Backlog
 from entlink.client.failures import Failures
@@ -17,10 +18,9 @@ MAX_UNRECORDED = 16_384
 MIN_FOLLOW_NS = 30 * SECOND
 """A closed order is remembered for this long, or for the retention time if that is longer."""
 MAX_FINISHED = 256
-"""Finished orders that are remembered, because a restarted node may repeat their pairs.
-
-As many again are kept of those that may yet hear of a void, so that no others crowd them out.
-"""
+"""Finished orders that are remembered, because a restarted node may repeat their pairs."""
+MAX_VOIDABLE = 16_384
+"""Those that may yet hear of a void. Past this, one that its node has closed goes first."""
 
 
 class OrderBook:
@@ -37,6 +37,7 @@ class OrderBook:
         self.follow_ns = MIN_FOLLOW_NS
         self.requests = Backlog(lambda order: order.is_unanswered and not order.detached)
         self.verdicts = Backlog(lambda order: self.unrecorded.get(order.name) is order)
+        self.endings = Backlog(attrgetter("is_asking"))
         self.wake_at = NEVER
         """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
         self.untimed: dict[Order, None] = {}
@@ -56,6 +57,7 @@ class OrderBook:
     def add(self, order: Order) -> None:
         name = order.name
         if name in self.known:
+            self.known[name].is_asking = False
             for earlier in (self.unrecorded, self.finished, self.voidable):
                 earlier.pop(name, None)
         if not order.is_requester:
@@ -70,6 +72,7 @@ class OrderBook:
             self._close(order)
         elif self.known.get(name) is order and not order.is_requester:
             del self.known[name]
+            order.is_asking = False
             self.finished.pop(name, None)
             self.voidable.pop(name, None)
 
@@ -141,13 +144,28 @@ class OrderBook:
 
     def _finish(self, order: Order) -> None:
         self.unrecorded.pop(order.name, None)
-        kept = self.voidable if order.may_be_voided else self.finished
-        kept[order.name] = order
-        if len(kept) > MAX_FINISHED:
-            self._put_away(self.known.pop(kept.popitem(last=False)[0]))
+        if order.may_be_voided:
+            self.voidable[order.name] = order
+            self._thin_voidable(order.active_at)
+            return
+        self.finished[order.name] = order
+        if len(self.finished) > MAX_FINISHED:
+            self._put_away(self.known.pop(self.finished.popitem(last=False)[0]))
+
+    def _thin_voidable(self, now: int) -> None:
+        """An order goes once its node has closed it, and has had the time to forget it."""
+        kept = self.voidable
+        while len(kept) > MAX_FINISHED:
+            closed = (order for order in kept.values() if not order.more_may_follow)
+            order = next(closed, None) or next(iter(kept.values()))
+            is_followed = order.more_may_follow or order.active_at > now - self.follow_ns
+            if is_followed and len(kept) <= MAX_VOIDABLE:
+                return
+            del kept[order.name], self.known[order.name]
+            self._put_away(order)
 
     def _put_away(self, order: Order) -> None:
-        stream, outcome = order.stream, order.outcome
+        stream, outcome, order.is_asking = order.stream, order.outcome, False
         if outcome and order.opened and order.holding == order.is_requester:
             place = stream.acknowledged, stream.saved_lost, stream.settled, stream.last_seen
             past = Past(order.peer, order.opened, order.terms, outcome, *place)

@@ -24,6 +24,8 @@ from entlink.wire import client_messages as wire
 
 GAP_RETRY_NS = 100 * MS
 RELEASE_SLACK_NS = 5 * MS
+READ_ON_NS, MAX_READ_ON_NS = MS, 100 * MS
+"""A holder that wakes past its deadline first reads what is waiting, for so long at a time."""
 CANCEL_PATIENCE_NS = SECOND
 """How long the holder of a stored order, which nobody else can fulfil, waits for the nodes."""
 
@@ -124,7 +126,7 @@ class Order(OrderState, eq=False):
     def take(self, now: int) -> Block | None:
         stream = self.stream
         if now >= stream.expires_at or now > self._deadline or self.is_over:
-            self.expire(now)
+            self._catch_up(now)
         if self._unread:
             return self._unread.pop(0)
         if self._request or not stream.waiting:
@@ -189,16 +191,32 @@ class Order(OrderState, eq=False):
     # What the clock does
 
     def expire(self, now: int) -> None:
-        """Comes before every input, so that a client that was paused acts on nothing stale."""
+        """Comes before a cancel or a close, which are too late once the deadline has passed."""
         if now > self._deadline:
             self._time_out(now)
-        if now >= self.stream.expires_at or self.outcome:
-            self._report_losses(now)
+        self._catch_up(now)
 
     def advance(self, now: int) -> None:
+        self._catch_up(now)
         if now >= self.fail_at:
-            self._time_out(now)
+            if self._out.is_behind and 0 <= now - self._overdue_since < MAX_READ_ON_NS:
+                self.fail_at = now + READ_ON_NS
+            else:
+                self._time_out(now)
         self._report_losses(now)
+
+    def _catch_up(self, now: int) -> None:
+        """Comes before every input, so that a client that was paused acts on nothing stale.
+
+        Past its deadline the order has failed, but the node may already have told others why.
+        """
+        if now > self._deadline:
+            if self._request or not self._out.welcomed:
+                self._time_out(now)
+            elif self._overdue_since == NEVER:
+                self._overdue_since, self.fail_at = now, now + READ_ON_NS
+        if now >= self.stream.expires_at or self.outcome or now >= self._overdue_since:
+            self._report_losses(now)
 
     # What the node says
 
@@ -208,7 +226,7 @@ class Order(OrderState, eq=False):
             return  # It is meant for a `resume` that this client has given up.
         if self.declined is None or type(message) is wire.Recorded:
             if now > self._deadline or self.stream.waiting:
-                self.expire(now)
+                self._catch_up(now)
             self.news[type(message)](self, message, now)
 
     def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
@@ -271,8 +289,8 @@ class Order(OrderState, eq=False):
             return  # the other end had them all; only a client that replaced it can have missed any
         for positions, run in self.voids.add(runs):
             self._out.events.append(events.PairsVoided(now, self, positions, run))
-        if self.void and self.holding and not self.is_resumable:
-            self._fail(Reason.HANDOVER_MISSED, now)
+        if self.void:
+            self._note_missed_pair(now)
 
     def _expect_more(self, more: bool, now: int) -> None:
         if self.more_may_follow:
@@ -289,6 +307,7 @@ class Order(OrderState, eq=False):
     def _receive_status(self, status: wire.Status, now: int) -> None:
         if status.state == "catching_up" or status.claim not in (0, self.claim):
             return
+        self.is_asking = False
         if self._request and self.outcome and not status.holding:  # It is another request's order.
             self.unrecorded &= status.state != "unknown"
             return
@@ -365,7 +384,7 @@ class Order(OrderState, eq=False):
             self._out.events.append(events.PairsReady(now, self))
 
     def _announce_pairs(self, now: int) -> None:
-        if now >= self.stream.expires_at or self.outcome:
+        if now >= self.stream.expires_at or self.outcome or now >= self._overdue_since:
             self._report_losses(now)
         if self.stream.waiting and not self._request:
             self._out.events.append(events.PairsReady(now, self))
@@ -375,7 +394,8 @@ class Order(OrderState, eq=False):
         stream = self.stream
         if not stream.waiting or (self._request and not self.outcome):
             return
-        barred |= self.outcome is not None and (self._keeps or self._request is not None)
+        has_failed = self.outcome is not None or now >= self._overdue_since
+        barred |= has_failed and (self._keeps or self._request is not None)
         reported, acknowledged = stream.reported, stream.acknowledged
         while stream.waiting and (barred or now >= stream.expires_at):
             block = stream.lose(now)
@@ -384,8 +404,7 @@ class Order(OrderState, eq=False):
         if stream.reported > reported:
             self._out.events.append(events.PairsReady(now, self))
             self._send_ack(acknowledged, now)
-            if self.holding and not self.is_resumable:
-                self._fail(Reason.HANDOVER_MISSED, now)
+            self._note_missed_pair(now)
 
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream
@@ -431,6 +450,10 @@ class Order(OrderState, eq=False):
         is_cancelled = self.cancelling or self._is_cancelled
         self.end("failed", Reason.CANCELLED if is_cancelled else reason, now)
 
+    def _note_missed_pair(self, now: int) -> None:
+        if self.holding and not self.is_resumable and now < self._overdue_since:
+            self._fail(Reason.HANDOVER_MISSED, now)
+
     def _time_out(self, now: int) -> None:
         """The nodes say `deadline` of any order that they have, whoever was out of reach."""
         if self.is_heir:
@@ -438,8 +461,10 @@ class Order(OrderState, eq=False):
         self._fail(Reason.DEADLINE if self.may_be_admitted else Reason.NODE_UNREACHABLE, now)
 
     def _fulfil(self, now: int) -> None:
-        """By now a missed deadline, or a lost or void stored pair, has ended the order."""
-        if self.holding:
+        """By now a lost or void stored pair has ended the order, unless it is overdue."""
+        if now >= self._overdue_since:
+            self._time_out(now)  # The nodes have no other reason to give.
+        elif self.holding:
             self.end("fulfilled", None, now)
 
     def _end_if_caught_up(self, now: int) -> None:

@@ -57,6 +57,8 @@ class OrderState(Struct, eq=False):
     detached: bool = False
     unrecorded: bool = False
     """Whether the nodes have yet to record this client's verdict."""
+    is_asking: bool = False
+    """Whether it has ended, and a new connection has yet to say what has happened to it since."""
     active_at: int = -NEVER
     """When it last did something that the nodes may have more to say about."""
     more_may_follow: bool = False
@@ -73,6 +75,7 @@ class OrderState(Struct, eq=False):
     _unread: list[Block] = []  # reported as lost, and not yet taken
     _deadline: int = NEVER
     _known_deadline: int | None = None  # also before and after it holds the order
+    _overdue_since: int = NEVER  # when this holder found that it had not run at its deadline
     _resumed_at: int = -NEVER
     _complete_through: int = NEVER  # as the node's `complete` says
     _ending: wire.Status | None = None  # waits for the last pairs

@@ -42,6 +42,7 @@ MAX_QUESTIONS = 1_024
 MAX_UNSENT_RELEASES = 4_096
 """Releases that wait for a connection. The node reclaims any others when their hold is up."""
 RELEASES_PER_LINE = 256
+LONG_READ_BYTES = 16 * 1024
 CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its resumable orders."""
 
@@ -107,7 +108,11 @@ class Session:
             out.send(verdict)
         for leaving in self._leavings.lines(now):
             out.send(leaving)
-        for order in orders.unfulfilled(active_since=self._disconnected_at - orders.follow_ns):
+        ended = list(orders.unfulfilled(active_since=self._disconnected_at - orders.follow_ns))
+        for order in ended:
+            order.is_asking = order.declined is None and not order.detached
+        orders.endings.restart(ended)
+        for order in orders.endings.take():
             order.repeat(now)
         for order in orders.open.values():
             if not order.is_unanswered:
@@ -132,12 +137,14 @@ class Session:
 
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
+        self._out.is_behind = len(data) >= LONG_READ_BYTES
         for message in self._reader.feed(data):
             if type(message) in _NEWS_OF_AN_ORDER:
                 self._route(message, now)
             else:
                 self._receive(message, now)
-        if self._orders.requests.by_peer or self._orders.verdicts.by_peer:
+        orders = self._orders
+        if orders.requests.by_peer or orders.verdicts.by_peer or orders.endings.by_peer:
             self._work_off_backlogs(now)
         if self.closed:
             self._finish_closing(now)
@@ -147,6 +154,7 @@ class Session:
         for order in self._orders.due(now):
             order.advance(now)
             self._orders.review(order)
+        self._out.is_behind = False
         if self.closed:
             self._finish_closing(now)
 
@@ -365,6 +373,8 @@ class Session:
         order = self._orders.known.get(message.order)
         if order is None and type(message) is wire.Status and message.holding:
             order = self._restored(message.order, message.opened)
+            if order is None and message.peer and not message.claim:  # Its node awaits a verdict.
+                self._out.send(wire.LetGo(message.order, message.peer, now=now))
         if order:
             order.receive(message, now)
             self._orders.review(order)
@@ -461,6 +471,8 @@ class Session:
             self._send_cancel(order, now)
 
     def _work_off_backlogs(self, now: int) -> None:
+        for order in self._orders.endings.take():
+            order.repeat(now)
         for order in self._orders.requests.take():
             self._repeat(order, now)
         for order in self._orders.verdicts.take():

@@ -89,7 +89,7 @@ class StandingOrder(Order, eq=False):
         """Voids count as saved once the application comes back from a later block."""
         stream = self.stream
         self.voids.blocks_saved(stream.reported)
-        self.expire(now)
+        self._catch_up(now)
         self._report_losses(now, barred=stream.has_no_room)
         self.voids.block_given(stream.reported)
         if self._unread or stream.periods_given == stream.periods_told:

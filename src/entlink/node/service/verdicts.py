@@ -10,6 +10,7 @@ from entlink.model.limits import (
     VERDICT_GRACE_NS,
 )
 from entlink.model.orders import Reason
+from entlink.model.time import NEVER
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.service import statements
@@ -100,15 +101,15 @@ class Verdicts:
             self._speak(order, Verdict("fulfilled"), now)
 
     def recall(self, now: int) -> None:
-        """A holder repeats a verdict that two old disks have lost, when told that its order runs.
+        """A holder that is told that its order runs repeats a lost verdict, or else lets go.
 
         Before its deadline, one that is still placing the order could take that for its answer.
         """
         for order in self._end.book.open.values():
             record = order.record
-            if order.side != REQUESTER or record.verdict or not record.doubted:
+            if order.side != REQUESTER or record.verdict:
                 continue
-            holder = self._clients.find(order.app, record.holder)
+            holder = self._clients.find(order.app, order.holder)
             if holder and not self._readers.has_holder(order) and now >= deadlines.passed_at(order):
                 holder.send(status(self._end, order, now, holding=True))
 
@@ -126,7 +127,7 @@ class Verdicts:
             due = max(self._holder_lost_at(order, deadline), deadline + DEADLINE_SLACK_NS)
         elif end.replica.is_safe(order) and order.name in end.book.open:
             told_at = (order.quiet_since or now) if order in self._readers else order.left_at
-            due = min(self._holder_lost_at(order, told_at), deadline)
+            due = min(self._failure_told_at(order, told_at), deadline)
         else:
             return
         if due <= now:
@@ -145,10 +146,22 @@ class Verdicts:
         self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
         self._end.changed(order, now)
 
+    def _holder_lives(self, order: Order) -> bool | None:
+        """None if there is no telling, as of one on another machine that is not connected."""
+        if order.is_released or order.app not in self._clients.config.applications:
+            return False
+        return self._readers.has_holder(order) or self._end.host.is_alive(order.record.lifeline)
+
     def _holder_lost_at(self, order: Order, silent_since: int) -> int:
-        """A holder that may only be paused or cut off gets longer than one that seems gone."""
-        if not self._readers.has_holder(order):
-            is_alive = self._end.host.is_alive(order.record.lifeline)
-            if order.is_released or (order.holder_left if is_alive is None else not is_alive):
-                return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
+        """One that may only be cut off gets longer than one that was seen to go."""
+        if lives := self._holder_lives(order):
+            return NEVER
+        if lives is False or order.holder_left:
+            return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
         return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
+
+    def _failure_told_at(self, order: Order, silent_since: int) -> int:
+        """A failure is true whatever has become of the holder, so that waits only for a while."""
+        if self._holder_lives(order):
+            return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
+        return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
