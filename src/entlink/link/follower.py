@@ -45,6 +45,7 @@ class Follower:
             records.Committed: self._on_committed,
             records.Closed: self._on_closed,
             records.Epoch: self._on_epoch,
+            records.Found: lambda found, _: end.replica.receive(found),
             **dict.fromkeys(decisions, self._on_decision),
         }
 

@@ -187,3 +187,13 @@ class Measurements(Struct, frozen=True):
     """by this many of the latest test pairs."""
     fidelity_loss: float = 0.0
     """The link is served as if its new pairs were this much worse than calibrated."""
+
+
+class Evidence(Struct, frozen=True, array_like=True):
+    """What a station's test pairs have shown, for a later run of it to go on from."""
+
+    tested_at: int
+    """The test pairs since then rule out a marked fall. With none, it is the link's start."""
+    blocks: list[tuple[int, int, tuple[int, float, float, float]]] = []
+    """Runs of samples, newest first: how many, since when, and their sums."""
+    clearest: tuple[float, float] = (0.0, 0.0)

@@ -10,9 +10,8 @@ from bisect import bisect
 from itertools import accumulate
 from typing import NamedTuple
 
-from entlink.model.physics import MAX_LOSS
+from entlink.model.physics import MAX_LOSS, Evidence
 from entlink.model.time import NEVER
-from entlink.wire.station_messages import Evidence
 
 CONFIDENCE = 14
 """A stated loss is so high that the tests give this much evidence against any higher one."""

@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct
 
 from entlink.model.orders import Lost, Reason, Terms
-from entlink.model.physics import Basis
+from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.time import NEVER
 
 REQUESTER, RECEIVER = 0, 1
@@ -210,7 +210,19 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     measured: float | None = None
     """With a loss: the fidelity that test pairs showed."""
     found_by: int = 0
-    """The run of the station that found the loss."""
+
+
+class Found(Struct, frozen=True, array_like=True, tag=15):
+    """What the link's test pairs have shown. Of two, the higher number is the later."""
+
+    number: int
+    calibration: Calibration
+    clock: int
+    """The name of the clock that the evidence's times are on."""
+    run: int
+    """The station's that found it."""
+    measurements: Measurements
+    evidence: Evidence
 
 
 class Committed(Struct, frozen=True, array_like=True, tag=5):
@@ -288,7 +300,7 @@ class Noted(Struct, frozen=True, array_like=True, tag=14):
 Change = (
     Granted | Closed | Committed | Ended | TakenOver | Rebased | Accepted | Acked | Decided | Noted
 )
-Fact = Known | Filed | Epoch | Change
+Fact = Known | Filed | Epoch | Found | Change
 
 
 class Outcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -314,6 +326,7 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     """The latest epoch, if it has a fidelity loss."""
     origins: tuple[int, ...] = ()
     """The first lineage of each history that it has merged, which outlasts `ancestry`."""
+    found: Found | None = None
 
 
 class Lacks(Struct, frozen=True, array_like=True, tag=22):

@@ -5,7 +5,7 @@ from msgspec import Struct
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
 from entlink.model.orders import Reason
-from entlink.model.physics import Measurements
+from entlink.model.physics import Evidence, Measurements
 from entlink.model.slot import Slot
 from entlink.wire.records import Grant
 
@@ -78,16 +78,6 @@ class Measured(Struct, frozen=True, array_like=True, tag=7):
     seq: int
 
 
-class Evidence(Struct, frozen=True, array_like=True):
-    """What a station's test pairs have shown, for a later run of it to go on from."""
-
-    tested_at: int
-    """The test pairs since then rule out a marked fall. With none, it is the station's start."""
-    blocks: list[tuple[int, int, tuple[int, float, float, float]]] = []
-    """Runs of samples, newest first: how many, since when, and their sums."""
-    clearest: tuple[float, float] = (0.0, 0.0)
-
-
 class Light(Struct, frozen=True, array_like=True, tag=8):
     """To the lead, when a session starts, and after each change or sample."""
 
@@ -99,6 +89,12 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
     measurements: Measurements = Measurements()
     is_reminded: bool = False
     evidence: Evidence | None = None
+    toll: float = 0.0
+    """The part of the attempts that test pairs take, unless it is slight."""
+
+    @property
+    def rate_left(self) -> float:
+        return self.rate * (1 - self.toll)
 
 
 class Remind(Struct, frozen=True, array_like=True, tag=12):

@@ -22,6 +22,7 @@ from entlink.wire.records import (
     Epoch,
     Filed,
     Forgotten,
+    Found,
     Known,
     Lacks,
     Marks,
@@ -63,6 +64,7 @@ class Book:
         self.epoch = 0
         self.noisy: Epoch | None = None
         """The latest epoch, if it has a fidelity loss."""
+        self.found: Found | None = None
         self.lacking = ledger.lacking
         self.lacks = Lacks()
         self.removed = Removed()
@@ -80,7 +82,7 @@ class Book:
         forgotten = max(self._forgotten_through, self._ledger.forgotten_through(self.link))
         forgotten = min(forgotten, self.lacks.opened_after)
         past = self._lineage, self._ancestry, self.noisy, self._origins
-        return Marks(self.epoch, self._filed_through, forgotten, *past)
+        return Marks(self.epoch, self._filed_through, forgotten, *past, found=self.found)
 
     @property
     def is_whole(self) -> bool:
@@ -159,6 +161,9 @@ class Book:
                 self.lacks = entry
             case Removed():
                 self.removed = entry
+            case Found(number):
+                if self.found is None or number >= self.found.number:
+                    self.found = entry
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 self.noisy = entry if entry.fidelity_loss else None
@@ -168,6 +173,8 @@ class Book:
                         record = order.record
                         record.doubted |= not (record.failure and record.verdict)
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
+                if entry.found:
+                    self.apply(entry.found)
                 self._origins = tuple(sorted({*self._origins, *entry.origins}))[:_MAX_ANCESTRY]
                 mine = self._ancestry
                 newest_first = ancestry + mine if epoch > self.epoch else mine + ancestry

@@ -24,12 +24,14 @@ from entlink.wire.records import (
     STAMP_BITS,
     Accepted,
     Acked,
+    Change,
     Committed,
     Decided,
     Entry,
     Epoch,
     Fact,
     Filed,
+    Found,
     Granted,
     Known,
     Marks,
@@ -46,8 +48,9 @@ class State(Enum):
 
 DOWN, CATCHING_UP, SERVING = State
 
-_UNWATCHED = Accepted, Filed, Noted
+_UNWATCHED = Accepted, Filed, Found, Noted
 """Nobody needs to know when these are safe."""
+_Watched = Known | Epoch | Change
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
     Known: attrgetter("record.opened"),
@@ -66,7 +69,7 @@ class _Facts:
         self.count = self.syncing = self.here = self.there = 0
         self.awaited = 0
         """The count at the last fact that someone is waiting for."""
-        self.unsafe: deque[tuple[int, int, Fact]] = deque()
+        self.unsafe: deque[tuple[int, int, _Watched]] = deque()
         """Those that something follows from: each with its count, and its stamp or 0."""
 
 
@@ -169,7 +172,7 @@ class Replica:
         own.there, received.there = synced.received, synced.own
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
-    def newly_safe(self) -> Iterator[tuple[int, Fact]]:
+    def newly_safe(self) -> Iterator[tuple[int, _Watched]]:
         """Each with its stamp, or 0."""
         for facts in (self._own, self._received):
             unsafe = facts.unsafe
@@ -210,6 +213,6 @@ class Replica:
             self._syncing_verdicts[fact.name] += 1
         elif kind is not Acked:
             stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
-        facts.unsafe.append((facts.count, stamp, fact))
+        facts.unsafe.append((facts.count, stamp, fact))  # type: ignore[arg-type]
         facts.awaited, self.awaits_peer = facts.count, True
         return self.save(fact, urgent=True)

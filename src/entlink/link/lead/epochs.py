@@ -18,12 +18,12 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
-from entlink.model.physics import MAX_LOSS, Calibration, Measurements
+from entlink.model.physics import MAX_LOSS, Calibration, Evidence, Measurements
 from entlink.model.time import NEVER
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
-from entlink.wire.station_messages import Evidence, Light, Remind
+from entlink.wire.station_messages import Light, Remind
 
 _FIRST_COUNTS = 1 << (STAMP_BITS - 2)
 """An epoch counts from a random one, as its number repeats once both ends have lost their disks."""
