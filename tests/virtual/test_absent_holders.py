@@ -79,7 +79,7 @@ def test_one_that_is_cut_off_is_waited_for_while_its_lifeline_holds(cluster):
 def test_one_that_lives_but_has_forgotten_its_order_lets_go(cluster):
     sealed_for_a_raw_holder(cluster, "raw", {"first": True}).close()
     cluster.app("a").session.client_id = "raw"
-    cluster.inject("disconnect", "a")
+    cluster.inject("disconnect", "a", for_s=0.001)
     cluster.run(10)
     assert look_up(cluster, "b", "a/app/k").state == "unconfirmed"
 
