@@ -24,6 +24,8 @@ _QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
 """A checkpoint blocks the node, so it waits this long for a moment with no hand-over."""
 _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
+_RETIME_WITHIN_NS = SECOND // 2
+"""However slow it is, as orders that are refused for it bring no sync."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
@@ -146,7 +148,8 @@ class Log:
         slow_ns = self._times.delay.slow_ns
         self._times.add(took_ns, now)
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
-            self._sync_at = min(self._sync_at, now + max(_RETIME_NS, 4 * took_ns))
+            idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
+            self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
         self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
