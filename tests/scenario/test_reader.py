@@ -223,3 +223,29 @@ def test_rows_that_were_sorted_above_the_header_are_not_taken_for_a_title(tmp_pa
     text = "Links,2027\n101,102,4,1,1,1e5,1e-4,0.98,300\n" + GOOD["links"]
     with pytest.raises(ScenarioError, match=r"csv, row 2: this looks like data.* in row 3$"):
         read(tmp_path, links=text)
+
+
+NOTED = LINKS.strip() + ",notes\n"
+ROW = "x,y,4,1,1,1e5,1e-4,0.98,"
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ROW + "2,000",
+        ROW + "2,000,",
+        ROW + "2,500,",
+        ROW + "689,3\nx,z,4,1,1,1e5,1e-4,0.98,300",
+        "x,y,4,1,1,100,000,1e-4,0.98,300",
+    ],
+)
+def test_a_number_that_spills_into_a_column_of_notes_is_refused(tmp_path, rows):
+    (tmp_path / "links.csv").write_text(NOTED + rows)
+    with pytest.raises(ScenarioError, match=r"row 2, column .* one number or two cells"):
+        read_links(tmp_path / "links.csv")
+
+
+@pytest.mark.parametrize("rows", ["300,101", "300,7\nx,z,4,1,1,1e5,1e-4,0.98,300,", "300.0,000,"])
+def test_notes_may_be_numbers(tmp_path, rows):
+    (tmp_path / "links.csv").write_text(NOTED + ROW + rows)
+    assert read_links(tmp_path / "links.csv")[0].decay_ms == 300

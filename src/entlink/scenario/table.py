@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections.abc import Callable, Iterator, Sequence
 from difflib import SequenceMatcher
 from functools import cached_property
@@ -17,6 +18,9 @@ DELIMITERS = ",;\t|"
 MAX_ROWS_ABOVE_HEADER = 50
 MIN_CELLS = 3
 """Every row of every file has more."""
+_THOUSANDS = re.compile(r"[1-9]\d{0,2},\d{3}(\.\d+)?")
+_PADDED = re.compile(r"[1-9]\d{0,2},0\d\d(\.\d+)?")
+_DECIMAL_COMMA = re.compile(r"\d+,\d+(\.\d+)?%?")
 
 
 class ScenarioError(ValueError):
@@ -33,10 +37,13 @@ class Table:
         """Of the `columns`, those that are `optional` read as empty cells if they are missing."""
         self.path = path
         self._row_numbers: list[int] = []
+        self._lengths: list[int] = []  # as written, with empty cells at the end
         self._problems: dict[int, dict[str, str]] = {}  # by row number and column
         text = _read_text(path)
         self.delimiter, header_row, header = self._find_header(text, columns, optional)
         rows = self._body(text, header_row, len(header))
+        if self.delimiter == ",":
+            self._find_split_numbers(rows, header, columns)
         self._cells = {name: [row[at] for row in rows] for at, name in enumerate(header)
                        if name in columns}  # fmt: skip
         self._cells = {name: [""] * len(rows) for name in optional} | self._cells
@@ -144,21 +151,44 @@ class Table:
                     self._problems[number] = {"": above}
                 if number <= header_row or not "".join(row).strip():
                     continue
-                if len(row) != width:
+                length = len(row)
+                if length != width:
                     if "".join(row[width:]).strip():
                         self._problems[number] = {
                             "": f": more cells than the header's {width}; "
                             f"put quotes around any value that contains {self.delimiter!r}"
                         }
                         continue
-                    row += [""] * (width - len(row))
+                    row += [""] * (width - length)
                 rows.append(row)
                 self._row_numbers.append(number)
+                self._lengths.append(length)
         except csv.Error as problem:
             raise ScenarioError(f"{self.path}, row {number + 1}: {problem}") from None
         if last_row:
             raise self._open_quote(number)
         return rows
+
+    def _find_split_numbers(
+        self, rows: list[list[str]], header: list[str], columns: Sequence[str]
+    ) -> None:
+        """An unquoted `2,000` is two cells, and a column that is not read can take one of them.
+
+        Spreadsheets quote it, and make all rows equally long.
+        """
+        is_read = [name in columns for name in header]
+        spills = [at for at in range(1, len(header)) if is_read[at - 1] and not is_read[at]]
+        usual = min([len(header), *self._lengths]) if spills else 0
+        for row, length, number in zip(rows, self._lengths, self._row_numbers, strict=True):
+            for spill in (at for at in spills if numerals.is_numeral(numerals.digits_of(row[at]))):
+                for at in filter(is_read.__getitem__, range(spill)):
+                    whole = f"{row[at].strip()},{row[at + 1].strip()}"
+                    split = _DECIMAL_COMMA if at + 1 == spill else _THOUSANDS
+                    if _PADDED.fullmatch(whole) or (length > usual and split.fullmatch(whole)):
+                        self._problems.setdefault(number, {})[header[at]] = (
+                            f", column {header[at]}: {whole!r} may be one number or two cells; "
+                            f"put quotes around it, or write {row[at].strip()}.0"
+                        )
 
     def _hides_a_row(self, cell: str) -> bool:
         """A note may have several lines, but it is not cut into cells with numbers in them."""
