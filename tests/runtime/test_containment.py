@@ -13,12 +13,13 @@ from threading import Event
 import pytest
 from msgspec.structs import replace
 
+from entlink.cli import steering
 from entlink.model.time import MS, NEVER
 from entlink.runtime import linux
 from entlink.runtime.config import changes, files
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import save_network
+from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import PartFailed
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import locks, name_book
@@ -26,6 +27,7 @@ from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.name_book import NOWHERE, NameBook
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import fleet
+from entlink.runtime.supervisor import Supervisor
 from entlink.simulator.clock import Host, LinkClock
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore, Snapshot
@@ -226,3 +228,17 @@ def test_a_node_that_was_stopped_as_it_was_started_does_not_serve(tmp_path):
     )
     subprocess.run([sys.executable, "-c", code, tmp_path], check=True, timeout=PATIENCE_S)
     assert not layout.node_disk("a").exists()
+
+
+def test_each_reload_names_a_new_node_for_as_long_as_it_cannot_start(tmp_path, capsys):
+    layout = create_network(tmp_path / "network", {("a", "b"): FAST})
+    with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
+        changes.match_links(layout, CHAIN, None, approve)
+        with socket.socket(type=socket.SOCK_DGRAM) as taken:
+            taken.bind(("127.0.0.1", load_network(layout).nodes["c"].port))
+            for _ in range(3):
+                assert command(layout, "reload") == 2
+                assert "c: " in capsys.readouterr().err
+        eventually(lambda: locks.is_running(layout, "c") and steering.report(layout, "c", 0))
+        assert command(layout, "reload") == 0

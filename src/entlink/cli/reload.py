@@ -66,7 +66,8 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
         if part not in supervisors
     }
     answers |= _ask_all(layout, questions, timeout_s)
-    answers |= _await_starts(layout, started, supervisors, timeout_s)
+    unheard = [part for part in started if part not in answers]
+    answers |= _await_starts(layout, unheard, supervisors, timeout_s)
     for part, answer in answers.items():
         problems += [f"{part}: {answer.error}"] if answer.error else []
         for note in answer.notes:

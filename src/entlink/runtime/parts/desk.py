@@ -45,7 +45,7 @@ class Answer(Struct):
     histories: dict[str, History] = {}
     """A node's, by peer."""
     started: list[str] = []
-    """The parts that a supervisor's reload has added."""
+    """The parts that a supervisor has started, or tried to, after a reload."""
     failing: dict[str, str] = {}
     """Why each part that a supervisor cannot start has failed."""
     forgone: list[str] = []

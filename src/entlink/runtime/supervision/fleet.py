@@ -159,16 +159,19 @@ class Fleet:
         self.signal_all(control.RELOAD)
 
     def rearrange(self) -> list[str]:
-        """Stop the parts that left the network file, and start and name the new ones."""
+        """Stop the parts that left the network file, and start new and failed ones.
+
+        Names all that should now run.
+        """
         network = load_network(self._layout)
         before = self.parts
         parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._network, self.parts = network, parts
-        new = [part for part in parts if part not in before]
-        for part in new:
-            self.start(part)
-        return [part for part in new if part not in self._held]
+        for part in parts:
+            if part not in before or part in self._restart_at:
+                self.start(part)
+        return [part for part in (*self._children, *self._restart_at) if part not in self._held]
 
     def signal_all(self, number: int) -> None:
         for child in self._children.values():
