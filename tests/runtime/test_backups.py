@@ -227,3 +227,18 @@ def test_a_swap_that_is_cut_short_anywhere_leaves_one_whole_disk_and_loses_neith
         assert [disks.copy(disk), disks.copy(disk / "replaced-1")] in ([old, {}], [new, old])
         assert disk.stat().st_ino == inode
     assert stop_at > len(old) + len(new)
+
+
+def test_a_backup_replaces_only_an_earlier_one_of_the_same_node(cluster, tmp_path):
+    layout, earlier = cluster.layout, tmp_path / "a.zip"
+    earlier.touch()
+    assert command(layout, "backup", "a", earlier) == command(layout, "backup", "a", earlier) == 0
+    for path in (
+        layout.network_file,
+        layout.secrets("b"),
+        layout.node_disk("a") / "log.0",
+        earlier,
+    ):
+        inode = path.stat().st_ino
+        assert command(layout, "backup", "b", path) == 2
+        assert path.stat().st_ino == inode

@@ -30,6 +30,10 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError(f"{args.file} is a folder: name the file to write")
     if path.resolve().is_relative_to(disk.resolve()):
         raise CommandError(f"{args.file} is on the disk that it would copy")
+    if not backups.is_replaceable(args.node, path):
+        raise CommandError(
+            f"{args.file} exists, and is no backup of {args.node}: name another file"
+        )
     with steering.alone(layout, args):
         snapshot = _copy(layout, args.node, max(args.timeout, steering.LEAST_WAIT_S))
     files.make_private_directory(path.parent)

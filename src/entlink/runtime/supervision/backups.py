@@ -4,7 +4,7 @@ import io
 import logging
 import zipfile
 import zlib
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -27,6 +27,17 @@ def save(snapshot: Snapshot, node: str, path: Path) -> None:
         for name, content in snapshot.items():
             archive.writestr(str(name), content)
     files.write_all({path: data.getvalue()}, files.PRIVATE, for_owner=False)
+
+
+def is_replaceable(node: str, path: Path) -> bool:
+    """Whether it is missing, empty, or an earlier backup of this node."""
+    if not path.exists() or (path.is_file() and not path.stat().st_size):
+        return True
+    if not (path.is_file() and zipfile.is_zipfile(path)):
+        return False
+    with suppress(zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
+        return archive.comment == _label(node)
+    return False
 
 
 def load(node: str, path: Path) -> Snapshot:
