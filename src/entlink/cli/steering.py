@@ -57,8 +57,22 @@ def own_layout(args: argparse.Namespace) -> Layout:
 
 
 def is_placed_here(layout: Layout, node: str) -> bool:
+    """The first folder has every node's secrets, and the disks of those that have moved away."""
     host = load_network(layout).node(node).host
-    return locks.is_running(layout, node) or (layout.is_for(host) and layout.secrets(node).exists())
+    if locks.is_running(layout, node):
+        return True
+    supervisors = set(filter(locks.is_supervisor, locks.running(layout)))
+    if supervisors and supervisors.isdisjoint(map(locks.supervisor_name, (host, None))):
+        return False
+    if not (layout.is_for(host) and layout.secrets(node).exists()):
+        return False
+    return not _answers(layout, node) or locks.is_running(layout, node)
+
+
+def _answers(layout: Layout, node: str) -> bool:
+    with suppress(EntlinkError), Client(layout.credential(node, OPERATOR), timeout_s=LEAST_WAIT_S):
+        return True
+    return False
 
 
 @contextmanager

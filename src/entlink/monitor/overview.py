@@ -86,7 +86,7 @@ async def survey(
     asked = watched_nodes(layout, network)
     for node in nodes:
         network.node(node)
-        if trouble := credential_trouble(layout, node):
+        if trouble := credential_trouble(layout, network, node):
             raise NetworkError(f"cannot ask {node}: {trouble}")
     if nodes:
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}

@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Iterable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import TypeVar
 
 from msgspec import Struct
@@ -66,17 +66,28 @@ class Probe:
                 return NoAnswer("an operator has stopped it" if held else str(error))
 
 
-def credential_trouble(layout: Layout, node: str) -> str | None:
+def credential_trouble(layout: Layout, network: Network, node: str) -> str | None:
     try:
         Credential.load(layout.credential(node, OPERATOR))
     except CredentialError as error:
         return str(error)
+    if has_moved_away(layout, network, node):
+        return f"it has moved to {network.nodes[node].host}, and left its credential behind"
     return None
+
+
+def has_moved_away(layout: Layout, network: Network, node: str) -> bool:
+    """Its credentials stay behind in an exported folder, with its former address."""
+    host = network.nodes[node].host
+    with suppress(CredentialError):
+        known = Credential.load(layout.credential(node, OPERATOR))
+        return known.host != host and not layout.is_for(host)
+    return False
 
 
 def watched_nodes(layout: Layout, network: Network) -> list[str]:
     """Those whose operator's credential can be read: in a folder exported for a host, its own."""
-    nodes = [node for node in network.nodes if not credential_trouble(layout, node)]
+    nodes = [node for node in network.nodes if not credential_trouble(layout, network, node)]
     if not nodes:
         raise NetworkError(f"{layout.directory} holds no credential of any node's {OPERATOR}")
     return nodes

@@ -17,7 +17,7 @@ from entlink.monitor.activity import Activity, Rates, Sample
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.events import Event, Events, has_restarted
 from entlink.monitor.overview import Overview, assess
-from entlink.monitor.probe import Probe, Reading, credential_trouble, watched_nodes
+from entlink.monitor.probe import Probe, Reading, credential_trouble, has_moved_away, watched_nodes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -192,10 +192,12 @@ class Watcher:
         except NetworkError as error:
             logger.error("still watching the network as it was: %s", error)
         # One that has lost its credential stays, and shows why it cannot be asked.
+        layout, network = self._layout, self._network
         self._watched = [
             node
-            for node in self._network.nodes
-            if node in self._probes or not credential_trouble(self._layout, node)
+            for node in network.nodes
+            if (node in self._probes and not has_moved_away(layout, network, node))
+            or not credential_trouble(layout, network, node)
         ]
 
     def _stamp(self) -> int | None:

@@ -1,0 +1,48 @@
+"""What a node leaves behind on its former host is not taken for the node."""
+
+import pytest
+
+from entlink.monitor.probe import watched_nodes
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.runtime.test_revocation import move
+from tests.support.cluster import FAST
+from tests.support.commands import command
+
+HERE, THERE = "127.0.0.1", "127.0.0.2"
+
+
+@pytest.fixture
+def first(tmp_path):
+    return create_network(tmp_path / "first", {("a", "b"): FAST})
+
+
+def test_the_first_folder_does_not_back_up_or_stop_a_node_that_has_moved(first, tmp_path):
+    def exits():
+        return command(first, "backup", "b", tmp_path / "b.zip"), command(
+            first, "stop", "b", "--now"
+        )
+
+    with Supervisor(first, HERE) as here:
+        here.wait_ready()
+        move(first, "b", host=THERE)
+        second = export_host(first, THERE, tmp_path / "second")
+        here.reload()
+        assert exits() == (2, 2)
+        with Supervisor(second, THERE) as there:
+            there.wait_ready()
+            here.close()
+            assert exits() == (2, 2)
+            assert command(second, "backup", "b", tmp_path / "b.zip") == 0
+
+
+def test_a_former_host_does_not_watch_a_node_that_has_moved(first, tmp_path, capsys):
+    former = export_host(first, HERE, tmp_path / "former")
+    move(first, "b", host=THERE)
+    export_host(first, HERE, former.directory)
+    assert watched_nodes(former, load_network(former)) == ["a"]
+    assert watched_nodes(first, load_network(first)) == ["a", "b"]
+    assert command(former, "status", "b") == 2
+    assert f"moved to {THERE}" in capsys.readouterr().err
