@@ -2,7 +2,10 @@
 
 import pytest
 
+from entlink.model.time import MS
+from entlink.storage.interface import DiskError
 from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.virtual import key, link, run_to_end
 
@@ -44,6 +47,22 @@ def test_a_slow_disk(node):
 
 
 @EITHER_DISK
+@pytest.mark.parametrize("sync_ms", [1500, 4000, 30_000])
+def test_a_disk_that_was_very_slow_serves_a_second_after_its_last_slow_sync(node, sync_ms):
+    cluster = Cluster([link()])
+    process = cluster.nodes[node]
+    process.slow_syncs_ns.append(sync_ms * MS)
+    answers(cluster, 2)
+    cluster.run(20 * sync_ms / 1000)
+    assert answers(cluster, 1) == {("disk_trouble", None)}
+    begun = process.syncs
+    cluster.run_until(lambda: process.syncs > begun, within_s=200)
+    process.slow_syncs_ns.clear()
+    cluster.run(sync_ms / 1000 + 1)
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@EITHER_DISK
 def test_a_node_that_dies_with_a_full_disk_is_down(node):
     cluster, other = Cluster([link()]), "ba"[node == "b"]
     cluster.inject("disk_full", node, for_s=60)
@@ -70,4 +89,62 @@ def test_a_lead_that_lacks_unreadable_orders_admits_no_repeat_of_them():
     assert repeat.declined.reason == "catching_up"
     cluster.nodes["b"].disk.failing_reads = range(0)
     cluster.run(3)
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+def start_with_an_unreadable_archive(cluster, node, monkeypatch):
+    """Returns an order that is in it."""
+    order = cluster.app("a").order("b", key(1))
+    run_to_end(cluster, order)
+    cluster.run(70)
+    disk, read = cluster.nodes[node].disk, cluster.nodes[node].disk.read
+
+    def read_all_but_the_archive(name, *span):
+        if name == "archive-0000000000000000":
+            raise DiskError("I/O error")
+        return read(name, *span)
+
+    monkeypatch.setattr(disk, "read", read_all_but_the_archive)
+    cluster.inject("kill", node, for_s=0.1)
+    return order
+
+
+def look_ups(cluster, name):
+    return {cluster.operator(node).ask(wire.LookUp, order=name).state for node in "ab"}
+
+
+@EITHER_DISK
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_the_only_archive_is_read_once_it_can_be(node, restarts_again, monkeypatch):
+    cluster = Cluster([link()])
+    order = start_with_an_unreadable_archive(cluster, node, monkeypatch)
+    restart(cluster, {"ba"[node == "b"]: None})
+    cluster.run(70)
+    if restarts_again:
+        cluster.inject("kill", "*", for_s=0.1)
+        cluster.run(2)
+    assert look_ups(cluster, order.name) == {"catching_up"}
+    monkeypatch.undo()
+    cluster.run(5)
+    assert look_ups(cluster, order.name) == {"fulfilled"}
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@EITHER_DISK
+def test_an_archive_that_is_never_read_again_is_made_up_for_by_the_peer(node, monkeypatch):
+    cluster = Cluster([link()])
+    order = start_with_an_unreadable_archive(cluster, node, monkeypatch)
+    cluster.run(2)
+    assert look_ups(cluster, order.name) == {"fulfilled"}
+    assert look_ups(cluster, "a/app/other") == {"unknown"}
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@EITHER_DISK
+def test_an_archive_that_nobody_can_make_up_for_expires(node, monkeypatch):
+    cluster = Cluster([link()], retention_s=100)
+    order = start_with_an_unreadable_archive(cluster, node, monkeypatch)
+    restart(cluster, {"ba"[node == "b"]: None})
+    cluster.run(250)
+    assert look_ups(cluster, order.name) == {"unknown"}
     assert answers(cluster, 1) == {"fulfilled"}

@@ -71,7 +71,7 @@ def test_running_ends_that_have_lost_their_disks_get_back_unsaved_outcomes(clust
     for node in "ab":
         assert len(unsaved[node]) >= 100
         assert resumed(cluster, node)[: len(unsaved[node])] == unsaved[node]
-        assert not cluster.nodes[node].node.links.get("a:b").end.replica.catch_up.left.forgone
+        assert not cluster.nodes[node].node.links.get("a:b").end.replica.forgone
     assert cluster.operator("a").ask(wire.LookUp, order=ORDER).state != "fulfilled"
 
 
@@ -102,7 +102,7 @@ def test_a_node_names_an_order_that_has_ended_without_its_backups_outcomes(clust
     lose_both_disks(cluster)
     restore(cluster, earlier, "a")
     restore(cluster, later, "b")
-    assert cluster.nodes["b"].node.links.get("a:b").end.replica.catch_up.left.forgone == {ORDER}
+    assert cluster.nodes["b"].node.links.get("a:b").end.replica.forgone == {ORDER}
 
 
 def test_a_backup_from_before_both_ends_restarted_keeps_its_unsaved_outcomes(cluster):

@@ -37,7 +37,7 @@ def test_no_lifecycle_breaks_a_promise(share):
         open_bug("removal", 172, "that order stays unconfirmed, with pairs at one end only"),
         open_bug("removal", 86, "a receiver is told unconfirmed, though the holder runs"),
         open_bug("removal", 13, "with one old disk, an acknowledged order is forgotten"),
-        open_bug("lifecycle", 172, "an archive that was unreadable at the start says unknown"),
+        ("lifecycle", 172),
         open_bug("forgetful", 68, "a receiver that was away is told unconfirmed"),
         open_bug("forgetful", 51, "after two old disks, unconfirmed comes before the deadline"),
     ],

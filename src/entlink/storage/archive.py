@@ -2,13 +2,15 @@
 
 A start checks every entry, and each later read checks it again. Damage costs only the entries that
 it touches, and their links are `lacking` until their peers have sent them again. An entry
-that cannot be read is treated so too, but may yet be whole, and is tried again.
+that cannot be read is treated so too, but may yet be whole, and is tried again. So is a file that
+a start can neither read nor list, which may hold entries of any link.
 """
 
 import logging
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from itertools import islice
+from operator import attrgetter
 from zlib import crc32
 
 from msgspec import Struct
@@ -40,8 +42,11 @@ class Extent(Struct, array_like=True):
 
 
 class Archive:
-    def __init__(self, disk: Disk, extent: Extent) -> None:
+    def __init__(self, disk: Disk, extent: Extent, running_ns: int = 0) -> None:
         self.lacking = extent.lacking
+        self.unread_links: set[str] = set()
+        """Those that may have entries in `_unread`, and no other copy of them here."""
+        self._unread: list[tuple[int, int]] = []  # the spans of such files
         self._disk = disk
         self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
         self._segments = Segments(disk, extent.end)
@@ -54,7 +59,7 @@ class Archive:
         self._last_found: tuple[str, dict[str, Filed | None]] | None = None
         self._holes: list[tuple[int, int]] = []
         self._tail = Listing()  # of the file that is being written
-        self._check_and_index(extent.holes)
+        self._check_and_index(extent.holes, running_ns)
 
     @property
     def extent(self) -> Extent:
@@ -97,12 +102,16 @@ class Archive:
                 yield entry
 
     def gap_after(self, link: str, position: int) -> int:
+        if link in self.unread_links:
+            return position
         later = (at - 1 for at in self._left_out[link].values() if at > position)
         return min(later, default=NEVER)
 
     def recheck(self) -> None:
         """Once a link has nothing left out, it is `lacking`, so that its ends catch up again."""
         self._last_found = None
+        if self.unread_links:
+            self._read_again()
         for link, left_out in self._left_out.items():
             for place, position in list(islice(left_out.items(), _RECHECKED_AT_ONCE)):
                 if self._is_still_unreadable(link, position, place):
@@ -143,6 +152,7 @@ class Archive:
         for link in set(links):
             self._links[link].forget(self._floor)
         self._holes = [hole for hole in self._holes if hole[1] > self._floor]
+        self._keep_unread([span for span in self._unread if span[1] > self._floor])
         self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
     def forget_unarchived(self, entry: Filed) -> None:
@@ -154,12 +164,23 @@ class Archive:
             self._end_file()
         self._segments.drop_before(self._floor)
 
-    def _check_and_index(self, known_holes: list[tuple[int, int]]) -> None:
+    def _check_and_index(self, known_holes: list[tuple[int, int]], running_ns: int) -> None:
         spans = self._segments.spans(self._floor)
         for key, link, position, place in [each for span in spans for each in self._load(*span)]:
             later = [at for at in self._names.places(key) if at > place]
             if place >= self._floor and all(self._owner_of(at)[0] != link for at in later):
                 self._note_damage(link, position, place)  # as it has not been filed again
+        self._note_holes(known_holes)
+        if self._unread:
+            self._report("a file of the archive cannot be read")
+            self.lacking.update(dict.fromkeys(self._forgotten, 0))
+            self.unread_links.update(self._forgotten)
+        for start, _ in self._unread:  # so that it expires, but no sooner than its entries
+            later_ns = (batch.filed_ns for batch in self._batches if batch.place > start)
+            self._batches.append(Batch.empty(next(later_ns, running_ns), max(start, self._floor)))
+            self._sort_batches()
+
+    def _note_holes(self, known_holes: list[tuple[int, int]]) -> None:
         new = [hole for hole in self._holes if hole[1] > self._floor and hole not in known_holes]
         if lost := sum(end - start for start, end in new):
             self._report(f"{lost} bytes of the archive are damaged")
@@ -168,12 +189,15 @@ class Archive:
     def _load(self, start: int, end: int) -> list[Listed]:
         """Index one file. Returns those of its listed entries that are damaged."""
         try:
-            data = self._segments.read(start, end - start)
+            data, is_read = self._segments.read(start, end - start), True
         except DiskError as error:
             _log.error("%s", error)
-            data = b""
+            data, is_read = b"", False
         if (saved := self._segments.listing(start, end)) is None:
-            self._index(self._list_afresh(data, start, end))
+            if is_read:
+                self._index(self._list_afresh(data, start, end))
+            else:
+                self._unread.append((start, end))
             return []
         listing, checksum = saved
         self._index(listing)
@@ -181,6 +205,29 @@ class Archive:
             return []
         intact = {place for place, _, _ in scan(data, start)}
         return [listed for listed in listing.entries() if listed.place not in intact]
+
+    def _read_again(self) -> None:
+        """One file at a time, as it blocks the node."""
+        (start, end), *rest = self._unread
+        try:
+            data = self._segments.read(start, end - start)
+        except DiskError:
+            self._unread = [*rest, (start, end)]
+            return
+        known_holes = list(self._holes)
+        self._index(self._list_afresh(data, start, end))
+        self._sort_batches()
+        self._note_holes(known_holes)
+        self._keep_unread(rest)
+
+    def _keep_unread(self, spans: list[tuple[int, int]]) -> None:
+        """Once there are none, the links' ends catch up again."""
+        self._unread = spans
+        while self.unread_links and not spans:
+            self.lacking.setdefault(self.unread_links.pop(), NEVER)
+
+    def _sort_batches(self) -> None:
+        self._batches = deque(sorted(self._batches, key=attrgetter("place")))
 
     def _list_afresh(self, data: bytes, start: int, end: int) -> Listing:
         found = list(scan(data, start))

@@ -53,9 +53,8 @@ class NameIndex:
         bucket, packed = self._buckets[key & self._mask], _KEY.pack(key)
         if packed not in bucket:
             return []
-        return [
-            _NAMED.unpack_from(bucket, at)[1] for at in _aligned(bucket, packed, _NAMED.size, 0)
-        ]
+        found = _aligned(bucket, packed, _NAMED.size, 0)
+        return sorted([_NAMED.unpack_from(bucket, at)[1] for at in found], reverse=True)
 
     def extend(self, names: bytearray) -> None:
         """Add those of a `Listing`."""
@@ -144,6 +143,10 @@ class Batch(NamedTuple):
     filed_ns: int
     place: int
     packed: bytes
+
+    @classmethod
+    def empty(cls, filed_ns: int, place: int) -> "Batch":
+        return cls(filed_ns, place, msgpack.encode({}))
 
     @property
     def highest_opened(self) -> dict[str, int]:

@@ -36,6 +36,13 @@ class Ledger(Protocol):
         """
 
     @property
+    def unread_links(self) -> set[str]:
+        """Those that may have entries, with unknown names, in a file that has yet to be read.
+
+        It is always the same object. Take out a link whose peer has sent all that it ever filed.
+        """
+
+    @property
     def links(self) -> Iterable[str]:
         """Those that have ever had an entry in the archive's files."""
 

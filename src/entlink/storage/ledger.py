@@ -88,7 +88,7 @@ class DiskLedger:
         except BaseException:
             disk.close()
             raise
-        self.lacking = self._archive.lacking
+        self.lacking, self.unread_links = self._archive.lacking, self._archive.unread_links
 
     def close(self) -> None:
         """Release the disk. What was not synced is lost, as in a crash."""
@@ -293,7 +293,7 @@ class DiskLedger:
         if head.owner not in ("", self.owner):
             raise ForeignDisk(f"{self._disk} is the disk of {head.owner}, and not of {self.owner}")
         self._running_ns = head.running_ns
-        self._archive = Archive(self._disk, head.extent)
+        self._archive = Archive(self._disk, head.extent, head.running_ns)
         for entry in head.unarchived:
             self.file(entry)
         return records, head.owner

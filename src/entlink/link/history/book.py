@@ -65,7 +65,7 @@ class Book:
         self.noisy: Epoch | None = None
         """The latest epoch, if it has a fidelity loss."""
         self.found: Found | None = None
-        self.lacking = ledger.lacking
+        self.lacking, self.unread_links = ledger.lacking, ledger.unread_links
         self.lacks = Lacks()
         self.removed = Removed()
         self._node = node
@@ -86,8 +86,8 @@ class Book:
 
     @property
     def is_whole(self) -> bool:
-        """Whether it knows of nothing that its peer has yet to send."""
-        return self.lacks == _NOTHING
+        """Whether it knows of nothing that its peer has yet to send, or its disk to yield."""
+        return self.lacks == _NOTHING and self.link not in self.unread_links
 
     @property
     def next_epoch(self) -> int:
@@ -188,7 +188,7 @@ class Book:
 
     def snapshot(self) -> Iterator[Entry]:
         yield self.marks
-        if not self.is_whole:
+        if self.lacks != _NOTHING:
             yield self.lacks
         if self.removed.through:
             yield self.removed

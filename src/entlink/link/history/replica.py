@@ -93,6 +93,12 @@ class Replica:
         self._log = log
         self._own, self._received = _Facts(), _Facts()
         self._syncing_merge: CatchUp | None = None
+        self._forgone: set[str] = set()  # in earlier sessions
+
+    @property
+    def forgone(self) -> set[str]:
+        """As in `LeftOrders`, since this process started."""
+        return self._forgone | self.catch_up.left.forgone if self.catch_up else self._forgone
 
     def is_safe(self, order: Order) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
@@ -114,7 +120,7 @@ class Replica:
 
     def restart(self, now: int) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
-        self._own, self._received = _Facts(), _Facts()
+        self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
         self._syncing_verdicts.clear()
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.

@@ -8,7 +8,6 @@ from entlink import lifeline
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.node.api import reports
-from entlink.node.link import Link
 from entlink.node.node import Node
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import listening_address
@@ -32,11 +31,6 @@ from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 
 _MAX_NAMED = 10
-
-
-def _forgone(link: Link) -> set[str]:
-    catch_up = link.end.replica.catch_up
-    return catch_up.left.forgone if catch_up else set()
 
 
 class NodeHost:
@@ -110,7 +104,7 @@ class NodeHost:
             link.end.config.peer: reports.history(link, self._started_at, now_ns())
             for link in self._node.links
         }
-        forgone = sorted(name for link in self._node.links for name in _forgone(link))
+        forgone = sorted(name for link in self._node.links for name in link.end.replica.forgone)
         notes = [moved] if self._settings.has_moved else []
         return Answer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
 
