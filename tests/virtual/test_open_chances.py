@@ -3,13 +3,7 @@
 import pytest
 
 from entlink.virtual.cluster import Cluster
-from entlink.virtual.search.sweep import run_seed
 from tests.support.virtual import key, link, run_to_end
-
-
-@pytest.mark.xfail(reason="A set that nobody takes keeps its qubits for 200 ms, unforeseen")
-def test_chances_allow_for_a_set_that_is_cancelled_as_it_is_bound():
-    assert not run_seed(50011768).failures
 
 
 @pytest.mark.xfail(reason="A measured order's plan counts a sync and a round trip too many")

@@ -124,6 +124,7 @@ class End:
             self.alarms,
             freed=self._on_freed,
             overdue=self.peer.probe,
+            overstays=self._on_overstay,
         )
         self.operations = Operations(
             self.qubits,
@@ -370,8 +371,12 @@ class End:
     def _on_freed(self, hold: Hold, now: int) -> None:
         if not hold.halves:
             self.applications.freed(hold, now)
-        if now < hold.since + hold.hold_ns - _EARLY_NS:
+        if hold.overstays or now < hold.since + hold.hold_ns - _EARLY_NS:
             self.role.tell(peer.Freed(hold.herald.halves[0], len(hold.halves)), now)
+
+    def _on_overstay(self, hold: Hold, for_ns: int, now: int) -> None:
+        first, count = hold.herald.halves[0], len(hold.halves)
+        self.role.tell(peer.Overstay(hold.order.name, first, count, for_ns), now)
 
     # The peer
 

@@ -157,6 +157,8 @@ class Admission(Schedule):
 
     def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
         self.count_gap(now)
+        if now < self.queue.held.late_until:
+            self.queue.held.settle(now)
         if self._has_no_place(flow.queued):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
@@ -224,10 +226,15 @@ class Admission(Schedule):
         """Where the queue is short, the link would often idle before the next order came.
 
         So this one waits for the job in front to end, which holds no place and promises nothing.
-        Of the flows over their share, only the two newest orders do.
+        Of the flows over their share, only the two newest orders do. On any link, an order waits
+        to hear whether a hold overstays.
         """
         shares, queued = self._shares, len(self.queue.entries)
         until = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
+        sure_at = self.queue.held.sure_at(now) if judgement.cause is Cause.QUEUE else 0
+        if now < min(sure_at, until) and sure_at <= until and len(self.waiting) <= SHORT_QUEUE:
+            self.waiting[job], job.judge_at = flow, sure_at
+            return True
         is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < until
         if not (worth_at(shares.load) == TIGHT and is_near):
             return False
@@ -346,7 +353,7 @@ class Admission(Schedule):
         if plan.kept_ns <= NEWCOMER_WAITS_NS:
             return False
         own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
-        own += sum([count for _, count in entry.work.leaves])
+        own += sum([count for _, count in entry.fullest])
         return holds_too_many(self.link.qubits, own, others, self.reserve)
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:

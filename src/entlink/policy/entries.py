@@ -47,10 +47,7 @@ class Entry:
 
     @property
     def fullest(self) -> Holds:
-        """Its qubits when it holds most. Its last round of the memory may be only part of one."""
-        plan = self.plan
-        first = plan.work(min(self.job.remaining, plan.source.qubits, plan.grant or 1), []).leaves
-        return max(self.work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
+        return self.plan.fullest(self.job.remaining, self.work)
 
     def reserve_ns(self, now: int) -> float:
         return max(min(self.kept_ns, self.keep * (self.expires - now)), 0)

@@ -211,7 +211,8 @@ def fits_an_idle_link(
         keep = reserve**2 if is_small else reserve
         late_ns += int(keep * max(terms.deadline_ns - NEWCOMER_WAITS_NS, 0))
     chance = alone(plan, terms, is_warm=False, late_ns=late_ns)
-    held = sum([count for _, count in plan.alone.leaves]) if plan.kept_ns > SECOND else 0
+    holds = plan.fullest(plan.pairs, plan.alone) if plan.kept_ns > SECOND else []
+    held = sum([count for _, count in holds])
     is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
     if is_too_long or (held and holds_too_many(link.qubits, held, 0, reserve)):
         return 0.0

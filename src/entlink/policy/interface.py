@@ -50,6 +50,7 @@ class Job(Struct, eq=False):
     """The pairs that a measured order has had, the lost ones included."""
 
     # Set by the policy
+    is_suspended: bool = False
     rank: int = 0
     """Its place in the queue."""
     stream_weight: int = 0
@@ -125,6 +126,9 @@ class Policy(Protocol):
     def restore(self, job: Job, now: int) -> None:
         """Take on a job that was admitted earlier, and has since been removed."""
 
+    def suspend(self, job: Job, now: int) -> None:
+        """Keep the place of an admitted job that cannot be served until the link is less noisy."""
+
     def remove(self, job: Job, now: int) -> None: ...
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
@@ -136,8 +140,16 @@ class Policy(Protocol):
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         """The station has bound these to a stored job, and had `spare` left."""
 
+    def holds(self, job: Job, halves: list[int], at: int) -> None:
+        """The same for a job that is over."""
+
     def freed(self, first_half: int, end: int, left: int, now: int) -> None:
-        """One end's qubits of those are free early, but for `left` of them."""
+        """One end's qubits of those are free, early or late, but for `left` of them."""
+
+    def overstays(
+        self, flow: str, first_half: int, end: int, count: int, until: int, now: int
+    ) -> None:
+        """One end still has so many after their hold. `freed` follows, by `until` at the latest."""
 
     def forget_holds(self) -> None:
         """All the qubits that applications held are being reset."""

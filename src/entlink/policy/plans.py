@@ -107,6 +107,11 @@ class Plan:
     def work(self, pairs: int, holds: Holds) -> Work:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
 
+    def fullest(self, pairs: int, work: Work) -> Holds:
+        """Its qubits when it holds most. Its last round of the memory may be only part of one."""
+        first = self.work(min(pairs, self.source.qubits, self.grant or 1), []).leaves
+        return max(work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
+
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """On an idle link. Pairs one by one have all come by the time that they would as a set."""
         if not ((recipe := self.recipe) and recipe.keeps_warm):
@@ -272,11 +277,10 @@ def _plan(
     at_once = terms.pairs if is_set else 1
     batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
-    # A qubit waits for the slower end, and the means themselves are unsure.
     spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
-    kept_ns = terms.hold_ns + delays.overstay.usual_ns + 2 * delays.herald.usual_ns + spread_ns
+    held_ns = kept_ns(terms, delays)
     mean_ns, slowing, near_end = _cost_of_margin(source, at_once, life_ns)
-    slowing /= mean_ns + kept_ns * at_once / link.qubits
+    slowing /= mean_ns + held_ns * at_once / link.qubits
     margin_ns = hand_over.exceeded_by(max(slowing / near_end, 1 / at_once) / worth)
     if worth > BARE:
         margin_ns = max(
@@ -323,7 +327,7 @@ def _plan(
         recipe,
         is_set,
         min(miss + late * (1 if is_set else terms.pairs), 1.0),
-        kept_ns,
+        held_ns,
         opening_ns,
         closing_ns,
         terms.pairs if is_set else grant,
@@ -332,6 +336,12 @@ def _plan(
         spread_ns**2 * terms.pairs / link.qubits,
         terms.deadline_ns,
     )
+
+
+def kept_ns(terms: Terms, delays: Delays) -> int:
+    """A qubit waits for the slower end, and the means themselves are unsure."""
+    spread_ns = delays.overstay.spread_ns + delays.herald.spread_ns
+    return terms.hold_ns + delays.overstay.usual_ns + 2 * delays.herald.usual_ns + spread_ns
 
 
 def _life_to_use(

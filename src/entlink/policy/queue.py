@@ -4,7 +4,6 @@ import math
 from bisect import bisect_right
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from operator import attrgetter
 
 from entlink.model.slot import Warmth
@@ -12,6 +11,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings
 from entlink.policy.duration import NOTHING, Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
+from entlink.policy.held import HeldQubits
 from entlink.policy.interface import Job
 from entlink.policy.interruptions import shares_halves, waste_to_measuring
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
@@ -26,17 +26,6 @@ _BURST_NS = 4 * SECOND
 """Newcomers can use so much of a long job's reserve ahead of its time."""
 
 
-@dataclass(slots=True)
-class _Held:
-    flow: str
-    count: int
-    free_at: int
-    kept_ns: float = NEVER
-    is_rationed: bool = False
-    left: tuple[int, int] = NEVER, NEVER
-    """What each end has said that it still holds."""
-
-
 class Queue:
     def __init__(self, standing: Standing, bookings: Bookings) -> None:
         """The queue is served in the gaps between the turns of the `standing` orders."""
@@ -47,41 +36,19 @@ class Queue:
         self.since = 0
         """When the first in line became that, or the queue empty."""
         self._warm_ns = 0.0  # how long the memory had been filling by then
-        self._held: dict[int, _Held] = {}  # by first half
+        self.held = HeldQubits()
+        self._filled_ns = 0.0  # the same for any kind of pair
+        self._passed: tuple[int, int, float, Holds] = 0, 0, 0.0, []
 
     def clear(self, now: int) -> None:
         self.entries, self.warmth = [], Warmth()
         self.since, self._warm_ns = now, 0.0
 
-    def inherit_holds(self, old: "Queue") -> None:
-        self._held = old._held
-
-    def forget_holds(self) -> None:
-        self._held.clear()
-
-    def hold(
-        self, flow: str, kept_ns: float, halves: list[int], at: int, is_rationed: bool = False
-    ) -> None:
-        self._held = {half: held for half, held in self._held.items() if held.free_at > at}
-        self._held[halves[0]] = _Held(flow, len(halves), at + int(kept_ns), kept_ns, is_rationed)
-
-    def hold_leftovers(self, until: list[int]) -> None:
-        """In four lots, each until its last is free."""
-        for lot in range(4):
-            times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
-            self._held[-lot] = _Held("", len(times), max(times, default=0))
-
-    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
-        if held := self._held.get(first_half):
-            held.left = (held.left[0], left) if end else (left, held.left[1])
-            if count := min(max(held.left), held.count):
-                held.count = count
-            else:
-                held.free_at = min(held.free_at, now)
-
     def holds(self, start: float, position: int = 0) -> Holds:
         """The qubits that are held when the job at `position` starts, as it does at `start`."""
-        holds = [(h.free_at - start, h.count) for h in self._held.values() if h.free_at > start]
+        holds = [
+            (h.free_at - start, h.count) for h in self.held.by_half.values() if h.free_at > start
+        ]
         if position:
             entries, ago = self.entries, 0.0
             longest_ns = max(map(_KEPT, entries))
@@ -103,14 +70,21 @@ class Queue:
 
     def ahead(self, position: int, now: int) -> Cumulants:
         """The time until the job at `position` starts."""
-        if not position:
-            return NOTHING
-        entries = self.entries
-        entries[0].time = self._left_of_first(now)
-        if position == 1:
-            return entries[0].time
-        mean, variance, third = map(sum, zip(*map(_TIME, entries[:position]), strict=True))
+        entries, held = self.entries[:position], self.held
+        if entries:
+            entries[0].time = self._left_of_first(now)
+        times = list(map(_TIME, entries))
+        if now < held.late_until:
+            times += [self._lateness(entry, now) for entry in entries]
+            times += [held.lateness(h.flow, h.count, h.kept_ns, now) for h in held.unsure(now)]
+        if len(times) < 2:
+            return times[0] if times else NOTHING
+        mean, variance, third = map(sum, zip(*times, strict=True))
         return mean, variance, third
+
+    def _lateness(self, entry: Entry, now: int) -> Cumulants:
+        pairs = entry.job.remaining * bool(entry.plan.recipe)
+        return self.held.lateness(entry.job.flow, pairs, entry.plan.kept_ns, now)
 
     def waste_ns(self, *more: Plan) -> float:
         """The most that an instalment's interruption can cost."""
@@ -137,6 +111,9 @@ class Queue:
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
             holds = sorted(holds + self._slipping(plan, position))
+        chance, taken = self._unheard(plan, rank, waits, now)
+        if chance > 0.5:
+            chance, holds = 0.0, sorted(holds + taken)
         taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
         if bookings.lines:
             claim = bookings.claim(rank, self.waste_ns(plan), now)
@@ -160,6 +137,10 @@ class Queue:
             late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, self._warmth_for(plan, now)))
+        if chance:
+            slow = plan.work(job.remaining, sorted(holds + taken)).time
+            limit = expires - now - waits - taken_ns
+            late += chance * max(risk(*plus(slow, (0, variance, third)), limit) - late, 0)
         is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits
         state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns
         return Entry(job, plan, rank, expires, work, own, *state)
@@ -180,6 +161,38 @@ class Queue:
                 holds.append((entry.plan.kept_ns * max(granted / qubits, 1), min(granted, qubits)))
         return holds
 
+    def _unheard(self, plan: Plan, rank: int, waits: float, now: int) -> tuple[float, Holds]:
+        """A job that is passed is still served until the new one is armed. Returns the chance
+        that it takes qubits meanwhile, and those, for a job that starts after `waits`.
+        """
+        heard_at, passed_rank, chance, holds = self._passed
+        if now >= heard_at and self.entries and rank < self.entries[0].rank:
+            heard_at, passed_rank, chance, holds = self._about_to_take(plan.opening_ns, now)
+        if now >= heard_at or rank >= passed_rank:
+            return 0.0, []
+        holds = [(at - now - waits, count) for at, count in holds if at > now + waits]
+        return chance * bool(holds), holds
+
+    def _about_to_take(self, within_ns: int, now: int) -> tuple[int, int, float, Holds]:
+        """For the first in line: when that is known, its rank, the chance, and the qubits."""
+        first, until = self.entries[0], now + within_ns
+        plan, granted = first.plan, first.job.remaining - first.ungranted
+        if plan.recipe is None or granted <= 0:
+            return 0, 0, 0.0, []
+        served_ns, chance = max(now - self.since, 0), 1.0
+        filled_ns = self._filled_ns * (now < self.since + within_ns)
+        if gathering := first.work.gathering:
+            elapsed_ns = 0 if filled_ns else served_ns
+            chance = 1 - gathering.risk(within_ns, elapsed_ns, filled_ns)
+            chance *= first.work.shift <= served_ns + within_ns
+        else:
+            made = plan.source.rate_beside(0) * min(filled_ns, plan.recipe.cutoff_ns)
+            made += plan.source.rate_beside(0) * (
+                min(served_ns, plan.recipe.patience_ns) + within_ns
+            )
+            granted, chance = min(granted, plan.source.qubits, math.ceil(made)), min(made, 1)
+        return until, first.rank, chance, [(until + plan.kept_ns, granted)]
+
     def passing(self, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
         """What going first costs each job behind the new one. None if one cannot afford it.
 
@@ -193,6 +206,8 @@ class Queue:
         if not position:
             entries[0].time = self._left_of_first(now)
         after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
+        if now < self.held.late_until:
+            after = plus(after, self._lateness(new, now))
         risks: tuple[Risk, Risk] = risk, risk
         if standing.bookings:
             plans = list(map(_PLAN, entries))
@@ -286,10 +301,15 @@ class Queue:
         position = self.position_of(new.rank)
         if not position:
             warm_ns = self._warmth_for(new.plan, now) if is_warm and not self.entries else 0.0
+            is_filling = is_warm and self.warmth.cutoff_ns and not self.entries
+            filled_ns = max(now - self.since, 0) + self._warm_ns if is_filling else 0.0
             if self.entries:
+                if now >= self._passed[0]:
+                    self._passed = self._about_to_take(new.plan.opening_ns, now)
                 self.entries[0].served_ns += now - self.since
                 self.entries[0].time = self.entries[0].work.time
             self.since, self._warm_ns = now + int(new.plan.opening_ns), warm_ns
+            self._filled_ns = filled_ns
         self.entries.insert(position, new)
 
     @contextmanager
@@ -307,16 +327,18 @@ class Queue:
 
     def long_held(self, flow: str, until: int, longer_ns: int) -> tuple[int, int]:
         """The qubits held past that time, or to be held for longer: this flow's, and others'."""
-        holds = [held for held in self._held.values() if held.kept_ns > BRIEF_HOLD_NS]
+        holds = [held for held in self.held.by_half.values() if held.kept_ns > BRIEF_HOLD_NS]
         counts = [(held.flow, held.count) for held in holds if held.free_at > until]
         for entry in self.entries:
             if entry.plan.kept_ns > longer_ns:
-                counts += [(entry.job.flow, count) for _, count in entry.work.leaves]
+                counts += [(entry.job.flow, count) for _, count in entry.fullest]
         own = sum([count for whose, count in counts if whose == flow])
         return own, sum([count for _, count in counts]) - own
 
     def rationed_held(self, now: int) -> int:
-        return sum([h.count for h in self._held.values() if h.is_rationed and h.free_at > now])
+        return sum(
+            [h.count for h in self.held.by_half.values() if h.is_rationed and h.free_at > now]
+        )
 
     def beside_ration(self, entry: Entry, now: int) -> tuple[int, int] | None:
         """The qubits of slow holds with this entry's: its flow's, and others'.
@@ -329,7 +351,7 @@ class Queue:
             return None
         largest = max(rationed, key=lambda each: each.plan.grant)
         counts = [(largest.job.flow, largest.plan.grant)]
-        for held in self._held.values():
+        for held in self.held.by_half.values():
             if held.free_at > now and held.kept_ns > BRIEF_HOLD_NS and not held.is_rationed:
                 counts.append((held.flow, held.count))
         for each in (*self.entries, entry):
@@ -353,6 +375,7 @@ class Queue:
             entry.time = entry.work.time
         if self.entries[0] is entry:
             self.since, self._warm_ns = at, spare / entry.plan.source.rate_beside(0)
+            self._filled_ns = self._warm_ns
 
     def remove(self, entry: Entry, now: int) -> None:
         """The halves of a job that has failed pass to the next, but are not counted on."""
@@ -369,7 +392,7 @@ class Queue:
         """Qubits that were held meanwhile did not fill."""
         if plan.recipe is None or plan.recipe.warmth != self.warmth or not self.warmth.cutoff_ns:
             return 0.0
-        freed_at = max([self.since, *(held.free_at for held in self._held.values())])
+        freed_at = max([self.since, *(held.free_at for held in self.held.by_half.values())])
         return max(now - freed_at + self._warm_ns, 0) if freed_at <= now else 0.0
 
     def _risk_in_gaps(
@@ -393,7 +416,8 @@ class Queue:
     def _turns_held_up_ns(self, limit: int, now: int) -> float:
         """A turn that waits for slowly freed qubits keeps the link meanwhile."""
         if not any(
-            held.kept_ns > BRIEF_HOLD_NS and held.free_at > now for held in self._held.values()
+            held.kept_ns > BRIEF_HOLD_NS and held.free_at > now
+            for held in self.held.by_half.values()
         ):
             return 0.0
         renewed = [
@@ -409,7 +433,7 @@ class Queue:
 
     def _left_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]
-        work, served = first.work, float(now - self.since)
+        work, served = first.work, float(now - self.since) * (not first.job.is_suspended)
         if work.gathering:
             served -= work.shift
             stretch = work.stretch

@@ -10,9 +10,10 @@ from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.bookings import Bookings, Line, batch_ns
 from entlink.policy.entries import Change, Entry
+from entlink.policy.held import HeldQubits
 from entlink.policy.interface import Job
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
-from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, may_hoard, plan_for, rationed
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, kept_ns, may_hoard, plan_for, rationed
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.shares import allowed, ration
@@ -20,6 +21,8 @@ from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Held qubits slow the bookings by their mean over so long."""
+_TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
+"""Test pairs take this much of a link that is noisy or so poor. The station says if it is more."""
 
 
 class Schedule:
@@ -27,7 +30,9 @@ class Schedule:
     """For `Slot`."""
 
     def __init__(self, link: Calibration, reserve: float) -> None:
-        self.link = self.calibrated = link
+        self._hardware = link
+        self.link = self.calibrated = link = _for_orders(link, is_noisy=False)
+        """As orders find it, now and when it is not noisy."""
         self.reserve = reserve
         self.rate = 1.0
         self.standing = Standing()
@@ -56,12 +61,12 @@ class Schedule:
     def succeed(self, old: object) -> None:
         assert isinstance(old, Schedule)
         self._clock = old._clock
-        self.queue.inherit_holds(old.queue)
+        self.queue.held = old.queue.held
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
             self._clock = clock
-            self.queue.forget_holds()
+            self.queue.held = HeldQubits()
         self.queue.clear(now)
         self.bookings.clear()
         self.standing.clear()
@@ -78,7 +83,19 @@ class Schedule:
         self.bookings.unit_rate = self.link.emitters * self.link.emitter_rate * rate / SECOND
 
     def set_link(self, link: Calibration) -> None:
-        self.link = link
+        self.link = self.calibrated if link == self._hardware else _for_orders(link, is_noisy=True)
+
+    def restore(self, job: Job, now: int) -> None:
+        raise NotImplementedError
+
+    def suspend(self, job: Job, now: int) -> None:
+        link, self.link, job.is_suspended = self.link, self.calibrated, True
+        try:
+            self.restore(job, now)
+            if job in self.bookings.lines:
+                self._count(job, False, now)
+        finally:
+            self.link = link
 
     def plan(self, job: Job, worth: int) -> Plan:
         plan = plan_for(self.link, self.rate, job.terms, job.delays, worth)
@@ -189,21 +206,29 @@ class Schedule:
         if (entry := self._entries.get(job)) is None:
             booking = self.standing.bookings[job]
             self.count_gap(at)
-            self.queue.hold(job.flow, booking.kept_ns, halves, at)
+            self.queue.held.hold(job, booking.kept_ns, halves, at, False)
             self.queue.interrupted(booking.cadence.turn(job.period - 1, at).wakes, at)
             return
         job.remaining -= len(halves)
-        self.queue.hold(job.flow, entry.plan.kept_ns, halves, at, entry.plan.is_rationed)
+        self.queue.held.hold(job, entry.plan.kept_ns, halves, at, entry.plan.is_rationed)
         self.queue.progressed(entry, spare, at)
 
+    def holds(self, job: Job, halves: list[int], at: int) -> None:
+        self.queue.held.hold(job, kept_ns(job.terms, job.delays), halves, at, False)
+
     def freed(self, first_half: int, end: int, left: int, now: int) -> None:
-        self.queue.freed(first_half, end, left, now)
+        self.queue.held.freed(first_half, end, left, self.link.qubits, now)
+
+    def overstays(
+        self, flow: str, first_half: int, end: int, count: int, until: int, now: int
+    ) -> None:
+        self.queue.held.overstays(flow, first_half, end, count, until, now)
 
     def forget_holds(self) -> None:
-        self.queue.forget_holds()
+        self.queue.held.by_half.clear()
 
     def occupied(self, until: list[int]) -> None:
-        self.queue.hold_leftovers(until)
+        self.queue.held.hold_leftovers(until)
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
         if job in self.bookings.lines:
@@ -260,3 +285,11 @@ class Schedule:
             if room <= 1 - self.reserve:
                 tried.append(rhythm)
         return min(tried, key=lambda rhythm: rhythm.risk)
+
+
+def _for_orders(link: Calibration, *, is_noisy: bool) -> Calibration:
+    """Without the attempts that go to test pairs. The poorer a pair, the less a test of it says."""
+    poorness = 1 if is_noisy else min((_GOOD - link.fidelity) / (_GOOD - _POOR), 1)
+    if poorness <= 0:
+        return link
+    return replace(link, attempt_hz=link.attempt_hz * (1 - _TEST_SHARE * poorness))

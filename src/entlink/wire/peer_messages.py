@@ -101,11 +101,21 @@ class Fenced(Struct, frozen=True, array_like=True, tag=44):
 
 
 class Freed(Struct, frozen=True, array_like=True, tag=45):
-    """The sender's qubits of one herald are free again, well before their hold is up."""
+    """The sender's qubits of one herald are free again, well before or after their hold's end."""
 
     first_half: int
     left: int = 0
     """Or all but so many."""
+
+
+class Overstay(Struct, frozen=True, array_like=True, tag=48):
+    """The sender still has qubits of one herald, after their hold. `Freed` follows."""
+
+    name: str
+    first_half: int
+    count: int
+    for_ns: int
+    """At most."""
 
 
 class Condition(Struct, frozen=True, array_like=True, tag=46):
@@ -174,6 +184,6 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
     warmth: Warmth
 
 
-Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Condition | Timing
+Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Overstay | Condition | Timing
 FromLead = Answer | Serve | Fence | Table | Retime | Warm
 PeerMessage = Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Notice | FromLead

@@ -25,6 +25,7 @@ _LAST_REQUEST_NS = 2 * MS
 """For a request that an application makes at the very end of its hold."""
 _OVERDUE_NS = MS
 """With that, longer than a hand-over and a release usually add to a hold."""
+_LATE_NS = 3 * MS
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +57,8 @@ class Hold:
     """When this end first found that the other application has them."""
     is_orphaned: bool = False
     """The peer has restarted, which resets the other halves."""
+    overstays: bool = False
+    """It has lasted so long that the lead has been told."""
     forgotten_refs: dict[str, range] = field(default_factory=dict)
     """By client, a range with the `ref` of each operation on them that is no longer remembered."""
 
@@ -74,8 +77,12 @@ class Qubits:
         *,
         freed: Callable[[Hold, int], None],
         overdue: Callable[[], None],
+        overstays: Callable[[Hold, int, int], None],
     ) -> None:
-        """`overdue` asks the peer for the acknowledgement that a hold may be waiting for."""
+        """`overdue` asks the peer for the acknowledgement that a hold may be waiting for.
+
+        `overstays` is told how much longer a hold can last, once it is well over its time.
+        """
         self.by_pair: dict[str, Hold] = {}
         self._link = link
         self._clock = clock
@@ -83,6 +90,7 @@ class Qubits:
         self._alarms = alarms
         self._freed = freed
         self._overdue = overdue
+        self._overstays = overstays
 
     def held(self) -> list[int]:
         return [hold.halves[pair] for pair, hold in self.by_pair.items()]
@@ -187,6 +195,9 @@ class Qubits:
             return
         if now >= used_until and not is_there:
             self._overdue()
+        if not hold.overstays and min(now - hold.since - hold.hold_ns, reclaim_at - now) > _LATE_NS:
+            hold.overstays = True
+            self._overstays(hold, reclaim_at - now, now)
         again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
         self._alarms[self.reclaim, hold] = min(reclaim_at, max(again_at, hold.since + hold.hold_ns))
 

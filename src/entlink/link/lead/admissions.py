@@ -11,6 +11,7 @@ from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
 from entlink.link.lead.timing import Timings
+from entlink.link.lead.track_record import TrackRecord
 from entlink.link.order import Order
 from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
@@ -23,7 +24,7 @@ from entlink.policy import limits, policies
 from entlink.policy.interface import Job, Policy
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
-from entlink.wire.records import Epoch, Known, Record, Ticket
+from entlink.wire.records import STAMP_BITS, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
@@ -43,6 +44,7 @@ class Admissions:
         self._end = end
         self._epochs = epochs
         self._backlogs = Backlogs(end.book)
+        self._track_record = TrackRecord()
         self._calibration = end.config.calibration  # the policy's
         self._expire = expire
         self._advance = advance
@@ -114,8 +116,8 @@ class Admissions:
 
         A change of the link opens an epoch, which leaves no order with a job.
         """
-        if order.name in self.jobs:
-            return True
+        if job := self.jobs.get(order.name):
+            return not job.is_suspended
         end, terms = self._end, limits.to_judge(order.record.ticket.terms)
         links = end.config.calibration, end.calibration
         reason = self.guarded(order, now, limits.obstacle, *links, end.host.reserve, terms)
@@ -123,6 +125,8 @@ class Admissions:
             reason = Reason.DEADLINE
         if reason and reason is not Reason.LINK_NOISY:
             self._fail(order, reason, now)
+        elif reason:
+            self._plan_again(order, self.policy.suspend, now)
         return not (reason or order.failing)
 
     def guarded(
@@ -138,19 +142,31 @@ class Admissions:
 
     def job_of(self, order: Order, now: int) -> Job | None:
         """After a restart, or while its applications were away, an order has to get a new one."""
-        if (job := self.jobs.get(order.name)) is None and self.may_serve(order, now):
-            job = self.jobs[order.name] = self._job(order.record.ticket, order.due, now)
-            if order.standing:
-                job.starts, job.share = order.record.starts, order.record.chance
-                job.first_delays = order.first_delays
-            else:
-                job.remaining, job.made = (
-                    max(rules.missing(order.record), 0),
-                    order.record.committed,
-                )
-            self.guarded(order, now, self.policy.restore, job, self._end.clock.at_least(now))
-            self._watch_the_lines()
+        if not self.may_serve(order, now):
+            return None
+        job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
         return None if order.failing else job
+
+    def _plan_again(self, order: Order, take_on: Callable[[Job, int], None], now: int) -> Job:
+        record = order.record
+        job = self.jobs[order.name] = self._job(record.ticket, order.due, now)
+        if order.standing:
+            job.starts, job.share = record.starts, record.chance
+            job.first_delays = order.first_delays
+        else:
+            job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        self.guarded(order, now, take_on, job, self._end.clock.at_least(now))
+        self._watch_the_lines()
+        return job
+
+    def failed(self, order: Order, now: int) -> None:
+        """It counts against the stated chances if its link has served throughout."""
+        end, record, epoch = self._end, order.record, self._epochs.current
+        reason = record.failure or (record.verdict and record.verdict.reason)
+        is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
+        is_calm = epoch and record.opened >> STAMP_BITS == epoch.number and not end.trouble(now)
+        if is_plain and is_calm and record.chance:
+            self._track_record.failed(record, end.clock.at_least(now))
 
     def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
         record = order.record
@@ -177,6 +193,11 @@ class Admissions:
             self.remove(order, now)
         elif not order.standing and herald.stamp not in self._end.grants.queue:
             self._end.alarms[self.remove, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
+
+    def bound_late(self, order: Order, herald: Herald, now: int) -> None:
+        """The follower's acknowledgement has overtaken the herald, and ended the order's job."""
+        job = self._job(order.record.ticket, order.due, now)
+        self.policy.holds(job, herald.halves, herald.bound_at)
 
     def remove(self, order: Order, now: int) -> None:
         if job := self.jobs.pop(order.name, None):
@@ -249,6 +270,8 @@ class Admissions:
                 return quote
         if reason:
             return refusal(reason)
+        if quote := self._track_record.objection(ticket, end.clock.at_least(now)):
+            return quote
         elsewhere_ns = self.timings.follower_gap_ns(now)
         wait_ns = end.host.load.wait_ns(flow, ticket.weight, elsewhere_ns, now)
         return too_busy(wait_ns) if wait_ns else None
@@ -268,10 +291,15 @@ class Admissions:
         if quote is None:
             self._waiting[job] = request
             self._watch_the_waiting()
-        elif quote.reason or request.holder is None:
+        elif quote.reason:
             self._pass_on(request, job, quote, now)
         else:
-            self._admit(request, request.holder, job, quote.chance, link_now, now)
+            is_order = request.holder is not None
+            chance = self._track_record.stated(ticket, quote.chance, link_now, is_admitted=is_order)
+            if request.holder is None:
+                self._answer(ticket, Quote(chance), now)
+            else:
+                self._admit(request, request.holder, job, chance, link_now, now)
 
     def _follow_warmth(self, before: Warmth) -> None:
         if (warmth := self.policy.warmth) != before:

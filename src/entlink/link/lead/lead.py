@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import astuple
+
 from entlink.hardware.device import Occupied
 from entlink.link.end import End, Handler
 from entlink.link.hardware.qubits import Hold
@@ -12,7 +14,7 @@ from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import Streams
 from entlink.link.order import Order
 from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS, MAX_REPLACED_HOLDERS
-from entlink.model.names import measuring_nonce
+from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration, Measurements
 from entlink.wire import peer_messages as peer
@@ -49,6 +51,7 @@ class Lead:
             peer.Attendance: self._on_attendance,
             peer.Fenced: self._on_fenced,
             peer.Freed: lambda freed, now: self._on_freed(freed, 1, now),
+            peer.Overstay: lambda overstay, now: self._on_overstay(overstay, 1, now),
             peer.Condition: self._on_condition,
             peer.Timing: self._admissions.timings.follower_says,
             station.Waiting: self._on_waiting,
@@ -63,6 +66,8 @@ class Lead:
     def tell(self, notice: peer.Notice, now: int) -> None:
         if isinstance(notice, peer.Freed):
             self._on_freed(notice, 0, now)
+        elif isinstance(notice, peer.Overstay):
+            self._on_overstay(notice, 0, now)
         elif isinstance(notice, peer.Attendance | peer.Fenced):  # which the order itself shows
             if order := self._end.book.open.get(notice.name):
                 self.advance(order, now)
@@ -82,6 +87,8 @@ class Lead:
                 self._streams.drop(order, now)
             if order.standing:
                 self._standing.drop(order)
+            elif record.failure or (record.verdict and record.verdict.reason):
+                self._admissions.failed(order, now)
             if record.verdict and rules.acknowledged(record) >= record.committed:
                 self._file(order, now)
 
@@ -91,6 +98,8 @@ class Lead:
             if herald.turn:
                 self._standing.heralded(order, job, now)
             self._admissions.bound(order, job, herald, now)
+        else:
+            self._admissions.bound_late(order, hold.herald, now)
 
     def new_session(self) -> None:
         self._epochs.restart()
@@ -303,6 +312,11 @@ class Lead:
 
     def _on_freed(self, freed: peer.Freed, end: int, now: int) -> None:
         self._policy.freed(freed.first_half, end, freed.left, self._end.clock.at_least(now))
+
+    def _on_overstay(self, overstay: peer.Overstay, end: int, now: int) -> None:
+        name, first_half, count, for_ns = astuple(overstay)
+        at = self._end.clock.at_least(now)
+        self._policy.overstays(flow_of(name), first_half, end, count, at + for_ns, at)
 
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition

@@ -1,0 +1,95 @@
+"""A link holds its stated chances to what became of its orders.
+
+No forecast knows of a slow spell that has yet to begin, or of every habit of an application. So
+failures beyond the stated risks are a debt, and the next orders are told lower chances until those
+have made up for it. Each pair of applications has its own, so a faulty one harms nobody else.
+"""
+
+from dataclasses import dataclass
+
+from entlink.model.names import flow_of
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.recent import Recent
+from entlink.model.time import MS, SECOND
+from entlink.wire.records import Record, Ticket
+
+_FORGIVEN = 1.5
+"""Luck alone runs up about so much."""
+_ORDERS = 64
+"""A debt is spread over this many."""
+_TOGETHER = 3
+"""Orders that were open together may fail for one cause, and count as at most so many."""
+_MOST, _REST_NS, _LONGEST_REST_NS = 8, SECOND, 8 * SECOND
+"""Beyond this debt the confidence is not met. Each failure then stops the orders, for longer."""
+_MEMORY_NS = 300 * SECOND
+_REMEMBERED = 1024
+
+
+@dataclass(slots=True)
+class _Debt:
+    failures: float = 0.0
+    failed_at: int = 0
+    """On the link's clock."""
+    together: int = 0
+    rest_ns: int = 0
+    rests_until: int = 0
+
+    @property
+    def risk(self) -> float:
+        return max(self.failures - _FORGIVEN, 0) / _ORDERS
+
+
+class TrackRecord:
+    def __init__(self) -> None:
+        self._debts = Recent[tuple[str, str], _Debt](_REMEMBERED)
+        self._counted = Recent[int, None](_REMEMBERED)  # by the stamp of their admission
+
+    def failed(self, record: Record, now: int) -> None:
+        """It may be called again for the same order."""
+        if record.opened in self._counted:
+            return
+        self._counted.put(record.opened, None, now)
+        self._counted.forget_before(now - _MEMORY_NS)
+        key = _applications(record.ticket)
+        debt = self._debts.get(key) or _Debt()
+        if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
+            debt.failed_at, debt.together = now, 0
+        debt.together += 1
+        debt.failures += debt.together <= _TOGETHER
+        if debt.failures < _MOST - 1:
+            debt.rest_ns = 0
+        elif debt.failures > _MOST and debt.together == 1:
+            debt.rest_ns = min(max(2 * debt.rest_ns, _REST_NS), _LONGEST_REST_NS)
+            debt.rests_until = now + debt.rest_ns
+        debt.failures = min(debt.failures, _MOST)
+        self._debts.put(key, debt, now)
+
+    def objection(self, ticket: Ticket, now: int) -> Quote | None:
+        debt = self._debt(ticket, now)
+        if not (debt and 0 < debt.rests_until - now <= debt.rest_ns):
+            return None
+        if (chance := 1 - debt.risk) >= ticket.terms.confidence:
+            return None
+        retry_ms = (debt.rests_until - now) // MS + 1.0
+        return Quote(chance, Reason.OVERLOADED, retry_ms, cause=Cause.DELAY)
+
+    def stated(self, ticket: Ticket, forecast: float, now: int, *, is_admitted: bool) -> float:
+        """The chance to state. It is never below the confidence for which the order gets in."""
+        if (debt := self._debt(ticket, now)) is None:
+            return forecast
+        chance = min(max(forecast * (1 - debt.risk), ticket.terms.confidence), forecast)
+        debt.failures = max(debt.failures - (1 - chance) * is_admitted, 0)
+        return chance
+
+    def _debt(self, ticket: Ticket, now: int) -> _Debt | None:
+        """A standing order's chance is a share of its periods, and has no part in this."""
+        if self._debts.is_empty or ticket.terms.periods:
+            return None
+        self._debts.forget_before(now - _MEMORY_NS)
+        return self._debts.get(_applications(ticket))
+
+
+def _applications(ticket: Ticket) -> tuple[str, str]:
+    """A quote names no receiver."""
+    flow = flow_of(ticket.name)
+    return flow, ticket.receiver or flow.partition("/")[2]

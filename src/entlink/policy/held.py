@@ -1,0 +1,147 @@
+"""The qubits that applications hold, and how far beyond their time they may keep them.
+
+A hold runs from when its pairs are taken, so a late reader's ends late. The ends say when one does.
+Orders behind that flow's then allow for it to happen as often as it has lately.
+"""
+
+import math
+from dataclasses import dataclass
+
+from entlink.model.recent import Recent
+from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy.duration import NOTHING, Cumulants
+from entlink.policy.interface import Job
+
+_NEWS_NS = 10 * MS
+"""An overstay is heard of within this time. A shorter one is left to the usual delays."""
+_MEMORY_NS = 60 * SECOND
+_PUNCTUAL_PAIRS = 16
+"""A flow is credited with these, so that its first overstay is not taken for its habit."""
+_REMEMBERED_FLOWS = 1024
+
+
+@dataclass(slots=True)
+class Held:
+    flow: str
+    count: int
+    free_at: int
+    kept_ns: float = NEVER
+    is_rationed: bool = False
+    sure_at: int = 0
+    """By when an end would have said that it overstays; 0 if none is to."""
+    left: tuple[int, int] = NEVER, NEVER
+    """What each end has said that it still holds."""
+    due_at: int = NEVER
+    """If it overstays: since when."""
+
+
+@dataclass(slots=True)
+class _Habit:
+    at: int
+    pairs: float = 0.0
+    lost: Cumulants = NOTHING
+    """The sums of the link time that its overstays took, and of their squares and cubes."""
+    late_at: int = -NEVER
+    is_repeated: bool = False
+    """One pause counts for nothing."""
+
+    def fade(self, now: int) -> None:
+        fading, self.at = math.exp(min(self.at - now, 0) / _MEMORY_NS), max(now, self.at)
+        mean, square, cube = self.lost
+        self.pairs, self.lost = self.pairs * fading, (mean * fading, square * fading, cube * fading)
+
+
+class HeldQubits:
+    def __init__(self) -> None:
+        self.by_half: dict[int, Held] = {}
+        """By the first half of their herald."""
+        self.late_until = 0
+        """After this, no flow has overstayed lately."""
+        self._habits = Recent[str, _Habit](_REMEMBERED_FLOWS)
+
+    def hold(self, job: Job, kept_ns: float, halves: list[int], at: int, is_rationed: bool) -> None:
+        flow, free_at = job.flow, at + int(kept_ns)
+        sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
+        self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
+        self.by_half[halves[0]] = Held(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
+        if free_at > sure_at:
+            self.late_until = max(self.late_until, free_at)
+        habit = self._habits.get(flow)
+        if habit is None or at > habit.at + SECOND:
+            habit = self._habit(flow, at)
+        habit.pairs += len(halves)
+
+    def hold_leftovers(self, until: list[int]) -> None:
+        """In four lots, each until its last is free."""
+        for lot in range(4):
+            times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
+            self.by_half[-lot] = Held("", len(times), max(times, default=0))
+
+    def freed(self, first_half: int, end: int, left: int, qubits: int, now: int) -> None:
+        """The link has so many `qubits`."""
+        if held := self.by_half.get(first_half):
+            held.left = (held.left[0], left) if end else (left, held.left[1])
+            if count := min(max(held.left), held.count):
+                held.count = count
+            else:
+                held.free_at = min(held.free_at, now)
+                self._learn(held, qubits, now)
+
+    def overstays(
+        self, flow: str, first_half: int, end: int, count: int, until: int, now: int
+    ) -> None:
+        """The other end is taken to have let its halves go, unless it says so too."""
+        held = self.by_half.setdefault(first_half, Held(flow, 0, now, 0))
+        if held.due_at == NEVER:
+            held.due_at, held.sure_at, held.left = held.free_at, 0, (0, 0)
+        held.left = (held.left[0], count) if end else (count, held.left[1])
+        held.count, held.free_at = max(held.left), max(held.free_at, until)
+
+    def settle(self, now: int) -> None:
+        """A hold of which no end has said that it overstays is over, however late its flow is."""
+        for held in self.by_half.values():
+            if 0 < held.sure_at <= now:
+                held.free_at = min(held.free_at, held.sure_at)
+
+    def unsure(self, now: int) -> list[Held]:
+        """The holds that may yet turn out to overstay, of flows that have done so."""
+        return [
+            held
+            for held in self.by_half.values()
+            if now < held.sure_at
+            and any(held.left)
+            and (held.free_at > held.sure_at or self.lateness(held.flow, 1, held.kept_ns, now)[0])
+        ]
+
+    def sure_at(self, now: int) -> int:
+        unsure = self.unsure(now) if now < self.late_until else ()
+        return max([held.sure_at for held in unsure], default=0)
+
+    def lateness(self, flow: str, pairs: int, kept_ns: float, now: int) -> Cumulants:
+        """What the overstays of so many of the flow's pairs may cost the order behind them."""
+        if kept_ns > HANDOVER_LIMIT_NS or (habit := self._habits.get(flow)) is None:
+            return NOTHING
+        if not habit.is_repeated:
+            return NOTHING
+        habit.fade(now)
+        (mean, square, cube), part = habit.lost, pairs / (habit.pairs + _PUNCTUAL_PAIRS)
+        return (mean * part, square * part, cube * part) if mean > MS else NOTHING
+
+    def _habit(self, flow: str, now: int) -> _Habit:
+        habit = self._habits.get(flow) or _Habit(now)
+        habit.fade(now)
+        self._habits.put(flow, habit, now)
+        self._habits.forget_before(now - 5 * _MEMORY_NS)
+        return habit
+
+    def _learn(self, held: Held, qubits: int, now: int) -> None:
+        """With half of the memory held, a set may be unable to gather at all."""
+        if (late_ns := now - held.due_at) > _NEWS_NS:
+            lost_ns, habit = late_ns * min(2 * held.count / qubits, 1), self._habit(held.flow, now)
+            mean, square, cube = habit.lost
+            habit.lost = mean + lost_ns, square + lost_ns**2, cube + lost_ns**3
+            is_recent = now < habit.late_at + _MEMORY_NS
+            habit.is_repeated = is_recent and (habit.is_repeated or held.due_at > habit.late_at)
+            habit.late_at, held.due_at = now, NEVER
+            self.late_until = max(self.late_until, now + 2 * _MEMORY_NS * habit.is_repeated)

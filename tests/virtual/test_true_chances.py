@@ -1,0 +1,103 @@
+"""Chances allow for what a link can know, and give way to its record where they have been wrong."""
+
+import pytest
+
+from entlink.audit.promises.chances import tail
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.virtual.search.sweep import run_seed
+from tests.support.virtual import delivered, link, run_to_end
+from tests.virtual.test_lines import LINK, keep
+from tests.virtual.test_vouching import loss
+
+
+def likelihood(orders):
+    """Of so many failures, by the stated chances."""
+    admitted = [order for order in orders if order.chance]
+    failures = sum(not order.outcome.fulfilled for order in admitted)
+    return tail([1 - order.chance for order in admitted], failures)
+
+
+def fulfilled(orders):
+    return sum(str(order.outcome) == "fulfilled" for order in orders)
+
+
+def test_a_chance_allows_for_what_a_passed_order_takes_before_the_new_one_is_armed():
+    assert not run_seed(50011768).failures
+
+
+@pytest.mark.parametrize("late_at", "ab")
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_reader_that_is_late_now_and_then_fails_nobody_else(late_at, is_queued):
+    cluster, orders = Cluster([LINK], ["late", "prompt"]), []
+    for number in range(72):
+        cluster.app(late_at, "late").habits = Habits(brink=number % 6 == 5)
+        cluster.run(0.3)
+        first = cluster.app("a", "late").order(
+            "b", keep(16, 2000 - 1780 * is_queued, together=True)
+        )
+        if not is_queued:
+            cluster.run_until(
+                lambda first=first: delivered(cluster, "a", first) or first.is_over, 1
+            )
+        cluster.run(0.001)
+        terms = keep(8, 180 + 50 * is_queued, together=True)
+        run_to_end(cluster, first, order := cluster.app("a", "prompt").order("b", terms))
+        orders.append(order)
+    assert sum(bool(order.chance) for order in orders) - fulfilled(orders) <= 2
+    assert is_queued or fulfilled(orders) > 50
+
+
+@pytest.mark.xfail(reason="a spell is noticed only at its third hand-over")
+def test_chances_allow_for_slow_spells_that_keep_coming():
+    cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=260)]), []
+    for number in range(8 * 60):
+        if number % 48 == 24:
+            cluster.inject("delay", "a:b", for_s=1, value=35)
+        orders.append(cluster.app("a").order("b", Terms("keep", 2, 0.9, 300, True, 5)))
+        cluster.run(1 / 8)
+    run_to_end(cluster, *orders)
+    assert likelihood(orders) > 0.01
+    assert fulfilled(orders) > 0.7 * len(orders)
+
+
+def run_until_noisy(cluster):
+    """The noise ends as soon as the link has found it."""
+    while not loss(cluster):
+        assert cluster.now_s < 20
+        cluster.inject("noisy", "a:b", for_s=0.5, value=0.17)
+        cluster.run(0.5)
+
+
+@pytest.mark.parametrize(
+    "first", [Terms("measure", 63_000, 0.9, 45_000), Terms("keep", 30_000, 0.9, 45_000, False, 0)]
+)
+def test_an_order_that_waits_for_a_noisy_link_keeps_its_place(first):
+    cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"])
+    first = cluster.app("a", "first").order("b", first)
+    run_until_noisy(cluster)
+    later = cluster.app("a", "later").order("b", Terms("measure", 30_000, 0.5, 25_000))
+    run_to_end(cluster, first, later)
+    assert first.chance and (later.declined or later.outcome.fulfilled)
+
+
+def test_a_noisy_link_s_chances_leave_out_its_test_pairs():
+    cluster, pairs, orders = Cluster([link(success_prob=2.5e-3, decay_ms=2000)]), 4500, []
+    cluster.inject("noisy", "a:b", for_s=100, value=0.17)
+    cluster.run(20)
+    assert loss(cluster)
+    while len(orders) < 12:
+        run_to_end(cluster, order := cluster.app("a").order("b", Terms("measure", pairs, 0.3, 900)))
+        if order.chance:
+            orders.append(order)
+        else:
+            pairs -= 20
+    assert likelihood(orders) > 0.01 and pairs > 3500
+
+
+@pytest.mark.parametrize("pairs", [21, 22])
+def test_one_pair_more_than_the_memory_does_not_get_it_all(pairs):
+    cluster = Cluster([LINK])
+    run_to_end(cluster, hoard := cluster.app("a").order("b", keep(pairs, 100_000, hold_ms=30_000)))
+    assert hoard.declined.cause == "reserve" and hoard.declined.counter_offers
