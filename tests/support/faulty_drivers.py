@@ -85,6 +85,28 @@ def _unweighted(command):
     return replace(command, bases=[[replace(b, weight=1) for b in each] for each in command.bases])
 
 
+def _acting(misread):
+    return misreading(Operate, lambda each: replace(each, actions=[*map(misread, each.actions)]))
+
+
+def _unsigned(action):
+    return replace(action, angle=abs(action.angle)) if isinstance(action, Rotate) else action
+
+
+def _untilted(action):
+    if isinstance(action, Rotate):
+        return action
+    theta = round(action.basis.theta / math.pi * 2) * math.pi / 2
+    return replace(action, basis=replace(action.basis, theta=theta))
+
+
+def _briefly_remembering(self, table, command, now):
+    answer, done = Device._operate(self, table, command, now), table.ends[self._end].done
+    for key in list(done)[:-16]:
+        del done[key]
+    return answer
+
+
 def _flipped_tests(self):
     return [
         replace(reply, bits=bytes(bit ^ self._end for bit in reply.bits))
@@ -134,6 +156,12 @@ first_released = misreading(Release, lambda command: replace(command, halves=com
 no_kept = _answering(lambda _: None)
 always_kept = _answering(lambda kept: replace(kept, has_all=True))
 unweighted = misreading(Streams, _unweighted)
+first_bases = misreading(
+    Streams, lambda each: replace(each, bases=each.bases[:1] * len(each.bases))
+)
+unsigned = _acting(_unsigned)
+untilted = _acting(_untilted)
+briefly_remembering = device(_operate=_briefly_remembering)
 undercounting = station(attempts=lambda self, _: (self._attempts[0], self._attempts[1] // 3))
 no_expiring = misreading(Sample, lambda command: replace(command, expiring=0))
 crashing = station(claim=lambda *_: 1 / 0)

@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 from entlink.clock import now_ns
 from entlink.conformance.probe import BOTH, LONG_NS, PATIENCE_NS, Nonconforming, Probe
 from entlink.hardware import device
-from entlink.hardware.device import Measure, Rotate, Rule, Stream, Streams
+from entlink.hardware.device import REMEMBERED_OPERATIONS, Measure, Rotate, Rule, Stream, Streams
 from entlink.model.physics import Basis, Measurements, X, Y, Z, werner_fidelity
 from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
 from entlink.station.fidelity_meter import YARDSTICK_LOSS
@@ -174,6 +174,19 @@ def _rotations(probe: Probe) -> None:
             _judge(readings, f"pairs turned about {axis} at {probe.ends[end].node}")
 
 
+@_check("rotations and bases may have any angle")
+def _angles(probe: Probe) -> None:
+    """The basis is as far as can be from every axis."""
+    tilt, turn, readings = math.acos(3**-0.5), math.pi / 4, []
+    tilted = Basis(tilt, turn + math.pi)
+    for end in islice(cycle(BOTH), 4 * _PAIRS):
+        half, bell = probe.stored()
+        probe.operate(end, [Rotate(half, "y", -tilt), Rotate(half, "z", turn)])
+        bases = [tilted if each == end else Z for each in BOTH]
+        readings.append(_read(probe, half, bases, _differ(bell, Z)))
+    _judge(readings, "pairs that were turned back to a tilted basis")
+
+
 @_check("a repeated operation is answered, but not done again")
 def _repeats(probe: Probe) -> None:
     for end in BOTH:
@@ -184,7 +197,7 @@ def _repeats(probe: Probe) -> None:
             readings.append(_read(probe, half, (Z, Z), 1 - _differ(bell, Z)))
         _judge(readings, f"pairs with a repeated flip at {probe.ends[end].node}")
         half, _ = probe.stored()
-        probe.operate(end, [Measure(half, Z)], twice=True)
+        probe.operate(end, [Measure(half, Z)], twice=True, between=REMEMBERED_OPERATIONS - 1)
         _expect(not probe.holds(end, half), "a half is still there after it was measured")
 
 
@@ -298,10 +311,11 @@ def _memory(probe: Probe) -> None:
 
 def _measure(probe: Probe, rule: Rule, streams: tuple[Stream, ...]) -> list[station.Measured]:
     """Until each stream has its count. Every batch is checked against both ends' outcomes."""
-    bases = (X, Y, Z), (Z, X, Y)
+    orders = (X, Y, Z), (Z, X, Y), (X, Z, Y), (Z, Y, X)
+    bases = [{each.stream: orders[(each.stream + end) % 4] for each in streams} for end in BOTH]
     probe.begin()
     for end in BOTH:
-        probe.command(Streams(streams, [bases[end]] * len(streams)), [end])
+        probe.command(Streams(streams, list(bases[end].values())), [end])
     probe.command(rule)
     left = {stream.stream: stream.until for stream in streams}
     batches = []
@@ -326,7 +340,7 @@ def _measure(probe: Probe, rule: Rule, streams: tuple[Stream, ...]) -> list[stat
         _expect(len({*map(len, columns)}) == 1, "a batch and its Outcomes differ in length")
         _expect(max(a.bases + b.bases) < 3, "Outcomes name a basis that the stream does not have")
         for bell, i, bit, j, far_bit in zip(*columns, strict=True):
-            if (basis := bases[0][i]) == bases[1][j]:
+            if (basis := bases[0][batch.stream][i]) == bases[1][batch.stream][j]:
                 readings.append(_Reading(bit ^ far_bit != _differ(bell, basis), fidelity))
     _expect(len(readings) > _STREAMED // 8, "the ends do not draw their bases as the weights say")
     _judge(readings, "measured pairs")

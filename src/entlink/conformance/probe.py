@@ -258,12 +258,15 @@ class Probe:
         corrections: dict[int, int] | None = None,
         *,
         twice: bool = False,
+        between: int = 0,
         restart: bool = False,
     ) -> list[int | None]:
-        """With `restart`, the device is restarted between the two times."""
+        """Between the two times come so many other operations, or the device's `restart`."""
         command = device.Operate(next(self._numbers), actions, corrections or {})
         answers = []
         for is_repeat in range(1 + twice):
+            for _ in range(between * is_repeat):
+                self.operate(end, [])
             if is_repeat and restart:
                 self.restart_device(end)
             self.command(command, [end])
