@@ -22,7 +22,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.control import STOP_GRACE_S
 from entlink.runtime.parts.desk import Answer, Question
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages import LinkReport, Report
 
 POLL_S = 0.05
 LEAST_WAIT_S = 2
@@ -225,9 +225,16 @@ def _in_use(found: Report) -> list[str]:
         for count, what in (
             (link.held_qubits - link.standing_qubits, "qubits held"),
             (link.stored_orders, "stored orders"),
+            (_far_qubits(link), "qubits held at the other end"),
         )
         if count
     ]
+
+
+def _far_qubits(link: LinkReport) -> int | str:
+    if link.far_qubits is None:
+        return 0 if link.stored_orders else "an unknown number of"
+    return link.far_qubits
 
 
 def _longest_period_s(client: Client, found: Report) -> float:

@@ -7,6 +7,7 @@ from msgspec import msgpack
 
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
+from entlink.link.far_holds import FarHolds
 from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.fences import Fences
@@ -126,6 +127,7 @@ class End:
             overdue=self.peer.probe,
             overstays=self._on_overstay,
         )
+        self.far_holds = FarHolds(self.qubits, self.peer)
         self.operations = Operations(
             self.qubits,
             self._commands,
@@ -160,6 +162,7 @@ class End:
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
             peer.Disk: self.disks.peer_says,
+            peer.Held: self.far_holds.peer_says,
             station.Failures: self._old_disks.station_says,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,

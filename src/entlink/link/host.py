@@ -36,6 +36,8 @@ class Host:
     """For every open order."""
     random_bytes: Callable[[int], bytes]
     draining: bool = False
+    end_kept_drain: Callable[[], str | None] = lambda: None
+    """Have the next start admit orders. Returns why it could not."""
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
     turns: Turns = field(default_factory=Turns)

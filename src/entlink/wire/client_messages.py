@@ -542,6 +542,8 @@ class LinkReport(Struct):
     """At the lead: it changes when the station restarts. 0 until one has been heard."""
     unreached: list[str] = []
     """Of `peer`, `station` and `device`, those that do not answer this end."""
+    far_qubits: int | None = 0
+    """In a drain: those held at the other end, not for standing orders. None means ask again."""
 
 
 class Report(_Event):

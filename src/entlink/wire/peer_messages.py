@@ -55,6 +55,14 @@ class Disk(Struct, frozen=True, array_like=True, tag=34):
     """Only if a sync takes a large part of the time that an order has to be answered."""
 
 
+class Held(Struct, frozen=True, array_like=True, tag=35):
+    """A draining end's question, or with `qubits` its answer."""
+
+    asked_at: int
+    qubits: int | None = None
+    """Those that the sender holds, but not for standing orders."""
+
+
 # To the lead
 
 
@@ -186,4 +194,6 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
 
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Overstay | Condition | Timing
 FromLead = Answer | Serve | Fence | Table | Retime | Warm
-PeerMessage = Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Notice | FromLead
+PeerMessage = (
+    Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Held | Notice | FromLead
+)
