@@ -1,0 +1,20 @@
+# An archive that a start could not read was forgotten
+
+**Found by.** The seed search: `lifecycle` 172.
+
+**How it showed.** Three reads failed as a node started, and its peer then lost its disk. Both ends said `unknown` of
+fulfilled orders that were whole on the first disk.
+
+**Cause.** A file with no listing that could not be read was taken for damaged. The peer was asked for its orders, and
+the file was never read again.
+
+**Fix.** The file is tried every 2 s. Until it is read, or a peer that has every filing has sent them, or it expires,
+both ends say `catching_up` of names that they lack.
+
+**Cost.** Meanwhile the link admits no order, as it could not tell a repeat. Deleting the file ends that.
+
+**Test.** `test_the_only_archive_is_read_once_it_can_be` and the next two in tests/virtual/test_disk_trouble.py, and
+that seed.
+
+**What else was considered.** Refusing to start would bring back
+[unreadable-archive-stops-node](bug-unreadable-archive-stops-node.md).
