@@ -2,6 +2,7 @@
 
 import pytest
 
+from entlink.link.old_disks import is_from_backups
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.fixtures.write_ledger import pairs_read
@@ -90,6 +91,53 @@ def test_both_ends_learn_of_an_order_that_only_the_later_backup_has(cluster, tur
     restore(cluster, later, second)
     for node in "ab":
         assert cluster.operator(node).ask(wire.LookUp, order=order.name).state == "fulfilled"
+
+
+@pytest.mark.parametrize("restored", "ab")
+def test_a_backup_of_a_lost_history_takes_no_order_from_the_new_one(restored):
+    cluster = Cluster([link()], seed=1, retention_s=5)
+    for _ in range(3):  # so that its stamps are higher
+        cluster.inject("kill", "*", for_s=0.1)
+        cluster.run(1)
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    cluster.run(200)
+    backups = copy_disks(cluster)
+    lose_both_disks(cluster)
+    order = acknowledged(cluster, "a", "b", key(3000))
+    cluster.run(3)
+    cluster.inject("kill", "ab".replace(restored, ""), for_s=0.1)
+    restore(cluster, backups, restored)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@pytest.mark.parametrize("restored", "ab")
+def test_a_history_that_began_apart_is_no_witness_for_a_backup(cluster, restored):
+    hang_up(cluster, begin_unsaved(cluster, 10_000))
+    backups = copy_disks(cluster)
+    lose_both_disks(cluster)
+    cluster.inject("kill", "ab".replace(restored, ""), for_s=0.1)
+    restore(cluster, backups, restored)
+    for node in "ab":
+        record = cluster.nodes[node].node.links.get("a:b").end.book.open[ORDER].record
+        assert is_from_backups(record) and record.failure == "history_lost"
+
+
+@IN_TURN
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_later_backup_brings_its_own_orders_to_a_link_that_went_on(cluster, turns, restarts):
+    first, second = turns
+    earlier = copy_disks(cluster)
+    finished = cluster.app("a").order("b", ONE_PAIR)
+    unsaved = hang_up(cluster, begin_unsaved(cluster, 100))
+    later = copy_disks(cluster)
+    restore(cluster, earlier, "ab")
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    cluster.run(5)
+    if restarts:
+        cluster.inject("kill", first, for_s=0.1)
+    restore(cluster, later, second)
+    assert resumed(cluster, second) == unsaved[second]
+    assert cluster.operator(first).ask(wire.LookUp, order=finished.name).state == "fulfilled"
 
 
 def test_a_node_names_an_order_that_has_ended_without_its_backups_outcomes(cluster):

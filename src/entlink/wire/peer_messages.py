@@ -34,9 +34,9 @@ class Backlog(Struct, frozen=True, array_like=True, tag=31):
 
 
 class Merged(Struct, frozen=True, array_like=True, tag=32):
-    """This end has taken in the whole backlog, whose open orders these are no longer."""
+    """This end has taken in the whole backlog, and this is what has become of some open orders."""
 
-    corrections: list[Filed | Forgotten]
+    corrections: list[Filed | Forgotten | Known]
     more: bool = False
 
 

@@ -60,7 +60,7 @@ class CatchUp:
         self._unsent_filed: deque[Filed] = deque()
         self._has_read_all = False
         self._sent_open: dict[str, tuple[Order, Record]] = {}  # each as it was then
-        self._corrections: deque[Filed | Forgotten] = deque()
+        self._corrections: deque[Filed | Forgotten | Known] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
@@ -111,13 +111,12 @@ class CatchUp:
 
     def _begin(self, theirs: Summary) -> None:
         book, marks, self._theirs = self._book, theirs.marks, theirs
-        is_left = _has_been_left(self._mine, theirs)
-        if _descends(marks, book.marks) and not is_left:  # It may descend from an older copy.
+        if _descends(marks, book.marks) and not _may_have_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         self._they_have_every_filing = self._sent_from >= self._filed_through
-        if is_left:
+        if _has_been_left(self._mine, theirs):
             self.left.names = set(book.open)
         elif not self.cold and marks.epoch > book.epoch:
             # Or their disk could later seem ahead.
@@ -160,12 +159,13 @@ class CatchUp:
 
     def _take_archive(self, filed: list[Filed], gap_after: int) -> None:
         """Entries may expire here before the rest arrives, and then prove nothing about it."""
+        assert self._theirs is not None
         book, lacks = self._book, self._book.lacks
         if not filed:
             return
         after, opened_after = min(lacks.filed_after, gap_after), book.marks.forgotten_through
         self._note(replace(lacks, filed_after=after, opened_after=opened_after))
-        expired_through = self._expired_through() if self._they_are_left else 0
+        expired_through = self._expired_through() if _may_have_more(self._theirs, self._mine) else 0
         for entry in filed:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
@@ -178,57 +178,58 @@ class CatchUp:
             self._save(Marks(0, filed[-1].position, 0))
 
     def _take_open(self, known: list[Known]) -> None:
-        book, over_through = self._book, self._over_through()
+        book = self._book
         for entry in known:
             name, record = entry.name, entry.record
-            if self._they_are_left:
-                self._take_left(record)
+            if self._they_are_left and book.find(name):  # They take this end's in place of theirs.
                 continue
             self.their_revisions.setdefault(name, record.revision)
             outcomes = self.left.give_way(record)
             is_wanted, mine = self._gives_way_to(record), book.find(name)
-            if mine is None and book.is_damaged(name):  # It had finished.
-                is_over = not record.ended
+            if mine is None:
+                self._take_unknown(record)
             else:
-                is_over = mine is None and record.opened <= over_through
-            if is_over:
-                self._corrections.append(Forgotten(name))
-                continue
-            is_lacking = mine and (mine.record.opened == record.opened or not is_wanted)
-            if is_lacking and name not in book.open and (filed := book.filed(name)):
-                self._corrections.append(filed)  # whatever its position
-            if is_wanted and not (mine and _adds_nothing(record, mine.record)):
-                self._save(entry)
+                is_lacking = mine.record.opened == record.opened or not is_wanted
+                if is_lacking and name not in book.open and (filed := book.filed(name)):
+                    self._corrections.append(filed)  # whatever its position
+                if is_wanted and not _adds_nothing(record, mine.record):
+                    self._save(entry)
             for each in outcomes:
                 self._save(each)
 
-    def _take_left(self, record: Record) -> None:
-        """If this end has an order of that name, the peer takes that in place of its own."""
-        book, name = self._book, record.ticket.name
-        if book.find(name) is None:
-            if book.is_damaged(name) or record.opened <= self._expired_through():
-                self._corrections.append(Forgotten(name))
-            else:
-                self._save(Known(from_backups(record)))
+    def _take_unknown(self, record: Record) -> None:
+        """An open order that only the peer has is over, or else this end had lost it."""
+        assert self._theirs is not None
+        name, theirs = record.ticket.name, self._theirs
+        went_on = self._they_are_left or self._they_are_behind
+        if self._book.is_damaged(name):  # It had finished.
+            is_over, went_on = self._they_are_left or not record.ended, False
+        else:
+            was_never_safe = self._they_are_behind and not is_worth_keeping(record)
+            is_over = was_never_safe or record.opened <= self._expired_through()
+        is_foreign = not set(theirs.marks.origins) <= set(self._mine.marks.origins)
+        if is_over:
+            self._corrections.append(Forgotten(name))
+        elif went_on or (self.cold and theirs.is_restored and is_foreign):
+            self._save(known := Known(from_backups(record)))
+            self._corrections.append(known)
+        else:
+            self._save(Known(record))
 
     def _expired_through(self) -> int:
-        """For a peer that has been left. Stamps of histories that began apart do not compare."""
+        """An order of the peer's that this end lacks has expired, if opened up to this stamp."""
         assert self._theirs is not None
-        book, mine = self._book, self._mine.marks
-        is_one_line = set(mine.origins) <= set(self._theirs.marks.origins)
-        return max(mine.forgotten_through, book.removed.through) if is_one_line else 0
-
-    def _over_through(self) -> int:
-        """An open order of the peer's that this end lacks is over, if opened up to this stamp."""
-        assert self._theirs is not None
-        if self._they_are_behind:  # The link went on without its only copy.
-            return NEVER
+        theirs, mine, removed = self._theirs.marks, self._book.marks, self._book.removed
+        origins = self._mine.marks.origins
+        if origins and theirs.origins and origins != theirs.origins:
+            return 0  # Stamps of histories that began apart do not compare.
         # A running peer that has seen every filing is right: this end has lost a long order.
-        theirs, mine = self._theirs.marks, self._book.marks
         missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
         forgotten = mine.forgotten_through if self._theirs.restarted or missed_some else 0
-        removed = self._book.removed
-        return max(forgotten, removed.through if removed.lineage == theirs.lineage else 0)
+        is_earlier = (
+            self._they_are_left or self._they_are_behind or removed.lineage == theirs.lineage
+        )
+        return max(forgotten, removed.through if is_earlier else 0)
 
     def _finish(self, gap_after: int) -> None:
         """Their archive is all here now, or forgotten. Only a running end's lineage is sure."""
@@ -280,6 +281,12 @@ def _adds_nothing(theirs: Record, mine: Record) -> bool:
 def _has_been_left(end: Summary, other: Summary) -> bool:
     """A disk from before both ends last restarted may have a past that they have left."""
     return end.restarted and not other.restarted and not _is_one_history(end.marks, other.marks)
+
+
+def _may_have_more(end: Summary, other: Summary) -> bool:
+    """Even if the other descends from its history, that may be by way of an older copy."""
+    is_old = end.restarted and (end.is_restored or not other.restarted)
+    return is_old and not _is_one_history(end.marks, other.marks)
 
 
 def _is_one_history(marks: Marks, other: Marks) -> bool:
