@@ -80,7 +80,8 @@ def test_an_end_that_missed_the_removal_revives_nothing(
     cluster.run(away_s)
     add(cluster)
     assert run_to_end(cluster, order, within_s=1)[0].startswith("failed")
-    assert told(cluster, order) == {("unknown", None) if expires else FAILED}
+    may_hold = unaware == requester  # until its deadline
+    assert told(cluster, order) == {("unknown", None) if expires and not may_hold else FAILED}
     assert run_to_end(cluster, cluster.app(requester).order(receiver, key(10))) == ["fulfilled"]
 
 
@@ -132,6 +133,8 @@ def test_an_old_disk_does_not_fail_an_order_of_a_link_that_is_gone(requester, re
     remove(cluster)
     restart(cluster, {receiver: old[receiver]})
     cluster.run(1)
+    assert told(cluster, order, receiver) == {("running", None)}  # Its client may yet tell.
+    cluster.run(3)
     assert told(cluster, order, receiver) == {("unconfirmed", None)}
 
 

@@ -215,7 +215,7 @@ class End:
             alarms.ring(now)
             if self.unnoted:
                 self.note_herald()
-        if self.link in self.book.lacking and self.replica.state is SERVING:
+        if self.link in self.book.lacking and self.replica.state is SERVING and to_peer.session:
             to_peer.reset()  # The next catch-up asks for what is damaged.
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
@@ -237,6 +237,8 @@ class End:
 
     def trouble(self, now: int) -> Reason | None:
         """Why this end would refuse any order now."""
+        if self.config.is_removed:
+            return Reason.NO_SUCH_LINK
         if self.disks.stop_orders(now):  # which also keep a link from catching up
             return Reason.DISK_TROUBLE
         if not self.replica.caught_up:
@@ -421,9 +423,9 @@ class End:
             self.qubits.orphan_all(now)
             self.role.peer_restarted()
         catch_up.receive(message)
-        if isinstance(message, peer.Backlog) and catch_up.awaits_sync and replica.caught_up:
+        if isinstance(message, peer.Backlog) and catch_up.awaits_sync and replica.has_merged:
             self.readout.forgo_unshared(catch_up.their_revisions)
-        if isinstance(message, peer.Summary) and not replica.caught_up:
+        if isinstance(message, peer.Summary) and not replica.has_merged:
             replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
         catch_up.send_more()
         for order in before:
@@ -435,6 +437,9 @@ class End:
         for stamp, fact in self.replica.newly_safe():
             if isinstance(fact, records.Epoch):
                 self._begin_epoch(fact, now)
+                continue
+            if isinstance(fact, records.Removed):
+                self._begin_alone(now)
                 continue
             if order := self.book.open.get(fact.name):
                 self.changed(order, now)
@@ -451,13 +456,20 @@ class End:
                 self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
         self._to_arm.clear()
 
+    def _begin_alone(self, now: int) -> None:
+        self.replica.state, self.replica.caught_up = SERVING, True
+        self.fences.inherited.clear()  # Nobody is left to close them.
+        self.applications.caught_up(now)
+        for order in list(self.book.open.values()):
+            self.changed(order, now)
+
     def _begin_epoch(self, epoch: records.Epoch, now: int) -> None:
         """The one place where every open order is gone through."""
         replica, orders = self.replica, list(self.book.open.values())
         is_new_session = replica.state is not SERVING
-        if not replica.caught_up:
+        if not replica.has_merged:
             self.fences.inherit(orders, now)
-        replica.state, replica.caught_up = SERVING, True
+        replica.state, replica.caught_up, replica.has_merged = SERVING, True, True
         calibration = self.config.calibration
         self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0
         if self.calibration != (lowered := calibration.lowered(self.fidelity_loss)):

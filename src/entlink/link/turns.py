@@ -108,13 +108,6 @@ class Turns:
         self.charge(flow, began, now)
         return link
 
-    def forget(self, end: Arming) -> None:
-        self.unarmed.pop(end, None)
-        lines = {
-            flow: deque(n for n in line if n.link != end.link) for flow, line in self.new.items()
-        }
-        self.new = {flow: line for flow, line in lines.items() if line}
-
     def _ready_at(self, flow: str) -> int:
         return allowance.ready_at if (allowance := self._allowances.get(flow)) else 0
 

@@ -18,6 +18,9 @@ a disk that has been replaced may know more.
 
 DEFAULT_RESERVE = 0.25
 
+_NOWHERE = "", 0
+_NO_HARDWARE = Calibration(1, 1, km=0, attempt_hz=1, success_prob=1, fidelity=0.75, decay_ms=1)
+
 
 class LinkEnd(Struct, frozen=True):
     """A link as one of its nodes sees it."""
@@ -34,6 +37,23 @@ class LinkEnd(Struct, frozen=True):
     """Both are the station's if its process also simulates the device."""
     device_is_local: bool = False
     """Simulated on the node's own machine, a device has a command as soon as it has been sent."""
+    removals: int = 0
+    """How often the link has been removed. No order outlives a change of this."""
+
+    @classmethod
+    def removed(
+        cls, peer: str, removals: int, address: Address = _NOWHERE, secrets: tuple[bytes, ...] = ()
+    ) -> "LinkEnd":
+        """It has no hardware, and no secrets either if its peer has left the network."""
+        return cls(peer, _NO_HARDWARE, address, _NOWHERE, secrets, (), _NOWHERE, (), True, removals)
+
+    @property
+    def is_removed(self) -> bool:
+        return not self.station_secrets
+
+    @property
+    def is_peer_gone(self) -> bool:
+        return not self.peer_secrets
 
 
 class Application(Struct, frozen=True):
@@ -55,6 +75,7 @@ class NodeConfig(Struct, frozen=True):
     max_clients: int = 3072
     """Connections of all applications together."""
     starts_drained: bool = False
+    removed_links: tuple[LinkEnd, ...] = ()
 
 
 class StationConfig(Struct, frozen=True):

@@ -40,7 +40,7 @@ def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> l
         group
         for reading in readings.values()
         if isinstance(reading, Report)
-        for link in reading.links
+        for link in _links_in(reading)
         for group in _groups_of(reading.node, link)
         if group.matches(words)
     ]
@@ -58,12 +58,12 @@ async def gather(
     async def ask(probe: Probe) -> Reading:
         report = await probe.inspect()
         if (words or each) and isinstance(report, Report):
-            for link in report.links:
+            for link in _links_in(report):
                 if any(group.matches(words) for group in _groups_of(report.node, link)):
                     closer = await probe.inspect(link.peer)
                     if isinstance(closer, NoAnswer):
                         return closer
-                    same = (end.setbacks for end in closer.links if end.peer == link.peer)
+                    same = (end.setbacks for end in _links_in(closer) if end.peer == link.peer)
                     link.setbacks = next(same, [])
         return report
 
@@ -71,6 +71,10 @@ async def gather(
     readings = await ask_each(layout, watched_nodes(layout, network), ask, timeout_s)
     silent = [node for node, reading in readings.items() if isinstance(reading, NoAnswer)]
     return groups_in(readings, words), silent, sorted(network.nodes.keys() - readings.keys())
+
+
+def _links_in(report: Report) -> list[LinkReport]:
+    return report.links + report.removed_links
 
 
 def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:

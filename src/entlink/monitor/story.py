@@ -23,6 +23,7 @@ _BY_FINALITY: tuple[Outcome, ...] = ("fulfilled", "failed", "unconfirmed", "runn
 """A verdict reaches the two ends at different times, and a refused ID may be used again."""
 _LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, Reason.LINK_DOWN)
 """The nodes record these as failures, but the application was never acknowledged."""
+_REMOVED = NoAnswer("it has been removed from the network")
 
 
 class Testimony(Struct, frozen=True):
@@ -45,22 +46,25 @@ class Story(Struct, frozen=True):
 
 
 async def investigate(layout: Layout, order: str, timeout_s: float) -> Story:
-    """Hear the requester's node, and the peer that it names or else all of its neighbours."""
+    """Hear the requester's node, and the peer that it names or else all that it has ever had."""
     origin = _origin_of(order)
     network = load_network(layout)
-    network.node(origin)
+    if not (links := links_at(origin, (*network.links, *network.removals))):
+        network.node(origin)
 
-    def look_up_at(node: str) -> asyncio.Task[Status | NoAnswer]:
-        return group.create_task(ask(layout, node, lambda probe: probe.look_up(order), timeout_s))
+    async def hear(node: str) -> Status | NoAnswer:
+        if node not in network.nodes:
+            return _REMOVED
+        return await ask(layout, node, lambda probe: probe.look_up(order), timeout_s)
 
-    near = (end for link in links_at(origin, network.links) for end in ends_of(link))
+    near = (end for link in links for end in ends_of(link) if end in network.nodes)
     async with asyncio.TaskGroup() as group:  # all at once, so that silence costs one time-out
-        asked = {node: look_up_at(node) for node in dict.fromkeys((origin, *near))}
+        asked = {node: group.create_task(hear(node)) for node in dict.fromkeys((origin, *near))}
         first = await asked[origin]
         if isinstance(first, Status) and (peer := first.peer):
             for node in asked.keys() - {origin, peer}:
                 asked.pop(node).cancel()
-            asked[peer] = asked.get(peer) or look_up_at(peer)  # its link may have been removed
+            asked[peer] = asked.get(peer) or group.create_task(hear(peer))
     return piece_together(order, {node: task.result() for node, task in asked.items()})
 
 

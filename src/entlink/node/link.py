@@ -1,7 +1,6 @@
 """One of a node's links: its end of the protocol, joined to the clients that use it."""
 
 from functools import partial
-from itertools import chain
 
 from entlink.link.end import End
 from entlink.link.follower import Follower
@@ -10,6 +9,7 @@ from entlink.link.history import deadlines
 from entlink.link.host import Host
 from entlink.link.lead.lead import Lead
 from entlink.link.order import Order
+from entlink.link.removal import Removal
 from entlink.model.config import LinkEnd
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.orders import Quote
@@ -25,7 +25,6 @@ from entlink.node.service.tally import Tally
 from entlink.node.service.verdicts import Verdicts
 from entlink.node.service.waits import Waits
 from entlink.wire.client_clock import ClientClock
-from entlink.wire.client_messages import Error
 from entlink.wire.records import REQUESTER
 
 
@@ -37,6 +36,7 @@ class Link:
     ) -> None:
         self.end = end = End(host, config)
         self.lead = Lead(end) if end.leads else None
+        self.removal = Removal(end)
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
         self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, self))
@@ -81,6 +81,8 @@ class Link:
 
     def report(self, order: Order, now: int) -> None:
         fences = self.end.fences
+        if order.record.notes.removed or self.end.config.is_removed:
+            self.removal.review(order, now)
         if fences.inherited and fences.has_just_closed(
             order, is_open=order.name in self.end.book.open
         ):
@@ -105,6 +107,7 @@ class Link:
         self.placing.ask_again(now)
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = self.receiving.listening_since = now
+        self.removal.caught_up(now)
         self.progress.reconsider(now)
         self._find_readers(None, now)
 
@@ -127,21 +130,15 @@ class Link:
         if deadlines.restate(order, deadline, client_clock, now):
             self.end.role.new_condition(now)
 
-    def dismiss_clients(self, now: int) -> None:
-        """It is being removed. Clients that it owes a word reconnect and ask again."""
-        self.end.operations.fail_all()
-        owed = (self.readers, self.placing, self.progress, self.verdicts, self.waits)
-        for connection in chain(self._parking.evict(self), *(part.connections() for part in owed)):
-            connection.reject(Error("busy", f"link {self.end.link} has been removed"))
-
     def keep_house(self, retention_ns: int, now: int) -> bool:
-        """Returns whether it had open orders to look after."""
+        """Returns whether it may have something to send."""
         end = self.end
         self.tally.forget_before(now - retention_ns)
         end.operations.keep_house(retention_ns, now)
         self.holders.keep_house()
+        self.removal.keep_house(retention_ns, now)
         if not (end.book.open and end.replica.caught_up):
-            return False
+            return end.config.is_removed
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now

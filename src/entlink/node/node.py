@@ -63,8 +63,7 @@ class Node:
         self._timers_at = self._disk_done_at = now
         self._syncing: list[Link] = []
         self._heralded: Link | None = None  # whose end has an `unnoted` herald
-        self._links.configure(config, now)
-        self._links.recover()
+        self._links.recover(config, now)
 
     @property
     def is_handing_over(self) -> bool:
@@ -184,8 +183,7 @@ class Node:
 
     def note_restored(self, noted: Callable[[], None]) -> None:
         """It has started from a backup. `noted` is called once its disk says so of each link."""
-        links = self._links
-        for book in [*(link.end.book for link in links), *links.removed.books.values()]:
+        for book in [link.end.book for link in self._links]:
             book.apply(lacks := msgspec.structs.replace(book.lacks, is_restored=True))
             self._log.append(book.link, lacks, urgent=True)
         self._log.once_synced(next(iter(self._log.links), ""), noted)
@@ -199,7 +197,7 @@ class Node:
         return self._links
 
     def link_states(self, now: int) -> dict[str, client.LinkState]:
-        return {link.end.config.peer: reports.state(link, now) for link in self._links}
+        return {link.end.config.peer: reports.state(link, now) for link in self._links.present}
 
     def _hand_over(self, now: int) -> Output:
         """Pairs decay, so their lines wait only for the devices' commands."""
@@ -272,7 +270,6 @@ class Node:
                     self._links.stirred[link] = None
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)
-        self._links.removed.keep_house(retention_ns)
         self._log.keep_house(now)
 
     def _note_deafness(self, now: int) -> None:

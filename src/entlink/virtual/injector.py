@@ -215,7 +215,8 @@ class Injector:
                 victim.disk.failing_reads = range(first, first + round(fault.value))
                 return partial(setattr, victim.disk, "failing_reads", range(0))
             case "unlink", NodeProcess():
-                return victim.unlink(fault.target.partition(">")[2])
+                peer = self._nodes[fault.target.partition(">")[2]]
+                return victim.unlink(peer, with_peer=bool(fault.value))
             case "rot", NodeProcess():
                 victim.disk.corrupt(victim.rng, round(fault.value))
             case "rekey", NodeProcess():

@@ -3,11 +3,12 @@
 import contextlib
 import itertools
 from collections.abc import Callable
+from hashlib import sha256
 from random import Random
 
 from msgspec.structs import replace
 
-from entlink.model.config import NodeConfig
+from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
 from entlink.runtime.config.vault import SECRET_BYTES
@@ -62,12 +63,32 @@ class NodeProcess(Process):
         self.config = config
         self.post(self._reconfigure, config)
 
-    def unlink(self, peer: str) -> Callable[[], None]:
-        """Remove the link to `peer`. The result adds it again."""
-        ends = self.config.links
-        removed = tuple(end for end in ends if end.peer == peer)
-        self.reload(replace(self.config, links=tuple(end for end in ends if end.peer != peer)))
-        return lambda: self.reload(replace(self.config, links=self.config.links + removed))
+    def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[], None]:
+        """Remove the link to `peer`, and perhaps that node too. The result adds it again."""
+        end = next(end for end in self.config.links if end.peer == peer.name)
+        end = replace(end, removals=end.removals + 1)
+        secrets = () if with_peer else (sha256(end.peer_secrets[0]).digest(),)
+        self._use(LinkEnd.removed(peer.name, end.removals, end.peer_address, secrets))
+
+        def add_again() -> None:
+            self._use(end)
+            peer.hear_of_removals(self)
+
+        return add_again
+
+    def hear_of_removals(self, peer: "NodeProcess") -> None:
+        """A link comes back only once both ends have read the files, which count its removals."""
+        (theirs,) = (end for end in peer.config.links if end.peer == self.name)
+        for end in self.config.links:
+            if end.peer == peer.name and end.removals < theirs.removals:
+                self._use(replace(end, removals=theirs.removals))
+
+    def _use(self, end: LinkEnd) -> None:
+        config = self.config
+        ends = [e for e in (*config.links, *config.removed_links) if e.peer != end.peer] + [end]
+        removed = tuple(e for e in ends if e.is_removed)
+        links = tuple(e for e in ends if not e.is_removed)
+        self.reload(replace(config, links=links, removed_links=removed))
 
     def rekey(self) -> None:
         """Add a secret to each link and withdraw it, which ends every session but no process."""

@@ -102,7 +102,10 @@ class Channel(SealedStream):
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
-        """The first is used and all are accepted. A change takes effect at the next session."""
+        """The first is used and all are accepted. A change takes effect at the next session.
+
+        With none, the channel is closed.
+        """
         return self._handshake.secrets
 
     @secrets.setter
@@ -110,9 +113,9 @@ class Channel(SealedStream):
         self._handshake.secrets = secrets
 
     def readdress(self, address: Address, secrets: tuple[bytes, ...]) -> None:
-        withdrawn = not set(self.secrets) <= set(secrets)
+        was_closed, withdrawn = not self.secrets, not set(self.secrets) <= set(secrets)
         self.route, self.secrets = self.route._replace(address=address), secrets
-        if withdrawn:
+        if withdrawn or (was_closed and secrets):
             self.reset()  # its session's keys may come from the withdrawn secret
 
     def name_own_clock(self, name: int) -> None:
@@ -130,6 +133,9 @@ class Channel(SealedStream):
         self._greet_at = self.wake_at = 0
 
     def _greet(self, now: int, out: list[Datagram]) -> None:
+        if not self.secrets:
+            self._greet_at = NEVER
+            return
         out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
         self._greet_at = self._handshake.wake_at
 

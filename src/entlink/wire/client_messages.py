@@ -484,6 +484,8 @@ class Neighbour(Struct):
 class Links(_Event):
     ref: int
     links: list[Neighbour]
+    removed: list[str] = []
+    """The peers of removed links that still have open orders."""
 
 
 WAIT_EDGES_MS = (2, 5, 10, 20, 35, 50, 75, 100, 125, 150, 200, 500, 1000, 5000)
@@ -560,6 +562,8 @@ class Report(_Event):
     wait_ms_buckets: dict[str, int] = {}
     """As each link's, but with those of links that have been removed."""
     wait_ms_sum: float = 0
+    removed_links: list[LinkReport] = []
+    """Those with refusals or failures."""
 
 
 Event = (

@@ -114,6 +114,10 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     cancelled: bool = False
     released: int = 0
     """The record's revision when a holder last let go."""
+    removed: bool = False
+    """It was open when its link was removed. One disk may have had its last facts alone."""
+    abandoned: bool = False
+    """An end of that link has failed it without the other, whatever the lead has decided."""
 
 
 class Record(Struct, array_like=True):
@@ -341,13 +345,17 @@ class Lacks(Struct, frozen=True, array_like=True, tag=22):
 
 
 class Removed(Struct, frozen=True, array_like=True, tag=23):
-    """This end has removed the link, which ended every order that was opened up to this stamp."""
+    """The link's last removal, as this end has had it."""
 
     through: int = 0
+    """Any order that this end lacks is over, if it was opened up to this stamp."""
     lineage: int = 0
     """The history in which stamps compare with that one."""
-    safe: int = 0
-    """The decisions up to this stamp were known to be on both disks."""
+    _unused: int = 0
+    count: int = 0
+    """How often the link has been removed."""
+    is_whole: bool = False
+    """Whether this disk has every order from before that."""
 
 
 Entry = Fact | Forgotten | Outcomes | Marks | Lacks | Removed

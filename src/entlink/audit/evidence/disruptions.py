@@ -233,11 +233,17 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         blocked = self._on_link(story.link, faults.holds_up_news)
         a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
-        for first, second in map(sorted, product(a, b)):
+        gone = self._on_link(story.link, faults.removes_peer).within(since, FOREVER)
+        for first, second in map(sorted, (*product(a, b), *product(a + b, gone))):
             calm = blocked.gaps(first[1], second[0])
             if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
                 return True
         return False
+
+    def peer_removed(self, story: Story, until: int) -> bool:
+        """Whether, by that stamp, one end had seen the other leave the network."""
+        span = self.clocks.earliest(story.submitted), self.clocks.latest(until)
+        return self._on_link(story.link, faults.removes_peer).touch(*span)
 
     def both_restarted(self, story: Story) -> bool:
         """Whether, since the order, each end has lost what it had not yet synced."""
@@ -258,16 +264,12 @@ class Disruptions:
     def memory_upset(self, link: str, since: int, until: int) -> bool:
         """Whether, between two stamps, a fault may have cost the ends the halves that they held.
 
-        A node's restart resets its own, and its peer then drops their partners. So does a removal.
+        A node's restart resets its own, and its peer then drops their partners.
         """
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
         devices = self._on_link(link, faults.upsets_devices)
         nodes = *link.split(":"), "*"
-        return (
-            devices.touch(start, end)
-            or self._struck(nodes, STOPS_NODE, start, end)
-            or self._on_link(link, faults.removes_link).touch(start, end)
-        )
+        return devices.touch(start, end) or self._struck(nodes, STOPS_NODE, start, end)
 
     def requester_cut_off(self, story: Story) -> bool:
         """Whether, since the order, its node may have seen the requester's connection break."""

@@ -54,7 +54,7 @@ def hides_hardware(fault: Fault) -> bool:
 
 def hides_count(fault: Fault) -> bool:
     """Whether the station forgets how many pairs it has bound, or cannot say for long."""
-    if fault.action in STOPS_STATION:
+    if fault.action in STOPS_STATION or removes_link(fault):
         return True
     silences = fault.action in ("pause", "pause_station", "cut", "loss", "delay", "reorder")
     return silences and holds_up_news(fault) and fault.until - fault.t >= _COUNT_PATIENCE_NS
@@ -67,6 +67,11 @@ def upsets_devices(fault: Fault) -> bool:
 
 def removes_link(fault: Fault) -> bool:
     return fault.action == "unlink"
+
+
+def removes_peer(fault: Fault) -> bool:
+    """With it go its disk and its clients, as far as the other end can tell."""
+    return removes_link(fault) and bool(fault.value)
 
 
 def hinders_orders(fault: Fault) -> bool:

@@ -27,7 +27,10 @@ def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wi
 
     They are those on the link to `peer`, or on all. Raises `NodeBusy` if one is catching up.
     """
-    peers = [peer] if peer else [link.peer for link in (yield from links(client))]
+    peers = [peer]
+    if not peer:
+        listed = yield from ask(client, wire.GetLinks, wire.Links)
+        peers = [*(link.peer for link in listed.links), *listed.removed]
     found: list[wire.Status] = []
     for each in peers:
         question = partial(ask, client, wire.GetOrders, wire.Orders, peer=each)

@@ -190,7 +190,7 @@ class Book:
         yield self.marks
         if self.lacks != _NOTHING:
             yield self.lacks
-        if self.removed.through:
+        if self.removed != Removed():
             yield self.removed
         for order in self.open.values():
             yield Known(order.record)

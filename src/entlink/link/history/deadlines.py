@@ -31,6 +31,12 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     order.due = clock.at_most(order.expires + order.uncertainty_ns)
 
 
+def note_without_clock(order: Order, now: int) -> None:
+    """A removed link has none, so an end that has restarted knows only how late it can be."""
+    if order.expires is None:
+        order.expires, order.uncertainty_ns = now, _latest(order.record.ticket.terms, now) - now
+
+
 def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) -> bool:
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.uncertainty_ns:

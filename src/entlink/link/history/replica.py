@@ -3,6 +3,7 @@
     down -> catching up -> serving
 
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
+The end of a removed link can also serve alone, and then needs only its own disk.
 """
 
 from collections import Counter, deque
@@ -36,6 +37,7 @@ from entlink.wire.records import (
     Known,
     Marks,
     Noted,
+    Removed,
     Verdict,
 )
 
@@ -50,7 +52,7 @@ DOWN, CATCHING_UP, SERVING = State
 
 _UNWATCHED = Accepted, Filed, Found, Noted
 """Nobody needs to know when these are safe."""
-_Watched = Known | Epoch | Change
+_Watched = Known | Epoch | Change | Removed
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
     Known: attrgetter("record.opened"),
@@ -81,7 +83,10 @@ class Replica:
         """Every decision of the lead's up to this one is safe."""
         self.catch_up: CatchUp | None = None
         self.caught_up = False
-        """Whether this end can answer for the link. Once true, it stays true."""
+        """Whether this end can answer for the link."""
+        self.has_merged = False
+        """Whether it has caught up with the peer since it started, and not just gone on alone."""
+        self.is_alone = False
         self.cold_at = -NEVER
         """When both ends last restarted together. Earlier orders may have left no trace."""
         self.awaits_peer = False
@@ -122,6 +127,7 @@ class Replica:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
+        self.is_alone = False
         self._syncing_verdicts.clear()
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
@@ -131,9 +137,17 @@ class Replica:
                 self.book,
                 self._channel,
                 self._merge,
-                restarted=not self.caught_up,
+                restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
             )
+
+    def go_alone(self) -> None:
+        """Until the next session. The removal takes an epoch's place, and makes all before safe."""
+        book, own = self.book, self._own
+        stamps = (order.record.revision for order in book.open.values())
+        self.is_alone, own.count, own.there = True, own.count + 1, NEVER
+        own.unsafe.append((own.count, max([book.marks.filed_through, *stamps]), book.removed))
+        self.save(book.removed, urgent=True)
 
     def save(self, entry: Entry, *, urgent: bool = False) -> Order | None:
         """Apply and log an entry at this end only."""
@@ -146,7 +160,7 @@ class Replica:
 
         One that someone waits for is followed by `Synced`, and so can be sent at no pace.
         """
-        if not (self.catch_up and self.catch_up.sent_all):
+        if not ((self.catch_up and self.catch_up.sent_all) or self.is_alone):
             if type(fact) is Decided:
                 self._keep_safe_verdict(fact.name)
             return self.save(fact, urgent=type(fact) is Decided)
@@ -188,7 +202,7 @@ class Replica:
                     self.safe_stamp = stamp
                 if type(fact) is Decided:
                     self._verdict_is_safe(fact.name)
-                elif type(fact) is Epoch:  # and so is all that catching up has carried
+                elif type(fact) in (Epoch, Removed):  # and so is all that came before
                     syncing, verdicts = self._syncing_verdicts, self.unsafe_verdicts
                     self.unsafe_verdicts = {name: verdicts[name] for name in syncing}
                 yield stamp, fact
@@ -220,5 +234,5 @@ class Replica:
         elif kind is not Acked:
             stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))  # type: ignore[arg-type]
-        facts.awaited, self.awaits_peer = facts.count, True
+        facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return self.save(fact, urgent=True)

@@ -5,6 +5,7 @@ Everything here is a pure function of its arguments, and applying a fact twice c
 
 from msgspec.structs import replace
 
+from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.model.runs import count_between, is_long, reaching, room_in, union
 from entlink.wire.records import (
@@ -72,6 +73,7 @@ def apply(record: Record, change: Change) -> None:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
         case Noted(_, notes):
             record.notes = _join_notes(record.notes, notes)
+            _trim(record)
 
 
 def merge(one: Record, other: Record) -> Record:
@@ -176,6 +178,8 @@ def _trim(record: Record) -> None:
     done, furthest = sorted((requester.through, receiver.through))
     if (grant := record.grant) and furthest >= grant.end:
         _close(record, grant, grant.end)
+    if record.notes.abandoned:  # Its grant stays open until the ends meet.
+        record.ended, record.failure = True, record.failure or Reason.NO_SUCH_LINK
     if record.settled.position or (record.ended and (requester.told_at or receiver.told_at)):
         record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
     if record.ended:
@@ -207,7 +211,9 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.forsaken, other.forsaken)
     reader, short = max(one.reader, other.reader), max(one.short, other.short)
     flags = one.restored | other.restored, one.cancelled or other.cancelled
-    return Notes(reader, (requester, receiver), short, *flags, max(one.released, other.released))
+    released = max(one.released, other.released)
+    removal = one.removed or other.removed, one.abandoned or other.abandoned
+    return Notes(reader, (requester, receiver), short, *flags, released, *removal)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

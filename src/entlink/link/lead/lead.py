@@ -79,7 +79,7 @@ class Lead:
         if not self._epochs.active:
             return
         record, is_open = order.record, order.name in self._end.book.open
-        if not record.ended and is_open:
+        if is_open and (record.grant or not record.ended):  # An abandoned one may be both.
             self._run(order, now)
         if record.ended or not is_open:
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
@@ -181,7 +181,9 @@ class Lead:
 
     def _run(self, order: Order, now: int) -> None:
         record = order.record
-        if record.verdict:
+        if record.failure:
+            order.failing = record.failure
+        elif record.verdict:
             order.failing = order.failing or record.verdict.reason or Reason.HISTORY_LOST
         elif rules.has_lost_too_much(record):
             order.failing = order.failing or Reason.HANDOVER_MISSED
@@ -267,7 +269,8 @@ class Lead:
             return  # its holder may yet return
         if order.name in end.replica.unsafe_verdicts:
             return  # filing starts the retention time, which the follower's absence could outlast
-        if record.ended and end.replica.is_safe(order) and order.name in end.book.open:
+        is_over = record.ended and not record.grant
+        if is_over and end.replica.is_safe(order) and order.name in end.book.open:
             self._decide(records.Filed(self._epochs.stamp(), record))
             end.applications.report(order, now)
 

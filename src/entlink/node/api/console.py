@@ -5,8 +5,9 @@ from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
+from entlink.node.link import Link
 from entlink.node.links import Links
-from entlink.wire.client_messages import Drain, Error, Inspect, Ok, Report
+from entlink.wire.client_messages import Drain, Error, Inspect, LinkReport, Ok, Report
 
 
 class Console:
@@ -28,6 +29,12 @@ class Console:
             connection.send(self._report(request, now))
 
     def _report(self, request: Inspect, now: int) -> Report:
+        def reports_of(links: list[Link]) -> list[LinkReport]:
+            return [
+                reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
+                for link in links
+            ]
+
         return Report(
             request.ref,
             self._clients.config.name,
@@ -36,11 +43,9 @@ class Console:
             self._host.draining,
             self._host.log.trouble,
             {"syncs": self._host.log.syncs},
-            [
-                reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
-                for link in self._links
-            ],
+            reports_of(self._links.present),
             self._run,
             dict(self._clients.waits.buckets),
             self._clients.waits.sum_ms,
+            reports_of([link for link in self._links.removed if link.tally.setbacks]),
         )

@@ -35,7 +35,7 @@ def look_up(
         if order and (operator or order.app == connection.app):
             return _found(link, order, connection, ref, now)
         if order is None and link.end.book.is_damaged(name):
-            if link.end.link in link.end.book.lacking:
+            if link.end.link in link.end.book.lacking and not link.end.config.is_peer_gone:
                 return Status(name, "catching_up", ref)
             return Error("busy", "both nodes' records of this order are damaged or gone", ref)
         return Status(name, "unknown", ref)
@@ -48,7 +48,7 @@ def look_up(
             if (refused := link.tally.refusal_of(name)) and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
-    is_sure = caught_up == possible and all(link.end.book.is_whole for link in possible)
+    is_sure = caught_up == possible and not any(map(_awaits_orders, possible))
     return Status(name, "unknown" if is_sure else "catching_up", ref)
 
 
@@ -68,6 +68,11 @@ def open_orders(
             if found.state == "running" or has_unread:
                 listed.append(found)
     return Orders(request.ref, listed)
+
+
+def _awaits_orders(link: Link) -> bool:
+    end = link.end
+    return end.link in end.book.unread_links if end.config.is_peer_gone else not end.book.is_whole
 
 
 def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:

@@ -103,11 +103,6 @@ class Parking(Generic[L]):
             if not connection.closed:  # A reload may have taken its application away.
                 self.handle(connection, request, now)
 
-    def evict(self, link: L) -> list[Connection]:
-        """Drop what waits for a link that is gone, lest more join it. Returns who was waiting."""
-        queue = self.orders.pop(link, None)
-        return list(queue.by_connection) if queue else []
-
     def forget(self, connection: Connection) -> list[tuple[L, str]]:
         """Drop its requests, but for its verdicts. Returns the orders that they were about."""
         awaited = []

@@ -18,7 +18,7 @@ def state(link: Link, now: int) -> LinkState:
     match link.end.trouble(now):
         case Reason.CATCHING_UP:
             return "catching_up"
-        case Reason.LINK_DOWN | Reason.DISK_TROUBLE:
+        case Reason.LINK_DOWN | Reason.DISK_TROUBLE | Reason.NO_SUCH_LINK:
             return "down"
         case Reason.LINK_DARK:
             return "dark"

@@ -12,7 +12,6 @@ from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.look_up import link_of, look_up, open_orders
 from entlink.node.api.ordering import Ordering
-from entlink.node.api.removed import RemovedOrders
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
@@ -32,7 +31,6 @@ class Requests:
         self._parking = links.parking
         self._parking.handle = self.handle
         self._ordering = Ordering(links, clients)
-        self._removed = RemovedOrders(links, clients)
         self._handlers: dict[type, Callable[[Connection, Any, int], None]] = {
             client.Order: self._order,
             client.Ack: self._follow_up,
@@ -55,8 +53,7 @@ class Requests:
 
     def handle(self, connection: Connection, request: client.Request, now: int) -> None:
         if connection.app:
-            if not (self._links.removed.books and self._removed.answer(connection, request)):
-                self._handlers[type(request)](connection, request, now)
+            self._handlers[type(request)](connection, request, now)
             return
         if replaced := self._clients.greet(connection, request):
             self.hang_up(replaced, now)
@@ -89,8 +86,9 @@ class Requests:
         connection.send(open_orders(self._links, self._node, connection, request, now))
 
     def _get_links(self, connection: Connection, request: client.GetLinks, now: int) -> None:
-        neighbours = [reports.neighbour(link, now) for link in self._links]
-        connection.send(client.Links(request.ref, neighbours))
+        neighbours = [reports.neighbour(link, now) for link in self._links.present]
+        removed = [link.end.config.peer for link in self._links.removed if link.end.book.open]
+        connection.send(client.Links(request.ref, neighbours, removed))
 
     def _order(self, connection: Connection, request: client.Order, now: int) -> None:
         objection = request.terms.objection or _objection_to(request.bases)
@@ -248,7 +246,7 @@ class Requests:
         name, *others = _links_of(action.pair for action in request.actions)
         if others:
             connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
-        elif (link := self._links.use(name)) is None:
+        elif (link := self._links.use(name)) is None or link.end.config.is_removed:
             connection.send(client.Results(ref, [None] * len(request.actions)))
         elif error := link.end.operations.operate(
             (connection.app, connection.client, ref),

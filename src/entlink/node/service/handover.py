@@ -70,8 +70,9 @@ def measured_pairs(
     skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        link = end.calibration
-        fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
+        link, fidelity = end.calibration, order.record.ticket.terms.min_fidelity
+        if not (end.config.is_removed or order.record.notes.removed):  # whose calibration is gone
+            fidelity = link.fresh(link.highest_setting(fidelity))
         return MeasuredPairs(
             *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
         )

@@ -51,9 +51,6 @@ class Placing:
         self._readers = readers
         self._tally = tally
 
-    def connections(self) -> list[Connection]:
-        return [asked.connection for asked in self.asked.values() if asked.connection]
-
     def ask(
         self, request: Request, connection: Connection, ref: int | None, deadline: int, now: int
     ) -> None:

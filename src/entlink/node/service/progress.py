@@ -44,11 +44,6 @@ class Progress:
         self._readers = readers
         self._verdicts = verdicts
 
-    def connections(self) -> list[Connection]:
-        """Those that are waiting for an answer."""
-        lines = (self.claims, *self._in_line.values())
-        return [claim.connection for line in lines for claim in line.values()]
-
     def acknowledge(
         self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
     ) -> None:

@@ -66,10 +66,6 @@ class Readers:
         reader = self._readers.get(order.name)
         return reader is not None and reader.connection is connection and reader.concluded
 
-    def connections(self) -> list[Connection]:
-        watchers = (watcher for each in self._watchers.values() for watcher in each)
-        return [reader.connection for reader in (*self._readers.values(), *watchers)]
-
     def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)

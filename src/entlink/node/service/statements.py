@@ -114,6 +114,8 @@ def _heard_of(order: Order, safe_stamp: int) -> int:
     """No client can have been told of a pair from this position on."""
     record = order.record
     if record.grant:
+        if record.notes.abandoned and order.witnessed_from >= record.granted:
+            return record.granted  # An earlier process served it, and nobody can say how far.
         return max(record.committed, order.heralded)
     unsafe = (commit.position for commit in record.commits if commit.stamp > safe_stamp)
     return max(min(unsafe, default=record.committed), min(order.witnessed_from, record.committed))

@@ -33,10 +33,6 @@ class Verdicts:
         self.unrecorded: dict[str, Connection] = {}
         """By order, the holder that is waiting for `recorded`."""
 
-    def connections(self) -> list[Connection]:
-        """Those that are waiting for an answer."""
-        return list(self.unrecorded.values())
-
     def decide(
         self, order: Order, connection: Connection, request: client.Verdict, now: int
     ) -> None:
@@ -107,7 +103,8 @@ class Verdicts:
         """
         for order in self._end.book.open.values():
             record = order.record
-            if order.side != REQUESTER or record.verdict:
+            is_peers = record.notes.removed and record.verdict == Verdict("unconfirmed")
+            if order.side != REQUESTER or (record.verdict and not is_peers):
                 continue
             holder = self._clients.find(order.app, order.holder)
             if holder and not self._readers.has_holder(order) and now >= deadlines.passed_at(order):

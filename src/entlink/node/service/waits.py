@@ -31,9 +31,6 @@ class Waits:
         self._by_age: deque[_Wait] = deque()  # with those that are over
         self._by_app: Counter[str] = Counter()
 
-    def connections(self) -> list[Connection]:
-        return [wait.connection for waits in self.by_order.values() for wait in waits]
-
     def add(
         self,
         order: Order,

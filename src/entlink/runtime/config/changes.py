@@ -198,6 +198,7 @@ def _add_link(
 
 def _remove_link(network: Network, link: str) -> None:
     _remove_unused(network, network.links.pop(link))
+    network.removals[link] = network.removals.get(link, 0) + 1
 
 
 def _remove_unused(network: Network, former: LinkEntry) -> None:

@@ -1,6 +1,6 @@
 """One part's secrets, and the configuration that they make together with the network file."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
@@ -36,7 +36,7 @@ class Keyring(files.Versioned):
     """Each tuple has one value, or two during a rotation: the first is used, both are accepted."""
 
     shared: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012 (msgspec copies defaults)
-    """By `peer_key`, `station_key` or `device_key`."""
+    """By `peer_key`, `removed_key`, `station_key` or `device_key`."""
     token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
     """By application."""
     identities: tuple[Identity, ...] = ()
@@ -45,6 +45,11 @@ class Keyring(files.Versioned):
 def peer_key(link: str) -> str:
     """Names the secret that a link's two nodes share."""
     return link
+
+
+def removed_key(link: str) -> str:
+    """Names the new secret with which a removed link's two nodes settle its orders."""
+    return f"removed/{link}"
 
 
 def station_key(link: str, node: str) -> str:
@@ -68,7 +73,7 @@ def as_written(endpoint: Endpoint) -> Address:
 def hosts_of_links(network: Network) -> set[str]:
     """Where the parts of its links are."""
     parts = network.parts
-    return {
+    return {parts[end].host for link in network.removed_links for end in ends_of(link)} | {
         parts[part].host
         for name, link in network.links.items()
         for part in (*ends_of(name), link.station, *link.devices.values())
@@ -96,6 +101,7 @@ def node_config(
             locate(device),
             _required(name, keyring.shared, key),
             not entry.devices and station.host == network.nodes[name].host,
+            network.removals.get(link, 0),
         )
         links.append(end)
     applications = {
@@ -103,7 +109,21 @@ def node_config(
         for app, entry in network.node(name).applications.items()
     }
     settings = network.policy, min(network.retention_s, MAX_RETENTION_S), network.reserve
-    return NodeConfig(name, tuple(links), applications, *settings)
+    removed = tuple(_removed_links(network, name, keyring, locate))
+    return NodeConfig(name, tuple(links), applications, *settings, removed_links=removed)
+
+
+def _removed_links(
+    network: Network, name: str, keyring: Keyring, locate: Locate
+) -> Iterator[LinkEnd]:
+    for link in links_at(name, network.removals):
+        (peer,), removals = {*ends_of(link)} - {name}, network.removals[link]
+        if link in network.links:
+            continue
+        if peer in network.nodes and (secrets := keyring.shared.get(removed_key(link))):
+            yield LinkEnd.removed(peer, removals, locate(network.nodes[peer]), secrets)
+        else:
+            yield LinkEnd.removed(peer, removals)
 
 
 def station_configs(

@@ -62,6 +62,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
+    removals: dict[str, int] = {}  # noqa: RUF012
+    """How often each link has been removed. By this a node that was down, or is restored, knows."""
 
     def owner_of_disk(self, node: str) -> str:
         return f"{self.id}/{node}" if self.id else ""
@@ -78,6 +80,12 @@ class Network(NetworkSettings, kw_only=True):
     @property
     def parts(self) -> dict[str, Endpoint]:
         return {**self.stations, **self.devices, **self.nodes}
+
+    @property
+    def removed_links(self) -> list[str]:
+        """Those whose nodes are both still there, and so can settle its orders."""
+        gone = (link for link in self.removals if link not in self.links)
+        return [link for link in gone if all(end in self.nodes for end in ends_of(link))]
 
     def placed_on(self, host: str | None) -> list[str]:
         """The parts on one host, or with None all of them. Stations come first."""
@@ -140,6 +148,7 @@ def check_network(network: Network) -> None:
     attempt(partial(_check_hardware, STATION_PREFIX), network.stations)
     attempt(partial(_check_hardware, DEVICE_PREFIX), network.devices)
     attempt(_check_link, network.links)
+    attempt(_check_link_name, network.removals)
     if problems:
         raise NetworkError(listed(problems))
 
@@ -163,10 +172,15 @@ def _check_hardware(prefix: str, _network: Network, name: str) -> None:
     check_name(kind, name.removeprefix(prefix))
 
 
-def _check_link(network: Network, name: str) -> None:
-    link, (lead, follower) = network.links[name], ends_of(name)
+def _check_link_name(_network: Network, name: str) -> None:
+    lead, follower = ends_of(name)
     if lead >= follower:
         raise NetworkError(f"link {name!r} must join two different nodes, lower name first")
+
+
+def _check_link(network: Network, name: str) -> None:
+    link, (lead, follower) = network.links[name], ends_of(name)
+    _check_link_name(network, name)
     if lead not in network.nodes or follower not in network.nodes:
         raise NetworkError(f"link {name!r} ends at an unknown node")
     _check_calibration(name, link.calibration)

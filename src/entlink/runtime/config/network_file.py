@@ -56,7 +56,10 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         }
     else:
         links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
-    near = [part, *(end for name in links for end in ends_of(name))]
+    near = [
+        part,
+        *(end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)),
+    ]
     return _checked(layout, whole, (name for name in near if name in whole.nodes), links)
 
 
@@ -91,7 +94,7 @@ def save_network(layout: Layout, network: Network) -> None:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if field in ("devices", "id") and not value:
+        if field in ("devices", "id", "removals") and not value:
             continue  # An earlier release can then read the file.
         if isinstance(value, dict):
             entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())

@@ -20,6 +20,7 @@ from entlink.runtime.config.keyring import (
     device_key,
     load_keyring,
     peer_key,
+    removed_key,
     station_key,
 )
 from entlink.runtime.config.layout import Layout
@@ -59,7 +60,7 @@ def shared_keys(network: Network) -> list[tuple[str, str, str]]:
         keys.append((peer_key(link), *ends_of(link)))
         keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
         keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
-    return keys
+    return keys + [(removed_key(link), *ends_of(link)) for link in network.removed_links]
 
 
 def issue_secrets(

@@ -45,12 +45,14 @@ def _repeating(rng: Random, case: Case) -> Case:
 
 
 def with_removal(rng: Random, case: Case) -> Case:
-    """A link is removed at one end or both, and added again."""
+    """A link is removed at one end or both, and added again. Its peer may go with it."""
     link, at_s = rng.choice(case.links), _soon_after(rng, rng.choice(case.requests).at_s)
-    strikes = []
+    faults = []
     for node, peer in some_of(rng, ((link.a, link.b), (link.b, link.a))):
         fault = Fault(_soon_after(rng, at_s), "unlink", f"{node}>{peer}", _length_s(rng))
-        strikes.append(Strike(fault, ON_TIME))
+        faults.append(fault)
+    with_peer = int(rng.random() < 0.3)
+    strikes = (Strike(replace(fault, value=with_peer), ON_TIME) for fault in faults)
     return replace(case, strikes=(*case.strikes, *strikes))
 
 

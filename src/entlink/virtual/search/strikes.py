@@ -52,8 +52,13 @@ def some_of(rng: Random, options: Sequence[T]) -> list[T]:
 
 
 def both_disks_lost(strikes: Sequence[Strike], link: str) -> bool:
-    losers = {strike.fault.target for strike in strikes if strike.fault.action in LOSES_DISK}
-    return losers >= set(link.split(":"))
+    """A node that leaves the network takes its disk with it."""
+    faults, ends = [strike.fault for strike in strikes], set(link.split(":"))
+    losers = {fault.target for fault in faults if fault.action in LOSES_DISK}
+    removals = (
+        fault.target.split(">") for fault in faults if fault.action == "unlink" and fault.value
+    )
+    return losers >= ends or any({node, peer} == ends and node in losers for node, peer in removals)
 
 
 def draw_strikes(

@@ -1,0 +1,176 @@
+"""What an end does when its link is removed. It stays as it was, but has no hardware.
+
+    serving -> removed <-> alone
+
+A removed link admits nothing, and each end cancels its open orders. While both nodes are in the
+network they keep their channel, so those orders end as any cancelled one does.
+
+An end that cannot reach the other goes on *alone*. Its own disk then makes a fact safe. It stamps
+nothing, and only *abandons* the orders that cannot have been fulfilled, which any merge keeps.
+"""
+
+from msgspec.structs import replace
+
+from entlink.link.end import End
+from entlink.link.history import deadlines
+from entlink.link.history.left import from_backups
+from entlink.link.order import Order
+from entlink.model.limits import ANSWER_PATIENCE_NS, VERDICT_GRACE_NS
+from entlink.model.orders import Reason
+from entlink.model.time import MS, NEVER
+from entlink.wire.channel import Pace
+from entlink.wire.records import RECEIVER, Decided, Forgotten, Known, Noted, Notes, Verdict
+
+_PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
+"""By then every order that was being placed has its answer."""
+
+
+class Removal:
+    def __init__(self, end: End) -> None:
+        self._end = end
+        self._removed_at = NEVER
+        self._alone_at = NEVER
+
+    def follow(self, now: int) -> None:
+        """Call once the disk has been read, and after each change of the configuration."""
+        end, book, config = self._end, self._end.book, self._end.config
+        is_news = config.removals != book.removed.count  # even if the link is back
+        is_just_removed = config.is_removed and self._removed_at == NEVER
+        if is_news or is_just_removed:
+            self._end_orders(now)
+        if is_just_removed:
+            self._removed_at = now
+        if config.is_removed:
+            is_placing = end.link in end.host.link_of_request.values()
+            must_wait = is_placing or not config.is_peer_gone
+            end.alarms[self._look_for_peer, None] = now + must_wait * _PEER_PATIENCE_NS
+        elif self._removed_at != NEVER:
+            self._removed_at = NEVER
+            if end.replica.is_alone:
+                end.replica.restart(now)
+            end.replica.caught_up = end.replica.has_merged
+
+    def caught_up(self, now: int) -> None:
+        """Its cancels reach the lead before any take-over that has been waiting."""
+        end = self._end
+        if end.config.is_removed:
+            self._note_removal()
+        for order in [order for order in end.book.open.values() if order.record.notes.removed]:
+            self.review(order, now)
+
+    def review(self, order: Order, now: int) -> None:
+        end, record = self._end, order.record
+        if record.notes.removed and not record.ended:
+            end.cancel(order, Reason.NO_SUCH_LINK, now)
+        if end.config.is_removed and record.ended:
+            deadlines.note_without_clock(order, now)
+        if end.replica.is_alone and order.side == RECEIVER and order.name in end.book.open:
+            self._speak_for_peer(order, now)
+
+    def keep_house(self, retention_ns: int, now: int) -> None:
+        """With no lead to file them, orders are kept as they are for the retention time."""
+        end = self._end
+        if not end.config.is_removed:
+            return
+        if not end.replica.is_alone:
+            if now - self._removed_at >= retention_ns:  # The peer has dropped what it knew more.
+                self._note_removal(is_whole=True)
+            end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
+            return
+        for order in list(end.book.open.values()) if end.config.is_peer_gone else ():
+            is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
+            if now - max(order.quiet_since or now, self._alone_at) >= retention_ns and not is_held:
+                self._forget(order, now)
+
+    def _end_orders(self, now: int) -> None:
+        end, orders = self._end, list(self._end.book.open.values())
+        for order in orders:
+            if not order.record.notes.removed:
+                end.replica.publish(Noted(order.name, Notes(removed=True)), Pace.URGENT)
+        self._note_removal()
+        end.operations.fail_all()
+        end.qubits.stop_handing_over(now)
+        for order in orders:
+            end.changed(order, now)
+
+    def _note_removal(self, *, is_whole: bool = False) -> None:
+        end, was, count = self._end, self._end.book.removed, self._end.config.removals
+        is_whole |= end.replica.has_merged or (was.is_whole and was.count == count)
+        if (count, is_whole) != (was.count, was.is_whole):
+            end.replica.save(replace(was, count=count, is_whole=is_whole), urgent=True)
+
+    def _look_for_peer(self, _: None, now: int) -> None:
+        """An end that may lack orders waits for a peer that can still bring them."""
+        end, replica = self._end, self._end.replica
+        is_needed = end.book.open or not replica.caught_up
+        if replica.is_alone or not (end.config.is_removed and is_needed):
+            return
+        may_answer = end.book.removed.is_whole or end.config.is_peer_gone
+        if may_answer and end.peer.is_silent(now):
+            self._go_alone(now)
+        else:
+            end.peer.probe()
+
+    def _go_alone(self, now: int) -> None:
+        end, replica = self._end, self._end.replica
+        end.peer.reset()  # From here on, the peer hears only by catching up.
+        end.follow_sessions(now)
+        self._alone_at = now
+        if not (replica.has_merged or end.book.removed.is_whole):
+            replica.cold_at = now
+        for order in list(end.book.open.values()):
+            record = order.record
+            is_over = record.notes.abandoned or (record.failure and record.verdict)
+            if not (replica.has_merged or is_over):  # The disk may be old.
+                is_old = end.book.lacks.is_restored
+                replica.save(
+                    Known(from_backups(record) if is_old else replace(record, doubted=True))
+                )
+            if not (record.failure or _may_be_fulfilled(order, replica.is_safe(order))):
+                replica.save(Noted(order.name, Notes(abandoned=True)))
+        replica.go_alone()
+
+    def _speak_for_peer(self, order: Order, now: int) -> None:
+        """The verdict comes from the requester's end, if it can."""
+        end, record = self._end, order.record
+        if record.verdict and record.verdict.state != "unconfirmed":
+            return
+        is_short = order.seen_unfulfilled and not record.notes.reader[0]
+        due = self._alone_at + VERDICT_GRACE_NS  # for its client to come back, and show that
+        if record.failure and (is_short or not record.doubted):
+            verdict = Verdict("failed", _reason(order, record.failure, now))
+        elif record.verdict or not end.config.is_peer_gone:
+            return
+        elif record.failure and now < due:
+            end.alarms[self.review, order] = due
+            return
+        else:
+            verdict = Verdict("unconfirmed")
+        end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+
+    def _forget(self, order: Order, now: int) -> None:
+        """The peer's copy is then dropped too, should that node ever be back."""
+        end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
+        through = max(order.record.opened, was.through if was.lineage == lineage else 0)
+        end.replica.save(replace(was, through=through, lineage=lineage))
+        end.replica.save(Forgotten(order.name))
+        end.changed(order, now)
+
+
+def _may_be_fulfilled(order: Order, is_safe: bool) -> bool:
+    """A holder is told `complete` only once its node knows that both ends have sealed the order.
+
+    It must also have heard that the receiver has every pair, which this end no longer passes on.
+    """
+    record = order.record
+    is_sealed = record.ended and (is_safe or order.side == RECEIVER)
+    return is_sealed and (order.standing or record.cursors[RECEIVER].through >= record.committed)
+
+
+def _reason(order: Order, failure: Reason, now: int) -> Reason:
+    """The holder may have had one of its own first."""
+    if failure is not Reason.NO_SUCH_LINK:
+        return failure
+    if order.record.notes.cancelled:
+        return Reason.CANCELLED
+    return Reason.DEADLINE if now >= deadlines.passed_at(order) else failure

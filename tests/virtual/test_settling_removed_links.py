@@ -1,0 +1,180 @@
+"""The ends of a removed link settle its orders with each other, or alone if they must."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.injector import DETACHES
+from entlink.wire import client_messages as wire
+from tests.support.backlogs import unread_order
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart, states
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
+
+FOR_GOOD_S = 10_000
+FAILED = ["failed: no_such_link"]
+WITH_PEER = pytest.mark.parametrize("with_peer", [0, 1], ids=["link", "node"])
+
+
+def remove(cluster, nodes="ab", with_peer=0, for_s=FOR_GOOD_S):
+    for node in nodes:
+        cluster.inject("unlink", "a>b" if node == "a" else "b>a", for_s, with_peer)
+
+
+def outcomes_in(client):
+    return [bit for event in client.events for bit in event.get("outcomes", ())]
+
+
+def unsaved(cluster):
+    """The receiver has gone, with outcomes that it was sent."""
+    reader, order = unread_order(cluster, 300, cancel=False)
+    cluster.run(1)
+    reader.close()
+    cluster.run(0.1)
+    return order, outcomes_in(reader)
+
+
+@WITH_PEER
+@pytest.mark.parametrize("down", ["b", "ab"])
+def test_a_node_that_is_down_at_the_removal_keeps_its_outcomes(down, with_peer):
+    cluster = Cluster([link()], seed=1)
+    order, had = unsaved(cluster)
+    for node in down:
+        cluster.inject("kill", node, for_s=1)
+    remove(cluster, with_peer=with_peer)
+    cluster.run(3)
+    later = RawClient(cluster, "b", "app")
+    later.send("resume", order=order.name, peer="a", through=0)
+    cluster.run(0.1)
+    assert (len(had), outcomes_in(later)) == (300, had)
+
+
+@WITH_PEER
+def test_unsaved_outcomes_are_listed_and_offered(with_peer):
+    cluster = Cluster([link()], seed=1)
+    order, had = unsaved(cluster)
+    remove(cluster, with_peer=with_peer)
+    cluster.run(3)
+    later = RawClient(cluster, "b", "app", "later")
+    links = later.answer_to(later.line("get_links", ref=1))
+    assert (links["links"], links["removed"]) == ([], ["a"])
+    listed = later.answer_to(later.line("get_orders", ref=2, peer="a"))["orders"]
+    assert [each["order"] for each in listed] == [order.name]
+    later.send("accept", ref=3, senders=["*"], max_pairs=10**6)
+    cluster.run(0.1)
+    assert outcomes_in(later) == had
+
+
+@ENDS
+def test_sets_that_one_end_missed_are_void_though_the_link_never_returns(requester, receiver):
+    cluster = Cluster([link()], seed=1)
+    terms = Terms("keep", 2, 0.8, 60_000, together=True, hold_ms=5, period_ms=100, periods=500)
+    order = acknowledged(cluster, requester, receiver, terms)
+    cluster.run(1)
+    cluster.inject("kill", requester, for_s=2)
+    cluster.run(1)
+    remove(cluster)
+    cluster.run(6)
+
+    def got(node):
+        return sum(len(each.seqs) for each in recorded(cluster, records.Stored, node, order))
+
+    void = cluster.app(receiver).ask(wire.LookUp, order=order.name).void
+    assert sum(run.count for run in void) >= got(receiver) - got(requester) > 10
+    assert run_to_end(cluster, order) == FAILED
+
+
+@ENDS
+@pytest.mark.parametrize("old", "ab")
+def test_an_old_disk_does_not_undo_a_removal_that_the_other_end_missed(requester, receiver, old):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(2000))
+    cluster.run(1)
+    backup, (other,) = copy_disks(cluster)[old], {*"ab"} - {old}
+    cluster.inject("kill_app", f"{requester}/app", FOR_GOOD_S, DETACHES)
+    cluster.run(0.5)
+    cluster.inject("kill", other, for_s=6)
+    remove(cluster, old, with_peer=1, for_s=5.05)
+    cluster.run(5)
+    assert cluster.operator(old).ask(wire.LookUp, order=order.name).state == "failed"
+    restart(cluster, {old: backup})
+    cluster.run(2)
+    heir = RawClient(cluster, requester, "app", "heir")
+    heir.send("resume", order=order.name, peer=receiver, through=0, take_over=True)
+    cluster.run(1)
+    found = cluster.operator(requester).ask(wire.LookUp, order=order.name)
+    assert (found.state, found.reason) == ("failed", "no_such_link")
+
+
+@ENDS
+@WITH_PEER
+@pytest.mark.parametrize("restarts", "ab")
+def test_a_removal_that_is_undone_keeps_its_reason(requester, receiver, restarts, with_peer):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(100_000, 600_000))
+    cluster.inject("kill", restarts, for_s=0.1)
+    remove(cluster, restarts, with_peer, for_s=2)
+    cluster.run(4)
+    assert run_to_end(cluster, order) == FAILED
+    assert states(cluster, order) == {"failed"}
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("dead", "ab")
+def test_an_end_does_not_wait_for_a_peer_that_is_down(requester, receiver, dead):
+    cluster = Cluster([link()], seed=1)
+    order, (alive,) = (
+        acknowledged(cluster, requester, receiver, key(100_000, 600_000)),
+        {*"ab"} - {dead},
+    )
+    cluster.inject("kill", dead, for_s=FOR_GOOD_S)
+    remove(cluster)
+    for _ in range(2):
+        cluster.run(2)
+        found = cluster.app(alive).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.reason) == ("failed", "no_such_link")
+        assert cluster.app(alive).ask(wire.LookUp, order=f"{alive}/app/none").state == "unknown"
+        cluster.inject("kill", alive, for_s=0.1)
+
+
+def test_an_empty_disk_waits_for_the_peer_of_a_removed_link():
+    cluster = Cluster([link()], seed=1)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    run_to_end(cluster, order)
+    remove(cluster)
+    cluster.inject("pause", "b", for_s=5)
+    restart(cluster, {"a": None})
+    for state in ("catching_up", "fulfilled"):
+        cluster.run(4)
+        assert cluster.app("a").ask(wire.LookUp, order=order.name).state == state
+
+
+@ENDS
+@WITH_PEER
+@pytest.mark.parametrize("full", "ab")
+def test_a_full_disk_only_delays_the_failure(requester, receiver, full, with_peer):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(100_000, 600_000))
+    cluster.run(1)
+    cluster.inject("disk_full", full, for_s=5)
+    remove(cluster, with_peer=with_peer, for_s=9)
+    cluster.run(8)
+    assert run_to_end(cluster, order, within_s=0.1) == FAILED
+    assert states(cluster, order) == {"failed"}
+    cluster.run(3)
+    audited(cluster)
+
+
+def test_its_refusals_and_failures_are_still_reported():
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, "a", "b", key(100_000, 600_000))
+    remove(cluster, with_peer=1)
+    run_to_end(cluster, order, cluster.app("a").order("b", ONE_PAIR))
+    report = cluster.inspect("a")
+    setbacks = {(s.outcome, s.reason) for each in report.removed_links for s in each.setbacks}
+    assert (report.links, setbacks) == (
+        [],
+        {("failed", "no_such_link"), ("refused", "no_such_link")},
+    )
