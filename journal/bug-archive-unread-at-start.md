@@ -8,7 +8,7 @@ fulfilled orders that were whole on the first disk.
 **Cause.** A file with no listing that could not be read was taken for damaged. The peer was asked for its orders, and
 the file was never read again.
 
-**Fix.** The file is tried every 2 s. Until it is read, or a peer that has every filing has sent them, or it expires,
+**Fix.** The file is tried twice a second. Until it is read, or a peer that has all that was archived has sent them, or it expires,
 both ends say `catching_up` of names that they lack.
 
 **Cost.** Meanwhile the link admits no order, as it could not tell a repeat. Deleting the file ends that.
@@ -18,3 +18,4 @@ that seed.
 
 **What else was considered.** Refusing to start would bring back
 [unreadable-archive-stops-node](bug-unreadable-archive-stops-node.md).
+A first mend tried every 2 s, and wanted a peer with every filing. Seed 3053 then recovered too slowly.

@@ -125,7 +125,7 @@ def test_the_only_archive_is_read_once_it_can_be(node, restarts_again, monkeypat
         cluster.run(2)
     assert look_ups(cluster, order.name) == {"catching_up"}
     monkeypatch.undo()
-    cluster.run(5)
+    cluster.run(0.7)
     assert look_ups(cluster, order.name) == {"fulfilled"}
     assert answers(cluster, 1) == {"fulfilled"}
 
@@ -137,6 +137,22 @@ def test_an_archive_that_is_never_read_again_is_made_up_for_by_the_peer(node, mo
     cluster.run(2)
     assert look_ups(cluster, order.name) == {"fulfilled"}
     assert look_ups(cluster, "a/app/other") == {"unknown"}
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@EITHER_DISK
+def test_a_peer_that_lacks_only_later_orders_makes_up_for_an_unreadable_archive(node, monkeypatch):
+    cluster, peer = Cluster([link()]), "ba"[node == "b"]
+    start_with_an_unreadable_archive(cluster, node, monkeypatch)
+    with monkeypatch.context() as mended:
+        disk = cluster.nodes[node].disk
+        mended.delattr(disk, "read")
+        cluster.run(5)  # past the checkpoint that follows a start
+        older = copy_disks(cluster)[peer]
+        answers(cluster, 1)
+        cluster.run(3)
+    restart(cluster, {peer: older, node: disk.snapshot()})
+    cluster.run(1)
     assert answers(cluster, 1) == {"fulfilled"}
 
 

@@ -39,16 +39,19 @@ class Extent(Struct, array_like=True):
     lacking: dict[str, int] = {}
     holes: list[tuple[int, int]] = []
     """Damaged spans of unknown entries, which a start has already made up for in `lacking`."""
+    highest: dict[str, int] = {}
+    """Each link's highest position, for a start that cannot read every file."""
 
 
 class Archive:
     def __init__(self, disk: Disk, extent: Extent, running_ns: int = 0) -> None:
         self.lacking = extent.lacking
-        self.unread_links: set[str] = set()
-        """Those that may have entries in `_unread`, and no other copy of them here."""
+        self.unread_links: dict[str, int] = {}
+        """Up to which position each may have its only copy of an entry in `_unread`."""
         self._unread: list[tuple[int, int]] = []  # the spans of such files
         self._disk = disk
         self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
+        self._highest = extent.highest
         self._segments = Segments(disk, extent.end)
         self._names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
@@ -65,7 +68,10 @@ class Archive:
     def extent(self) -> Extent:
         forgotten = dict.fromkeys(self._links, 0) | self._forgotten
         span = self._floor, self._segments.end
-        return Extent(self._secret, *span, forgotten, self.lacking, self._holes)
+        highest = {link: self.last_position(link) for link in forgotten}
+        for link in self._highest if self._unread else ():
+            highest[link] = max(highest[link], self._highest[link])
+        return Extent(self._secret, *span, forgotten, self.lacking, self._holes, highest)
 
     def namesakes(self, name: str) -> dict[str, Filed | None]:
         """Asking again at once reads nothing, so all that one request is told agrees."""
@@ -102,7 +108,7 @@ class Archive:
                 yield entry
 
     def gap_after(self, link: str, position: int) -> int:
-        if link in self.unread_links:
+        if position < self.unread_links.get(link, 0):
             return position
         later = (at - 1 for at in self._left_out[link].values() if at > position)
         return min(later, default=NEVER)
@@ -174,7 +180,8 @@ class Archive:
         if self._unread:
             self._report("a file of the archive cannot be read")
             self.lacking.update(dict.fromkeys(self._forgotten, 0))
-            self.unread_links.update(self._forgotten)
+            self._highest = dict.fromkeys(self._forgotten, NEVER) | self._highest
+            self.unread_links |= self._highest
         for start, _ in self._unread:  # so that it expires, but no sooner than its entries
             later_ns = (batch.filed_ns for batch in self._batches if batch.place > start)
             self._batches.append(Batch.empty(next(later_ns, running_ns), max(start, self._floor)))
@@ -224,7 +231,7 @@ class Archive:
         """Once there are none, the links' ends catch up again."""
         self._unread = spans
         while self.unread_links and not spans:
-            self.lacking.setdefault(self.unread_links.pop(), NEVER)
+            self.lacking.setdefault(self.unread_links.popitem()[0], NEVER)
 
     def _sort_batches(self) -> None:
         self._batches = deque(sorted(self._batches, key=attrgetter("place")))

@@ -36,10 +36,10 @@ class Ledger(Protocol):
         """
 
     @property
-    def unread_links(self) -> set[str]:
-        """Those that may have entries, with unknown names, in a file that has yet to be read.
+    def unread_links(self) -> dict[str, int]:
+        """Up to which position each link may have entries in a file that has yet to be read.
 
-        It is always the same object. Take out a link whose peer has sent all that it ever filed.
+        It is always the same object. Take out a link whose peer has sent all of those.
         """
 
     @property

@@ -55,7 +55,7 @@ class CatchUp:
         self._save = save
         self._theirs: Summary | None = None
         self._they_are_behind = False
-        self._they_are_left = self._they_have_every_filing = False
+        self._they_are_left = False
         self._sent_from = self._sent_through = 0
         self._unsent_filed: deque[Filed] = deque()
         self._has_read_all = False
@@ -65,8 +65,8 @@ class CatchUp:
         self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
-        after = 0 if book.link in book.unread_links else after
-        self._filed_through = marks.filed_through
+        if book.link in (unread := book.unread_links):  # An earlier release recorded no bound.
+            after, unread[book.link] = 0, min(unread[book.link], marks.filed_through)
         is_restored = book.lacks.is_restored or not marks.epoch
         marks = replace(marks, filed_through=after)
         self._mine = Summary(marks, restarted, since_cold_ns, is_restored)
@@ -115,7 +115,6 @@ class CatchUp:
             self._sent_from = self._sent_through = marks.filed_through
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
-        self._they_have_every_filing = self._sent_from >= self._filed_through
         if _has_been_left(self._mine, theirs):
             self.left.names = set(book.open)
         elif not self.cold and marks.epoch > book.epoch:
@@ -132,7 +131,7 @@ class CatchUp:
             self._has_read_all = len(unsent) < _ENTRIES_A_MESSAGE
             self._sent_through = unsent[-1].position if unsent else self._sent_through
         filed = _part_of(unsent)
-        gap_after = NEVER if self._they_have_every_filing else book.gap_after(self._sent_from)
+        gap_after = book.gap_after(self._sent_from)
         if unsent or not self._has_read_all:
             self._channel.send(Backlog(filed, gap_after=gap_after))
             return
@@ -242,8 +241,9 @@ class CatchUp:
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
         self._book.mended(self._mine.marks.filed_through)
-        if self._they_have_every_filing and gap_after == NEVER:
-            self._book.unread_links.discard(self._book.link)
+        unread, link = self._book.unread_links, self._book.link
+        if self._sent_from >= unread.get(link, NEVER) and gap_after == NEVER:
+            del unread[link]
         self.awaits_sync = True
 
     def _gives_way_to(self, theirs: Record) -> bool:

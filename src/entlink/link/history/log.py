@@ -51,7 +51,7 @@ class Log:
         self.retry_at = 0
         self.syncs = 0
         self._times = times
-        self._told_ns = 0
+        self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first is only to be timed.
         self._began_at: int | None = None
         self._taken: dict[str, None] = {}
@@ -128,7 +128,7 @@ class Log:
         return self.ledger.begin_sync()
 
     def end_sync(self, error: DiskError | None, now: int) -> bool:
-        """Returns whether the disk's speed has changed by much."""
+        """Returns whether the disk's speed has changed by much, or more of it can be read."""
         assert self._began_at is not None
         took_ns, self._began_at = now - self._began_at, None
         self.ledger.end_sync(error is None)
@@ -153,9 +153,10 @@ class Log:
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
         self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
+        has_read_more = bool(self.ledger.unread_links) and self._read_again(now)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
-            return self.disk != was
+            return has_read_more or self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
 
@@ -181,6 +182,14 @@ class Log:
             _logger.error("refusing orders: %s", error)
         self.trouble, self.disk = str(error), Disk(is_failing=True)
         self.retry_at = now + DISK_RETRY_NS
+
+    def _read_again(self, now: int) -> bool:
+        """Sooner than housekeeping would, as links wait for it. Returns whether it could."""
+        if now >= self._read_again_at:
+            self._read_again_at = now + _RETIME_WITHIN_NS
+            self.ledger.keep_house(self._running_ns(now))
+        self._sync_at = min(self._sync_at, self._read_again_at)
+        return not self.ledger.unread_links
 
     def _running_ns(self, now: int) -> int:
         self._paused_ns += max(0, now - self._counted_at - 2 * HOUSEKEEPING_NS)

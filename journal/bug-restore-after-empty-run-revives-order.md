@@ -1,0 +1,13 @@
+# A cancelled order was fulfilled after `restore`
+
+**Found by.** Model-run testing of the fixes to `restore`.
+
+**How it showed.** Both disks were lost, the empty nodes ran once, and one end was restored while both were stopped.
+
+**Cause.** The other end had served the link, so it passed for a witness of the backup's orders.
+
+**Fix.** An end that lacks a backup's origin marks the open orders that it gets from it, and tells the backup's end so.
+
+**Cost.** None.
+
+**Test.** `test_a_history_that_began_apart_is_no_witness_for_a_backup` in tests/virtual/test_restores.py.
