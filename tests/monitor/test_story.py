@@ -79,3 +79,10 @@ def test_only_neighbours_that_might_know_are_mentioned():
     assert (story.outcome, [end.node for end in story.ends]) == ("unknown", ["a", "c"])
     story = piece_together(ORDER, {"a": gone, "b": known("fulfilled", "a"), "c": gone})
     assert (story.outcome, [end.node for end in story.ends]) == ("fulfilled", ["a", "b"])
+
+
+def test_a_request_that_came_too_late_has_failed_and_may_be_tried_again():
+    late = Status(ORDER, "unknown", peer="b", terms=TERMS, refusal=Quote(0.0, Reason.DEADLINE))
+    text = told({"a": late, "b": UNKNOWN})
+    assert text.startswith("a/alice/1: failed (deadline)")
+    assert "refused" not in text and "not worth" not in text

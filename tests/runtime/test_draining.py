@@ -7,6 +7,7 @@ from threading import Thread
 import pytest
 
 from entlink import Client, EntlinkError, Reason, Refused
+from entlink.runtime.config.export import export_host
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
 from tests.runtime.test_revocation import move
@@ -96,3 +97,27 @@ def test_a_node_that_is_moved_by_hand_is_reached_at_its_new_address(cluster, add
     move(cluster.layout, "b", **address)
     assert command(cluster.layout, "reload") == command(cluster.layout, "restart", "b") == 0
     await_link(cluster.layout, "a", "b")
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_drain_waits_for_qubits_that_only_the_other_end_holds(cluster, node, capsys):
+    with clients(cluster) as (alice, bob, _):
+        mine, yours = alice.create_keep("b", "bob", **HELD), bob.receive()
+        ends = [(alice, next(mine)), (bob, next(yours))]
+        assert mine.outcome().fulfilled and yours.outcome().fulfilled
+        (near, measured), (far, held) = ends if node == "a" else reversed(ends)
+        near.measure(measured)
+        assert command(cluster.layout, "drain", node, "--timeout", 0.5) == 2
+        assert "qubits held at the other end" in capsys.readouterr().err
+        assert None not in far.measure(held)
+        assert command(cluster.layout, "drain", node) == 0
+
+
+def test_a_kept_drain_is_ended_from_any_folder(cluster, tmp_path):
+    other = export_host(cluster.layout, "127.0.0.1", tmp_path / "other")
+    assert command(cluster.layout, "drain", "a", "--keep") == 0
+    assert command(other, "drain", "a", "--undo") == 0
+    cluster.kill_and_restart("a")
+    await_link(cluster.layout, "a", "b")
+    log = cluster.layout.log("a").read_text()
+    assert "drained it" in log and "ended its drain" in log

@@ -233,7 +233,7 @@ def _in_use(found: Report) -> list[str]:
 
 def _far_qubits(link: LinkReport) -> int | str:
     if link.far_qubits is None:
-        return 0 if link.stored_orders else "an unknown number of"
+        return "an unknown number of"
     return link.far_qubits
 
 

@@ -84,11 +84,13 @@ def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Stor
     if origin in known and known[origin].refusal and best.state != "fulfilled":
         best = known[origin]  # which is what the client was told
     if refusal := best.refusal:
-        return Story(order, "refused", refusal.reason, best, ends, refusal.cause)
+        return Story(order, outcome_of(best), refusal.reason, best, ends, refusal.cause)
     return Story(order, outcome_of(best), best.reason, best, ends)
 
 
 def outcome_of(status: Status) -> Outcome:
+    if status.refusal and status.refusal.reason is Reason.DEADLINE:
+        return "failed"  # It came too late to be answered, and its client had given up.
     if status.refusal or (status.state == "failed" and status.reason in _LATE_REFUSALS):
         return "refused"
     return "unknown" if status.state == "catching_up" else status.state

@@ -177,6 +177,10 @@ class Node:
         """A host on a real machine can tell a client that is cut off from one that is gone."""
         self._host.is_alive = is_alive
 
+    def use_kept_drains(self, end_kept_drain: Callable[[], str | None]) -> None:
+        """Only the node's own host knows of one, wherever the request to end it comes from."""
+        self._host.end_kept_drain = end_kept_drain
+
     def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
         """With it, each flow pays for the time that its orders take to judge."""
         self._host.turns.cpu_ns = cpu_ns

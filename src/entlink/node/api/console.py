@@ -1,5 +1,7 @@
 """The requests that only an operator may make."""
 
+import logging
+
 from entlink.link.host import Host
 from entlink.model.time import SECOND
 from entlink.node.api import reports
@@ -8,6 +10,8 @@ from entlink.node.connection import Connection
 from entlink.node.link import Link
 from entlink.node.links import Links
 from entlink.wire.client_messages import Drain, Error, Inspect, LinkReport, Ok, Report
+
+_logger = logging.getLogger("entlink.node")
 
 
 class Console:
@@ -22,11 +26,23 @@ class Console:
         if not self._clients.is_operator(connection):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
         elif isinstance(request, Drain):
-            self._host.draining = request.draining
-            self._links.tell_condition(now)
-            connection.send(Ok(request.ref))
+            connection.send(self._drain(request, now))
         else:
             connection.send(self._report(request, now))
+
+    def _drain(self, request: Drain, now: int) -> Ok | Error:
+        host = self._host
+        if not request.draining and (why := host.end_kept_drain()):
+            return Error("invalid", f"the drain is kept across restarts, and {why}", request.ref)
+        if host.draining != request.draining:
+            _logger.info(
+                "an operator has %s", "drained it" if request.draining else "ended its drain"
+            )
+            for link in self._links:
+                link.end.far_holds.forget()
+        host.draining = request.draining
+        self._links.tell_condition(now)
+        return Ok(request.ref)
 
     def _report(self, request: Inspect, now: int) -> Report:
         def reports_of(links: list[Link]) -> list[LinkReport]:
@@ -35,6 +51,8 @@ class Console:
                 for link in links
             ]
 
+        if self._host.draining:  # Their reports ask the peers.
+            self._links.stirred |= dict.fromkeys(self._links.present)
         return Report(
             request.ref,
             self._clients.config.name,

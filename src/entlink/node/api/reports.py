@@ -66,6 +66,10 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
     )
+    if report.stored_orders:
+        end.far_holds.forget()
+    elif end.host.draining:
+        report.far_qubits = end.far_holds.count(now)
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [
             Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)

@@ -54,6 +54,7 @@ class NodeHost:
         if is_restored:
             self._node.note_restored(self._remove_mark)
         self._node.use_lifelines(lifeline.is_alive)
+        self._node.use_kept_drains(self._end_kept_drain)
         self._node.use_stopwatch(time.thread_time_ns)
         if machine:
             self._node.load.machine = machine
@@ -132,6 +133,13 @@ class NodeHost:
 
     def abandon(self) -> None:
         """Its disk is left as a kill would leave it."""
+
+    def _end_kept_drain(self) -> str | None:
+        try:
+            files.remove([self._layout.hold(self._settings.name, "drained")])
+        except OSError as error:
+            return f"the node cannot remove {error.filename}: {error.strerror}"
+        return None
 
     def _remove_mark(self) -> None:
         with suppress(OSError):
