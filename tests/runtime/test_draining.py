@@ -1,5 +1,8 @@
 """`drain`, `restart` and `stop` say only what holds, and leave no drain behind when they fail."""
 
+import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from threading import Thread
@@ -121,3 +124,14 @@ def test_a_kept_drain_is_ended_from_any_folder(cluster, tmp_path):
     await_link(cluster.layout, "a", "b")
     log = cluster.layout.log("a").read_text()
     assert "drained it" in log and "ended its drain" in log
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_a_restart_that_a_signal_ends_leaves_no_drain(cluster, number):
+    words = sys.executable, "-m", "entlink", "restart", "b", "--dir", cluster.layout.directory
+    with clients(cluster) as (alice, bob, operator):
+        next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
+        with subprocess.Popen(["env", "--default-signal", *words]) as restart:
+            eventually(lambda: operator.inspect().draining)
+            restart.send_signal(number)
+        assert (restart.returncode, operator.inspect().draining) == (128 + number, False)

@@ -28,3 +28,9 @@ def test_a_storm_of_lines_is_cut_short_and_counted():
     later = record()
     assert limit.filter(later)
     assert later.dropped_lines == 70
+
+
+def test_a_storm_of_warnings_hides_no_error():
+    limit = logs.RateLimit(lambda: 0.0)
+    assert not all(limit.filter(record(levelno=logging.WARNING)) for _ in range(1000))
+    assert limit.filter(record(levelno=logging.ERROR))

@@ -47,6 +47,21 @@ def test_a_slow_disk(node):
 
 
 @EITHER_DISK
+def test_a_slow_disk_is_named_to_the_operator(node, caplog):
+    cluster = Cluster([link()])
+    cluster.inject("disk_slow", node, for_s=40, value=2000)
+    answers(cluster, 4)
+    assert "too slow" in cluster.inspect(node).disk_trouble
+    assert cluster.inspect("ba"[node == "b"]).disk_trouble is None
+    cluster.run(45)
+    assert cluster.inspect(node).disk_trouble is None
+    assert [line.split(":")[0] for line in caplog.messages] == [
+        "refusing orders",
+        "the disk works again",
+    ]
+
+
+@EITHER_DISK
 @pytest.mark.parametrize("sync_ms", [1500, 4000, 30_000])
 def test_a_disk_that_was_very_slow_serves_a_second_after_its_last_slow_sync(node, sync_ms):
     cluster = Cluster([link()])

@@ -4,9 +4,11 @@ import argparse
 import fcntl
 import os
 import signal
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from threading import current_thread, main_thread
 
 from msgspec.structs import replace
 
@@ -88,9 +90,21 @@ def alone(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
 
     try:
         wait_for(take, args.timeout, "another command is still at work on")
-        yield
+        with _tidying_on_signals():
+            yield
     finally:
         os.close(fd)
+
+
+@contextmanager
+def _tidying_on_signals() -> Iterator[None]:
+    """A time-out or a lost terminal undoes as much as Ctrl-C does."""
+    fatal = [n for n in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(n) is signal.SIG_DFL]
+    with ExitStack() as stack:
+        for number in fatal if current_thread() is main_thread() else ():
+            signal.signal(number, lambda number, _: sys.exit(128 + number))
+            stack.callback(signal.signal, number, signal.SIG_DFL)
+        yield
 
 
 def report(layout: Layout, node: str, timeout_s: float) -> Answer | None:

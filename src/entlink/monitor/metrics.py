@@ -71,7 +71,7 @@ def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
     draining = (([r.node], r.draining) for r in reports)
     yield _family("node_draining", "1 if told to refuse new orders.", "node", draining)
     disks = (([r.node], r.disk_trouble is not None) for r in reports)
-    yield _family("node_disk_trouble", "1 if the node cannot write to its disk.", "node", disks)
+    yield _family("node_disk_trouble", "1 if its disk is failing or too slow.", "node", disks)
 
 
 def _load(snapshot: Snapshot) -> Iterator[Metric]:

@@ -157,7 +157,7 @@ def _link_state(
         if isinstance(reading, NoAnswer):
             return "down", f"{node} does not answer"
         if reading.disk_trouble:
-            return "down", f"{node} cannot write to its disk"
+            return "down", f"{node}'s disk is full, failing or too slow"
         if report is None:
             return "down", f"{node} has not loaded this link: reload it"
         states[node] = report.state

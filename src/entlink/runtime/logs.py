@@ -49,23 +49,25 @@ class JsonFormatter(logging.Formatter):
 
 
 class RateLimit(logging.Filter):
-    """A token bucket. The next line that passes says how many were dropped."""
+    """A token bucket for each level, so that a flood of warnings hides no error.
+
+    The next line that passes says how many were dropped.
+    """
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         super().__init__()
         self._clock = clock
-        self._allowance = float(BURST_LINES)
-        self._at = clock()
+        self._buckets: dict[int, tuple[float, float]] = {}  # each one's allowance, and as of when
         self._dropped = 0
 
     def filter(self, record: logging.LogRecord) -> bool:
         now = self._clock()
-        self._allowance = min(self._allowance + (now - self._at) * LINES_PER_S, BURST_LINES)
-        self._at = now
-        if self._allowance < 1 and record.levelno < logging.CRITICAL:
+        allowance, at = self._buckets.get(record.levelno, (BURST_LINES, now))
+        allowance = min(allowance + (now - at) * LINES_PER_S, BURST_LINES)
+        if allowance < 1 and record.levelno < logging.CRITICAL:
             self._dropped += 1
             return False
-        self._allowance -= 1
+        self._buckets[record.levelno] = allowance - 1, now
         if self._dropped:
             record.dropped_lines, self._dropped = self._dropped, 0
         return True

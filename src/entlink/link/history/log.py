@@ -91,6 +91,13 @@ class Log:
         else:
             then()
 
+    @property
+    def complaint(self) -> str | None:
+        """Why this disk stops every order, if it does."""
+        if self.trouble or self.disk.sync_ns < ANSWER_PATIENCE_NS:
+            return self.trouble
+        return f"the disk is too slow: a sync takes {self.disk.sync_ns / SECOND:.2g} s"
+
     def is_stuck(self, now: int) -> bool:
         return self._began_at is not None and now - self._began_at >= _DELAYS_ORDERS_NS
 
@@ -141,9 +148,7 @@ class Log:
         for then in self._followers[: self._followers_taken]:
             then()
         del self._followers[: self._followers_taken]
-        if self.trouble is not None:
-            _logger.warning("the disk works again")
-        self.trouble = None
+        complaint, self.trouble = self.complaint, None
         self.syncs += 1
         slow_ns = self._times.delay.slow_ns
         self._times.add(took_ns, now)
@@ -153,6 +158,10 @@ class Log:
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
         self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
+        if complaint and not self.complaint:
+            _logger.warning("the disk works again")
+        elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
+            _logger.error("refusing orders: %s", self.complaint)
         has_read_more = bool(self.ledger.unread_links) and self._read_again(now)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):

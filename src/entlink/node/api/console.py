@@ -59,7 +59,7 @@ class Console:
             (now - self._started_at) / SECOND,
             len(self._clients.connections),
             self._host.draining,
-            self._host.log.trouble,
+            self._host.log.complaint,
             {"syncs": self._host.log.syncs},
             reports_of(self._links.present),
             self._run,
