@@ -28,6 +28,7 @@ CAPPED = {
     "OrderBook.finished": "a client's last 256 orders",
     "OrderBook.voidable": "a client's last 256 orders that failed with pairs",
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
+    "UntoldOrders.by_client": "1,024 outcomes of an application whose clients may yet be back",
     "Device._operations": "a simulated device's last 256 results",
     "Station._finished": "a station's last 256 grants",
     "Sampling._pairs": "the test pairs of a sample that is being taken",

@@ -13,6 +13,7 @@ class RawClient:
         self.cluster, self.node = cluster, node
         self.events = []
         self.closed = False
+        self._pongs = False
         self._stream = cluster.nodes[node].accept(self)
         if app:
             token = cluster.app(node, app).credential.token
@@ -42,11 +43,20 @@ class RawClient:
     def of_type(self, kind):
         return [event for event in self.events if event["type"] == kind]
 
+    def answer_pings(self):
+        """Those so far and all later ones, as a client that is running does."""
+        self._pongs = True
+        for _ in self.of_type("ping"):
+            self.send("pong")
+
     def close(self):
         self._stream.close(self)
 
     def stream_data(self, _, data):
-        self.events += map(json.loads, data.splitlines())
+        for event in map(json.loads, data.splitlines()):
+            self.events.append(event)
+            if self._pongs and event["type"] == "ping":
+                self.send("pong")
 
     def stream_closed(self, _):
         self.closed = True

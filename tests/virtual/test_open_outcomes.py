@@ -2,7 +2,6 @@
 
 import pytest
 
-from entlink.client import events
 from entlink.client.stream import Cursor
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
@@ -63,12 +62,3 @@ def test_an_id_is_in_use_although_its_link_has_yet_to_catch_up(cluster):
     asked = {"terms": terms(), "submitted": cluster.loop.now}
     line = other.line("order", id="o1", peer="c", receiver="app", **asked)
     assert other.answer_to(line)["type"] == "refused"
-
-
-def test_measured_pairs_that_an_application_never_saves_are_void_in_the_end():
-    cluster = Cluster([link()], seed=1, retention_s=10)
-    seen = cluster.app("b").watch()
-    acknowledged(cluster, "a", "b", key(400, 3000))
-    cluster.inject("pause_app", "a", for_s=1000)
-    cluster.run(200)
-    assert any(isinstance(each, events.PairsVoided) for each in seen)

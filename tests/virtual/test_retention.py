@@ -34,7 +34,8 @@ def outcomes(reader):
 @pytest.mark.parametrize("paused", "ab")
 def test_a_pause_does_not_use_up_the_time_for_unsaved_outcomes(paused):
     cluster = Cluster([FAST], retention_s=30)
-    _, order = unread_order(cluster, 1000)
+    reader, order = unread_order(cluster, 1000)
+    reader.answer_pings()
     cluster.run(4)
     cluster.inject("pause", paused, for_s=40)
     cluster.run(40 + 15)

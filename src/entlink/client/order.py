@@ -108,6 +108,7 @@ class Order(OrderState, eq=False):
             claim.submitted = self._request.submitted
         elif self.resuming and self.is_requester:
             claim.if_abandoned, claim.gone = self.if_gone is not None, self.if_gone or ""
+        if self.resuming or not self.is_requester:
             claim.lifeline = self._out.lifeline
         return claim
 
@@ -283,6 +284,8 @@ class Order(OrderState, eq=False):
         self.stream.settle(message.settled)
         self._expect_more(message.more, now)
         self._add_voids(message.lost, now)
+        if message.expired:
+            self._report_losses(now, barred=True)
 
     def _add_voids(self, runs: Runs, now: int) -> None:
         if not self.is_resumable and self.outcome and self.outcome.fulfilled:
@@ -328,8 +331,7 @@ class Order(OrderState, eq=False):
             if self.holding:
                 self.end("failed", Reason.HISTORY_LOST, now)
             else:
-                reason = Reason.FORGOTTEN if self._out.was_long_away else Reason.HISTORY_LOST
-                self.end("unconfirmed", reason, now)
+                self.end("unconfirmed", status.reason or Reason.HISTORY_LOST, now)
         else:
             self._carry_on(status, now)
 

@@ -22,8 +22,6 @@ class Outbox:
         """Whether the node has answered on it."""
         self.is_behind = False
         """Whether the last read was so long that more is likely to be waiting."""
-        self.was_long_away = False
-        """Whether the node had not been heard for the retention time before it answered."""
         self.lifeline = ""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""

@@ -191,9 +191,11 @@ class Session:
 
     # The application's side
 
-    def show_life(self) -> str:
-        """Let later clients tell when this one is gone. Returns its lifeline, if any."""
-        if self._lifeline is None and not self.closed:
+    def show_life(self, lifeline: str = "") -> str:
+        """Let others tell when this one is gone. Returns its lifeline, which a host may give."""
+        if lifeline:
+            self._out.lifeline = lifeline
+        elif self._lifeline is None and not self.closed:
             self._lifeline = Lifeline()
             self._out.lifeline = self._lifeline.text
         return self._out.lifeline
@@ -266,7 +268,9 @@ class Session:
         """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
         for line in self._leavings.welcome_back(now):
             self._out.send(line)
-        ref = self.ask(wire.Accept, now, senders=tuple(senders), **limits)
+        ref = self.ask(
+            wire.Accept, now, senders=tuple(senders), lifeline=self._out.lifeline, **limits
+        )
         question = self._questions[ref]
         assert isinstance(question, wire.Accept)
         self._accepting = question
@@ -420,7 +424,6 @@ class Session:
         else:
             self._out.welcomed = True
             retention_ns = int(min(welcome.retention_ms * MS, NEVER))
-            self._out.was_long_away = 0 < retention_ns < now - self._disconnected_at
             self._orders.follow_ns = max(MIN_FOLLOW_NS, retention_ns)
             self.events.append(events.Connected(now))
 

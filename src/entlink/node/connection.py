@@ -17,6 +17,7 @@ from entlink.wire.client_messages import (
     Ping,
     Pong,
     Request,
+    Resume,
 )
 
 _decode = msgspec.json.Decoder(Request).decode
@@ -40,6 +41,8 @@ class Connection:
         self.pinged = False
         """Since it was last heard from."""
         self.owes_pong = False
+        self.pings = self.pongs = 0
+        self.lifeline = ""
         self.backlog_sent = 0
         """Since its last `pong`: measured pairs that were made before it began to read them."""
         self.closed = False
@@ -78,7 +81,14 @@ class Connection:
         if not self.pinged:
             self.clock.pinged(now)
             self.pinged = self.owes_pong = True
+            self.pings += 1
             self.send(Ping())
+
+    def probe(self, now: int) -> int:
+        """Returns the count of `pongs` which shows that it has read all that was sent so far."""
+        self.pinged = False
+        self.ping(now)
+        return self.pings
 
     def has_room_for(self, old_pairs: int, now: int) -> bool:
         """A backlog goes in parts, each once a `pong` has shown that the last was read."""
@@ -127,6 +137,9 @@ class Connection:
             is_suspect = self.clock.heard(request.now, now)
             if type(request) is Pong:
                 self.clock.ponged(request.now)
+                self.pongs = min(self.pongs + 1, self.pings)
+            elif type(request) is Accept or type(request) is Resume:
+                self.lifeline = request.lifeline or self.lifeline
             if self.is_of_first_release and first_release.is_later(request):
                 self.is_of_first_release = False
             if is_suspect:

@@ -11,11 +11,11 @@ from entlink.link.lead.lead import Lead
 from entlink.link.order import Order
 from entlink.link.removal import Removal
 from entlink.model.config import LinkEnd
-from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.service.holders import Holders
+from entlink.node.service.last_words import LastWords
 from entlink.node.service.losses import forsake
 from entlink.node.service.placing import Placing
 from entlink.node.service.progress import Progress
@@ -45,6 +45,7 @@ class Link:
         self.progress = Progress(end, self.readers, self.verdicts, self.holders)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = Waits(end)
+        self.last_words = LastWords(end, self.readers, clients)
         self._lags = clients.lags
         self._parking = parking
         self.objection = self.receiving.objection
@@ -99,7 +100,7 @@ class Link:
         if self.waits.by_order:
             self.waits.review(order, now)
         if not order.attended:
-            self._forsake_if_unread(order, is_last_chance=False)
+            self._forsake_if_unread(order)
         if order.record.failure:
             self.verdicts.await_verdict(order, now)
 
@@ -119,9 +120,9 @@ class Link:
         self._parking.resume(self, now)
         self.receiving.adopt_orphans(None, now)
 
-    def _forsake_if_unread(self, order: Order, *, is_last_chance: bool) -> None:
+    def _forsake_if_unread(self, order: Order) -> None:
         if order.stored and order not in self.readers and order.name in self.end.book.open:
-            forsake(self.end, order, is_last_chance=is_last_chance)
+            forsake(self.end, order, is_last_chance=False)
 
     # What its node asks
 
@@ -137,14 +138,14 @@ class Link:
         end.operations.keep_house(retention_ns, now)
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
+        if end.replica.caught_up:
+            self.last_words.keep_house(now)
         if not (end.book.open and end.replica.caught_up):
             return end.config.is_removed
         for order in end.book.open.values():
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
-            quiet_ns = now - (order.quiet_since or now)
-            is_last_chance = quiet_ns > max(retention_ns - 2 * HOUSEKEEPING_NS, 0)
-            self._forsake_if_unread(order, is_last_chance=is_last_chance)
+            self._forsake_if_unread(order)
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)

@@ -129,6 +129,8 @@ class ApplicationProcess(Process):
         self.session = Session(
             self.credential, self.rng.randbytes(8).hex(), self.name, steady=steady
         )
+        if self.timing.lifelines:
+            self._node.living_clients.add(self.session.show_life(self.session.client_id))
         record = self._record if steady else self._record_forecast
         true_time = None if self.clock is TRUE_CLOCK else self._true_time
         self.player = QuirkyPlayer(
@@ -147,6 +149,7 @@ class ApplicationProcess(Process):
         self._record(record)
 
     def _die(self) -> None:
+        self._node.living_clients.discard(self.session.client_id)
         self._record(records.Killed(self.loop.now, self.credential.node, self.credential.app))
         if self._stream:
             self._stream.close(self)

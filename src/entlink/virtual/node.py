@@ -43,6 +43,7 @@ class NodeProcess(Process):
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
         self.syncs = 0
+        self.living_clients: set[str] = set()
         self.is_restored = False
         """The mark that `entlink restore` leaves for the next start."""
         self.node: Node
@@ -141,6 +142,8 @@ class NodeProcess(Process):
             self.node = Node(config, ledger, self.rng.randbytes, self.now())
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
+            if self.timing.lifelines:
+                self.node.use_lifelines(lambda text: text in self.living_clients if text else None)
         except DiskError as cause:
             self.note(f"exits: {cause}")
             self.kill()

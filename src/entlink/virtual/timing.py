@@ -41,6 +41,8 @@ class Timing(Struct, frozen=True):
     """Whether commands reach the devices at once, as on one machine, and not as datagrams do."""
     steady_clients: bool = True
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
+    lifelines: bool = False
+    """Whether a node can tell if a client lives, as on one machine."""
 
 
 def as_measured(

@@ -85,6 +85,8 @@ class Accept(_Question):
     """Of a standing order, all of whose sets count towards `max_pairs`."""
     again: bool = False
     """It only repeats what this client said before it reconnected."""
+    lifeline: Lifeline = ""
+    """While it holds, the node keeps this client's unacknowledged pairs."""
 
 
 class Order(_Request):
@@ -142,7 +144,7 @@ class Resume(_Request, omit_defaults=True):
     gone: Lifeline = ""
     """That of a holder which this client knows to be gone."""
     lifeline: Lifeline = ""
-    """This client's, with `take_over`."""
+    """This client's, with `take_over` or from a receiver."""
     claim: Count = 0
     """A number for the answer to repeat, to tell it from the answer to an earlier `resume`."""
     submitted: Count | None = None
@@ -383,6 +385,8 @@ class Void(_Event):
     """The order has failed, but pairs or voids may follow: resume it until told otherwise."""
     cancelled: bool = False
     """As in `lost_pairs`."""
+    expired: bool = False
+    """The retention time is up. Pairs that have yet to be handed over are lost."""
 
 
 class Complete(_Event):

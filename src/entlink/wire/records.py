@@ -106,7 +106,7 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     reader: tuple[int, str] = (0, "")
     """How often the receiving client has changed, and the last one."""
     forsaken: tuple[int, int] = (0, 0)
-    """By side: no client is left to acknowledge its stored pairs before this position."""
+    """By side: no client is left to acknowledge its pairs before this position."""
     short: tuple[int, int] = (0, 0)
     """An epoch in which a client came back without all its pairs, and that epoch's lineage."""
     restored: int = 0
@@ -118,6 +118,12 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """It was open when its link was removed. One disk may have had its last facts alone."""
     abandoned: bool = False
     """An end of that link has failed it without the other, whatever the lead has decided."""
+    lifeline: str = ""
+    """That of the client in `reader`, with which it changes."""
+    expired: bool = False
+    """It has ended, and the lead has waited the retention time for its last acknowledgements."""
+    waived: int = 0
+    """A bit for each side that has since stopped waiting for its own client."""
 
 
 class Record(Struct, array_like=True):
@@ -254,6 +260,7 @@ class Accepted(Struct, frozen=True, array_like=True, tag=8):
     name: str
     bases: tuple[Basis, ...]
     client: str = ""
+    lifeline: str = ""
 
 
 class Acked(Struct, frozen=True, array_like=True, tag=9):
@@ -358,5 +365,11 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """Whether this disk has every order from before that."""
 
 
-Entry = Fact | Forgotten | Outcomes | Marks | Lacks | Removed
+class Untold(Struct, frozen=True, array_like=True, tag=30):
+    """A filed order, whose client at this end may not have heard how it ended."""
+
+    record: Record
+
+
+Entry = Fact | Untold | Forgotten | Outcomes | Marks | Lacks | Removed
 """What a node's log holds, each with the name of its link."""

@@ -270,6 +270,7 @@ def accept(
     This end measures in `bases`. A later call replaces an earlier one.
     """
     limits = {"max_pairs": max_pairs, "max_hold_ms": max_hold_ms, "max_open": max_open}
+    client.session.show_life()
     ref = client.session.accept(
         senders, now_ns(), bases=tuple(bases), max_periods=max_periods, **limits
     )

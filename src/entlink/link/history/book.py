@@ -11,6 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from entlink.link.history import rules
+from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import Order
 from entlink.model.time import NEVER
 from entlink.storage import interface as storage
@@ -29,6 +30,7 @@ from entlink.wire.records import (
     Outcomes,
     Record,
     Removed,
+    Untold,
 )
 
 _MAX_ANCESTRY = 32
@@ -68,6 +70,7 @@ class Book:
         self.lacking, self.unread_links = ledger.lacking, ledger.unread_links
         self.lacks = Lacks()
         self.removed = Removed()
+        self.untold = UntoldOrders(node)
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
@@ -157,6 +160,8 @@ class Book:
                 return order
             case Forgotten(name):
                 return self._close(name)
+            case Untold(record):
+                self.untold.add(record)
             case Lacks():
                 self.lacks = entry
             case Removed():
@@ -192,6 +197,7 @@ class Book:
             yield self.lacks
         if self.removed != Removed():
             yield self.removed
+        yield from map(Untold, self.untold)
         for order in self.open.values():
             yield Known(order.record)
             yield from order.outcomes.values()
@@ -241,6 +247,7 @@ class Book:
         mine = self.find(name)
         self._ledger.file(storage.Filed(name, self.link, position, record.opened, _encode(record)))
         self._filed_through = max(self._filed_through, position)
+        self.untold.add(replace(record))
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
         if mine.record != record:

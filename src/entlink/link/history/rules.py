@@ -57,10 +57,10 @@ def apply(record: Record, change: Change) -> None:
             if record.grant:
                 _close(record, record.grant, ceiling, in_doubt=in_doubt)
             _trim(record)
-        case Accepted(_, bases, client) if record.receiver_bases is None:
+        case Accepted(_, bases, client, lifeline) if record.receiver_bases is None:
             record.receiver_bases = bases
             if (0, client) > record.notes.reader:
-                record.notes = replace(record.notes, reader=(0, client))
+                record.notes = replace(record.notes, reader=(0, client), lifeline=lifeline)
         case Decided(_, verdict):
             record.verdict = _join_verdicts(record.verdict, verdict)
         case Ended(_, stamp, failure) if stamp > record.revision:
@@ -209,11 +209,12 @@ def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
 
 def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.forsaken, other.forsaken)
-    reader, short = max(one.reader, other.reader), max(one.short, other.short)
+    reader, lifeline = max((one.reader, one.lifeline), (other.reader, other.lifeline))
+    short, released = max(one.short, other.short), max(one.released, other.released)
     flags = one.restored | other.restored, one.cancelled or other.cancelled
-    released = max(one.released, other.released)
     removal = one.removed or other.removed, one.abandoned or other.abandoned
-    return Notes(reader, (requester, receiver), short, *flags, released, *removal)
+    expiry = one.expired or other.expired, one.waived | other.waived
+    return Notes(reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -172,7 +172,7 @@ class Lead:
                 lingered = False  # An end may still await its outcomes.
             else:
                 order.waited_ns += served_ns if since < now else 0
-                lingered = order.waited_ns >= long_ns
+                lingered = order.waited_ns >= long_ns and not is_away and self._expire_pairs(order)
                 to_peer.probe()  # An idle follower is seldom heard.
             if lingered and not is_away and to_peer.backlog < _MAX_BYTES_FILED:
                 self._file(order, now)
@@ -261,6 +261,13 @@ class Lead:
     def _expire(self, order: Order, now: int) -> None:
         order.failing = order.failing or Reason.DEADLINE
         self.advance(order, now)
+
+    def _expire_pairs(self, order: Order) -> bool:
+        """Returns whether both ends have given up those that are still unacknowledged."""
+        if not order.record.notes.expired:
+            noted = records.Noted(order.name, records.Notes(expired=True))
+            self._end.replica.publish(noted, Pace.URGENT)
+        return order.record.notes.waived == 1 << records.REQUESTER | 1 << records.RECEIVER
 
     def _file(self, order: Order, now: int) -> None:
         end, record = self._end, order.record

@@ -120,7 +120,7 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link is None or order is None or not _may(connection, order, request):
-            _answer_unknown(connection, request)
+            _answer_unknown(link, connection, request)
             return
         match request:
             case client.Ack():
@@ -312,10 +312,14 @@ def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
     return own
 
 
-def _answer_unknown(connection: Connection, request: _AboutPairs) -> None:
+def _answer_unknown(link: Link | None, connection: Connection, request: _AboutPairs) -> None:
     """Another application's order gets the same answers as one that does not exist."""
     match request:
-        case client.Resume():
-            connection.send(client.Status(request.order, "unknown", claim=request.claim))
+        case client.Resume() if not (link and link.last_words.recall(connection, request)):
+            is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
+            reason = Reason.FORGOTTEN if is_old else None
+            connection.send(
+                client.Status(request.order, "unknown", None, reason, claim=request.claim)
+            )
         case client.Verdict():
             connection.send(client.Recorded(request.order))

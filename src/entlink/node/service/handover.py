@@ -68,6 +68,8 @@ def measured_pairs(
 ) -> MeasuredPairs | LostPairs | None:
     """The commit's pairs from position `start`, or None if the device has yet to give them."""
     skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
+    if commit.end <= order.record.notes.forsaken[order.side]:
+        return LostPairs(*pairs)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         link, fidelity = end.calibration, order.record.ticket.terms.min_fidelity

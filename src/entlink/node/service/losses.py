@@ -1,4 +1,4 @@
-"""Stored pairs that no client is left to report. The node voids them at the other end itself."""
+"""Pairs that no client is left to report. The node voids them at the other end itself."""
 
 from entlink.link.end import End
 from entlink.link.order import Order
@@ -8,10 +8,10 @@ from entlink.wire.records import REQUESTER, Noted, Notes
 
 
 def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
-    """Call for a stored order that has no reader. A client that comes later still gets their IDs.
+    """Call for a stored order that has no reader, and for any that is about to be filed.
 
-    One that was sent pairs and is only cut off or paused may have them, and will say so. So it is
-    waited for until it is surely gone, or the order is about to be filed.
+    A client that was sent pairs and is only cut off or paused may have them, and will say so. So it
+    is waited for until it is surely gone. One that comes later still gets their IDs.
     """
     record, start = order.record, order.cursor.through
     if record.committed <= max(start, record.notes.forsaken[order.side]):
@@ -19,7 +19,7 @@ def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
     if statements.is_whole(record) or not end.replica.is_safe(order):
         return
     if start < order.witnessed_from:  # A restart may have lost their acknowledgement.
-        if record.doubted or record.notes.removed or not is_last_chance:
+        if (order.stored and (record.doubted or record.notes.removed)) or not is_last_chance:
             return
     elif any(run.end > start for run in order.sent) and not (
         is_last_chance or _is_gone(end, order)

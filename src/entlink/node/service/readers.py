@@ -171,12 +171,17 @@ class Readers:
                 reader.connection.send(client.Status(order.name, "unknown"))
             self._unlink(order.name)
 
+    def tell_of_expiry(self, order: Order) -> None:
+        if reader := self._readers.get(order.name):
+            about = reader.void, reader.settled, reader.more
+            reader.connection.send(client.Void(order.name, *about, expired=True))
+
     def _note_reader(self, order: Order, connection: Connection) -> None:
         changes, last = order.record.notes.reader
         if self._watchers:
             self.stop_watching(order, connection)
         if last != connection.client and order.name in self._end.book.open:
-            notes = Notes(reader=(changes + 1, connection.client))
+            notes = Notes(reader=(changes + 1, connection.client), lifeline=connection.lifeline)
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
     def _report_to_watchers(self, order: Order) -> None:

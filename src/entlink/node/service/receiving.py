@@ -58,7 +58,9 @@ class Receiving:
 
     def _accept(self, order: Order, receiver: Connection, pace: Pace) -> None:
         assert receiver.acceptance is not None
-        accepted = Accepted(order.name, receiver.acceptance.bases, receiver.client)
+        accepted = Accepted(
+            order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline
+        )
         self._end.replica.publish(accepted, pace)
 
     def _adopt(self, order: Order, newcomer: Connection | None, now: int) -> None:

@@ -125,7 +125,8 @@ def draw_removal_case(seed: int) -> Case:
 
 def draw_forgetful_case(seed: int) -> Case:
     """A plain case, whose nodes forget finished orders sooner than most faults end."""
-    return replace(_draw_plain_case(seed), retention_s=SHORT_RETENTION_S)
+    case = _draw_plain_case(seed)
+    return replace(case, retention_s=SHORT_RETENTION_S, timing=replace(case.timing, lifelines=True))
 
 
 def _perhaps_standing(draw: Callable[[int], Case], chance: float, seed: int) -> Case:

@@ -1,0 +1,71 @@
+"""Finished orders whose client at this end may not have heard how they ended.
+
+They outlast the archive, so a client that is cut off for any time still learns its outcome.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from entlink.model.names import app_of, flow_of, origin_of
+from entlink.wire.records import REQUESTER, Record
+
+MAX_UNTOLD = 1024
+"""Of one application on a link. Past this, those of its earliest client go first."""
+_PAIRS_AN_ORDER = 64
+"""So many unacknowledged pairs take as much room as one more order."""
+
+Client = tuple[str, str]
+"""An application, and one of its clients."""
+
+
+class UntoldOrders:
+    def __init__(self, node: str) -> None:
+        self.by_client: dict[Client, dict[int, Record]] = {}  # then by opening stamp
+        self._node = node
+        self._sizes: Counter[str] = Counter()  # by application
+
+    def __iter__(self) -> Iterator[Record]:
+        return (record for records in self.by_client.values() for record in records.values())
+
+    def add(self, record: Record) -> None:
+        """A holder knows its outcome, so it is owed only what one of the ends has lost."""
+        name = record.ticket.name
+        if origin_of(name) != self._node:
+            client = record.ticket.receiver, record.notes.reader[1]
+        elif _has_losses(record):
+            client = app_of(flow_of(name)), record.holder
+        else:
+            return
+        if not client[1] or (record.verdict and record.verdict.refused):
+            return
+        self.drop(client, (record.opened,))
+        app, size = client[0], _size(record)
+        while self._sizes[app] and self._sizes[app] + size > MAX_UNTOLD:
+            earliest = next(each for each in self.by_client if each[0] == app)
+            self.drop(earliest, (next(iter(self.by_client[earliest])),))
+        self.by_client.setdefault(client, {})[record.opened] = record
+        self._sizes[app] += size
+
+    def find(self, app: str, name: str, opened: int) -> Record | None:
+        found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
+        return next((record for record in found if record and record.ticket.name == name), None)
+
+    def drop(self, client: Client, openings: Iterable[int]) -> None:
+        if (records := self.by_client.get(client)) is None:
+            return
+        for opened in openings:
+            if record := records.pop(opened, None):
+                self._sizes[client[0]] -= _size(record)
+        if not records:
+            del self.by_client[client]
+        if not self._sizes[client[0]]:
+            del self._sizes[client[0]]
+
+
+def _has_losses(record: Record) -> bool:
+    own, far = record.cursors[REQUESTER], record.cursors[1 - REQUESTER]
+    return bool(far.lost) or min(own.through, far.through) < record.committed
+
+
+def _size(record: Record) -> int:
+    return 1 + sum(len(commit.seqs) for commit in record.commits) // _PAIRS_AN_ORDER

@@ -1,0 +1,131 @@
+"""What one link still owes the clients of its ended orders, once their retention time is up.
+
+Time alone does not end that: a client that is known to live is waited for until it has run.
+"""
+
+from typing import NamedTuple
+
+from entlink.link.end import End
+from entlink.link.history.untold import Client
+from entlink.link.order import Order
+from entlink.node.clients import Clients
+from entlink.node.connection import Connection
+from entlink.node.service.losses import forsake
+from entlink.node.service.readers import Readers
+from entlink.node.service.status import described
+from entlink.wire import client_messages as client
+from entlink.wire.channel import Pace
+from entlink.wire.records import RECEIVER, REQUESTER, Noted, Notes, Record, Verdict
+
+ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
+"""A client is asked to show that it has read its outcomes after so many of either."""
+
+
+class _Check(NamedTuple):
+    """A ping, whose answer shows that the client has read all that was sent before."""
+
+    connection: Connection
+    number: int
+
+    @property
+    def is_answered(self) -> bool:
+        return self.connection.pongs >= self.number
+
+
+class _Wait(NamedTuple):
+    check: _Check
+    through: int
+    """The order's cursor."""
+    answers: int
+    """How many checks its client has answered since that last moved."""
+
+
+class LastWords:
+    def __init__(self, end: End, readers: Readers, clients: Clients) -> None:
+        self._end = end
+        self._readers = readers
+        self._clients = clients
+        self._waits: dict[Order, _Wait] = {}
+        self._asked: dict[Client, tuple[_Check, list[int]]] = {}
+        self._rounds = 0
+
+    def keep_house(self, now: int) -> None:
+        """Call once this end has caught up, so that its clients have had their answers."""
+        book, waits = self._end.book, self._waits
+        self._waits = {}
+        for order in [order for order in book.open.values() if order.record.notes.expired]:
+            is_waived = order.record.notes.waived >> order.side & 1
+            if not is_waived and self._has_had_its_chance(order, waits.get(order), now):
+                self._waive(order, now)
+        self._rounds += 1
+        asked, self._asked = self._asked, {}
+        for who in list(book.untold.by_client):
+            self._review_untold(who, asked.get(who), now)
+
+    def recall(self, connection: Connection, request: client.Resume) -> bool:
+        """Answer for an order that the archive has dropped. Returns whether there is one."""
+        end = self._end
+        if (record := end.book.untold.find(connection.app, request.order, request.opened)) is None:
+            return False
+        order = Order.at(end.host.node, record)
+        verdict = record.verdict or Verdict("failed", record.failure)
+        found = described(end.link, end.config.peer, order, verdict.state, verdict.reason, None)
+        found.holding = order.side == RECEIVER or connection.client == record.holder
+        found.reading, found.claim = not found.holding, request.claim
+        found.acknowledged = found.committed, found.committed  # The rest comes as a gap.
+        connection.send(found)
+        return True
+
+    def _has_had_its_chance(self, order: Order, wait: _Wait | None, now: int) -> bool:
+        """A running client gets a round to save the pairs, and another to give up the rest."""
+        record, through = order.record, order.cursor.through
+        if through >= record.committed:
+            return True
+        last = record.holder if order.side == REQUESTER else record.notes.reader[1]
+        connection = self._readers.connection_of(order) or self._clients.find(order.app, last)
+        if connection is None:
+            return order.is_released or not self._end.host.is_alive(_lifeline(order.side, record))
+        answers = 0
+        if wait and (wait.check.connection, wait.through) == (connection, through):
+            if not wait.check.is_answered:
+                self._waits[order] = wait
+                return False
+            answers = wait.answers + 1
+        if answers == 1:
+            self._readers.tell_of_expiry(order)
+        if answers < 2:
+            self._waits[order] = _Wait(_Check(connection, connection.probe(now)), through, answers)
+        return answers >= 2
+
+    def _waive(self, order: Order, now: int) -> None:
+        forsake(self._end, order, is_last_chance=True)
+        notes = Notes(waived=1 << order.side)
+        self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+        self._end.changed(order, now)
+
+    def _review_untold(self, who: Client, asked: tuple[_Check, list[int]] | None, now: int) -> None:
+        untold = self._end.book.untold
+        if asked and asked[0].is_answered:
+            untold.drop(who, asked[1])
+        elif asked and not asked[0].connection.closed:
+            self._asked[who] = asked
+            return
+        records = untold.by_client.get(who, {})
+        if not records or (self._rounds % ASK_AFTER_ROUNDS and len(records) < ASK_AFTER_ORDERS):
+            return
+        if (connection := self._clients.find(*who)) is None:
+            self._drop_if_dead(who, records)
+        elif connection.pongs:  # which came after the requests that it repeated
+            self._asked[who] = _Check(connection, connection.probe(now)), list(records)
+
+    def _drop_if_dead(self, who: Client, records: dict[int, Record]) -> None:
+        """A successor is still owed the pairs that it had not acknowledged."""
+        end, last = self._end, next(reversed(records.values()))
+        side = Order.at(end.host.node, last).side
+        if end.host.is_alive(_lifeline(side, last)) is False:
+            saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
+            end.book.untold.drop(who, saved)
+
+
+def _lifeline(side: int, record: Record) -> str:
+    return record.lifeline if side == REQUESTER else record.notes.lifeline

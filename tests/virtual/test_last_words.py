@@ -1,0 +1,176 @@
+"""The retention time takes nothing from a client that lives, and leaves no pair at one end only."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.client import events
+from entlink.client.stream import Cursor
+from entlink.link.history import untold
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from entlink.virtual.timing import Timing
+from entlink.wire import client_messages as wire
+from tests.support.disks import ENDS, acknowledged
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, audited, delivered, key, link, recorded, run_to_end
+
+FORGOTTEN_S = 200
+"""By then a node has dropped an order that it filed."""
+
+
+def forgetful(*, lifelines=True):
+    return Cluster([link()], seed=1, retention_s=10, timing=Timing(lifelines=lifelines))
+
+
+def kept(cluster, node):
+    return list(cluster.nodes[node].node.links.get("a:b").end.book.untold)
+
+
+def failed_unread(cluster, requester, receiver, sleeper, ordered, for_s):
+    """An order whose pairs one application has, while the other is paused."""
+    order = acknowledged(cluster, requester, receiver, ordered)
+    cluster.inject("pause_app", sleeper, for_s=for_s)
+    cluster.run(5)
+    assert delivered(cluster, other(sleeper), order) and not delivered(cluster, sleeper, order)
+    return order
+
+
+def other(node):
+    return "b" if node == "a" else "a"
+
+
+def die_for_good(cluster, node):
+    cluster.app(node).habits = Habits(resumes=False)
+    cluster.inject("kill_app", node, for_s=10_000)
+
+
+def voided(cluster, node, order):
+    runs = recorded(cluster, records.Void, node, order)
+    pairs = (pair for pair, *_ in delivered(cluster, node, order))
+    return {any(run.first_pair <= pair <= run.last_pair for run in runs) for pair in pairs}
+
+
+@ENDS
+@pytest.mark.parametrize("sleeper", "ab")
+@pytest.mark.parametrize("dies_after_s", [0, 2 * FORGOTTEN_S])
+@pytest.mark.parametrize("ordered", [key(400, 3000), Terms("keep", 4, 0.9, 1000)])
+def test_pairs_that_an_application_never_saves_are_void_in_the_end(
+    requester, receiver, sleeper, dies_after_s, ordered
+):
+    cluster = forgetful(lifelines=False)
+    order = failed_unread(cluster, requester, receiver, sleeper, ordered, 10_000)
+    cluster.run(dies_after_s)
+    die_for_good(cluster, sleeper)
+    cluster.run(45)
+    assert voided(cluster, other(sleeper), order) == {True}
+    assert not any(node.node.links.get("a:b").end.book.open for node in cluster.nodes.values())
+
+
+@ENDS
+@pytest.mark.parametrize("sleeper", "ab")
+@pytest.mark.parametrize("restarts", ["", "a", "b", "*"])
+def test_one_that_is_only_paused_gets_them_however_late(requester, receiver, sleeper, restarts):
+    cluster = forgetful()
+    order = failed_unread(cluster, requester, receiver, sleeper, key(400, 3000), 2 * FORGOTTEN_S)
+    if restarts:
+        cluster.inject("kill", restarts, for_s=0.1)
+    cluster.run(2 * FORGOTTEN_S)
+    assert delivered(cluster, "a", order) == delivered(cluster, "b", order)
+    assert not recorded(cluster, records.Void)
+    audited(cluster)
+
+
+def test_one_that_runs_and_does_not_read_can_no_longer_take_them():
+    cluster = forgetful()
+    reader = cluster.app("b")
+    seen, handle = reader.watch(), reader.player.handle
+    reader.player.handle = lambda event: type(event) is events.PairsReady or handle(event)
+    order = acknowledged(cluster, "a", "b", key(400, 3000))
+    cluster.run(50)
+    assert voided(cluster, "a", order) == {True}
+    blocks = [event.block for event in seen if type(event) is events.PairsReported]
+    assert all(block.lost for block in blocks) and sum(map(len, blocks)) == 400
+
+
+def unheard(cluster, requester, receiver):
+    """A fulfilled order, whose receiver has its pair and then loses its connection."""
+    order = cluster.app(requester).order(receiver, ONE_PAIR)
+    cluster.run_until(lambda: order.outcome)
+    cluster.inject("disconnect", receiver, for_s=0.001)
+    cluster.inject("pause_app", receiver, for_s=2 * FORGOTTEN_S)
+    cluster.run(FORGOTTEN_S)
+    assert cluster.operator(receiver).ask(wire.LookUp, order=order.name).state == "unknown"
+    assert not recorded(cluster, records.Outcome, receiver, order)
+    return order
+
+
+@ENDS
+@pytest.mark.parametrize("fault", ["", "kill", "power_cut"])
+@pytest.mark.parametrize("lifelines", [False, True])
+def test_a_receiver_learns_the_outcome_after_any_time(requester, receiver, fault, lifelines):
+    cluster = forgetful(lifelines=lifelines)
+    order = unheard(cluster, requester, receiver)
+    if fault:
+        cluster.inject(fault, "*", for_s=0.1)
+    cluster.run(FORGOTTEN_S + 70)
+    assert [told.state for told in recorded(cluster, records.Outcome, order=order)] == [
+        "fulfilled"
+    ] * 2
+    assert not kept(cluster, receiver)
+    audited(cluster)
+
+
+@ENDS
+def test_a_holder_hears_of_a_void_after_any_time(requester, receiver):
+    cluster = forgetful()
+    cluster.inject("pause_app", receiver, for_s=5)
+    order = cluster.app(requester).order(receiver, ONE_PAIR)
+    cluster.run(3)
+    cluster.inject("disconnect", requester, for_s=0.001)
+    cluster.inject("pause_app", requester, for_s=FORGOTTEN_S)
+    cluster.run(FORGOTTEN_S + 1)
+    assert voided(cluster, requester, order) == {True}
+    audited(cluster)
+
+
+def test_a_successor_hears_of_the_pairs_that_were_given_up():
+    cluster = forgetful()
+    order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 10)
+    die_for_good(cluster, "b")
+    cluster.run(FORGOTTEN_S)
+    heir = cluster.app("b").second_client(lambda _: None)
+    heir.player.handle = lambda _: None
+    cursor = Cursor(order.name, "a", opened=order.opened)
+    resumed = heir.session.resume(cursor, heir.now(), report_gap=True)
+    heir.nudge()
+    assert run_to_end(cluster, resumed) == ["failed: deadline"]
+    block = heir.session.take(resumed, heir.now())
+    assert (block.lost, block.position, block.end) == (True, 0, 400)
+
+
+def test_nothing_is_kept_for_a_receiver_that_is_dead():
+    cluster = forgetful()
+    unheard(cluster, "a", "b")
+    assert kept(cluster, "b")
+    die_for_good(cluster, "b")
+    cluster.run(35)
+    assert not kept(cluster, "b")
+
+
+def test_what_is_kept_is_bounded_and_the_rest_is_said_to_be_forgotten(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    cluster = forgetful(lifelines=False)
+    orders = []
+    for _ in range(5):
+        orders.append(cluster.app("a").order("b", ONE_PAIR))
+        run_to_end(cluster, *orders)
+    die_for_good(cluster, "b")
+    cluster.run(FORGOTTEN_S)
+    assert [record.opened for record in kept(cluster, "b")] == [o.opened for o in orders[2:]]
+    late = RawClient(cluster, "b", "app")
+    lines = [
+        late.line("resume", order=o.name, peer="a", through=1, opened=o.opened) for o in orders
+    ]
+    answers = [(said["state"], said.get("reason")) for said in map(late.answer_to, lines)]
+    assert answers == [("unknown", "forgotten")] * 2 + [("fulfilled", None)] * 3
