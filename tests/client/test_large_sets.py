@@ -2,19 +2,22 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import asdict, replace
 
-from entlink import AsyncClient, Terms
+from entlink import AsyncClient, Client, InvalidRequest, Terms
 from entlink.client import events
 from entlink.client.calls import qubits
 from entlink.client.calls.base import BaseClient
+from entlink.model.time import MS
 from entlink.runtime.config import changes
 from entlink.runtime.config.network_file import save_network
 from entlink.scenario import Link
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
-from entlink.wire.client_messages import Rotation
+from entlink.wire.client_messages import Error, Results, Rotation
 from tests.support.cluster import FAST
+from tests.support.scripted_node import Script
 from tests.support.virtual import run_to_end
 
 HERE, THERE = "a" * 64, "b" * 64  # which make the longest pair IDs
@@ -61,6 +64,30 @@ def test_a_whole_memory_is_corrected_and_measured_in_one_call_each(monkeypatch):
     assert all(client.call(qubits.correct, monkeypatch) for client in clients)
     bits, other = (client.call(qubits.measure, monkeypatch) for client in clients)
     assert other == bits and len(bits) == 1024 and set(bits) == {0, 1}
+
+
+@pytest.mark.parametrize("code", ["busy", "invalid"])
+def test_trouble_in_a_later_part_loses_no_result_and_repeats_no_action(monkeypatch, code):
+    script, done = Script(), []
+    client = Client(script.session.credential)
+    client._session = script.session
+    for module in "qubits", "waiting":
+        monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", lambda: script.now)
+    actions = [Rotation(f"a:b/{number}", "z", 1.0) for number in range(300)]
+    troubles = iter([None, code, None])
+    with pytest.raises((StopIteration, InvalidRequest)) as ending:
+        steps = qubits.operate(client, actions)
+        while next(steps):
+            for line in script.sent():
+                if trouble := next(troubles):
+                    script.say(Error(trouble, "", line.ref))
+                else:
+                    done += line.actions
+                    script.say(Results(line.ref, [0] * len(line.actions)))
+                client._dispatch(script.told(events.Answered)[-1])
+            script.wait(10 * MS)
+    results = ending.value.value if code == "busy" else ending.value.results
+    assert done == actions[: 300 if code == "busy" else 200] and len(results) == len(done)
 
 
 def test_real_processes_carry_it_too(make_cluster):

@@ -98,6 +98,18 @@ def test_closing_from_inside_a_call_does_not_wait_for_that_call(node):
         assert node.line.recv(1) == b""
 
 
+def test_nor_for_a_lock_that_its_caller_keeps_from_on_event(node):
+    lock = threading.Lock()
+
+    def on_event(event):
+        if isinstance(event, events.Disconnected):
+            with lock:
+                pass
+
+    with node.client(on_event=on_event) as client, lock:
+        assert in_background(client.close)() is None
+
+
 @pytest.mark.filterwarnings("ignore:.*multi-threaded")
 def test_a_forked_child_keeps_no_client_alive_and_cannot_use_one(node):
     def child():

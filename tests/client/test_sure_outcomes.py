@@ -97,13 +97,15 @@ def test_a_request_that_may_repeat_an_id_has_no_outcome_without_an_answer(script
     assert script.sent()[-1].submitted == order.submitted_ns
 
 
-def test_pairs_that_come_after_the_loop_has_ended_are_not_acknowledged(script, reading):
+def test_pairs_that_come_after_the_loop_has_ended_are_given_up_as_lost(script, reading):
     reader = reading(script.acknowledged(MEASURE))
     script.wait(SECOND)
     assert next_block(reader) is None
     script.say(measured(OWN, 0, 4))
-    reader.collect_late()
-    assert wire.Ack not in map(type, script.sent()) and reader.cursor.through == 0
+    reader.lose_late_pairs()
+    (ack,) = [line for line in script.sent() if isinstance(line, wire.Ack)]
+    assert (ack.through, ack.lost, reader.cursor.through) == (4, (lost_run(0, 4),), 0)
+    assert script.reports() == [(0, 4, True)]
     assert len(next_block(reader)) == reader.cursor.through == 4
 
 
@@ -153,13 +155,16 @@ def test_the_answer_to_a_resumption_that_was_given_up_is_not_taken_for_a_later_o
     assert second.resuming and not second.has_blocks
 
 
-def test_a_receiver_that_was_away_for_the_retention_time_says_so(script):
+@pytest.mark.parametrize("reason", [Reason.FORGOTTEN, None])
+def test_a_receiver_says_that_its_order_is_forgotten_only_if_its_node_does(script, reason):
     script.incoming(MEASURE)
     script.disconnect()
     script.wait(3 * SECOND)
     script.session.connection_made(script.now)
-    script.say(wire.Welcome("a", wire.VERSION, 2000), wire.Status(INCOMING, "unknown"))
-    assert script.outcomes() == ["unconfirmed: forgotten"]
+    script.say(
+        wire.Welcome("a", wire.VERSION, 2000), wire.Status(INCOMING, "unknown", None, reason)
+    )
+    assert script.outcomes() == [f"unconfirmed: {reason or 'history_lost'}"]
 
 
 def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():

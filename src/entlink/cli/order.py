@@ -10,7 +10,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
 from entlink.client.blocking import Client
 from entlink.client.errors import HeldElsewhere, Refused, Unanswered
-from entlink.model.orders import Terms
+from entlink.model.orders import MAX_PAIRS, Terms
 from entlink.wire.client_messages import DEFAULT_BASES
 
 
@@ -54,6 +54,8 @@ def _terms(args: argparse.Namespace) -> Terms:
     if bool(args.periods) != bool(args.period_ms):
         raise CommandError("a standing order needs both --periods and --period-ms")
     if args.periods:
+        if args.periods > MAX_PAIRS:
+            raise CommandError(f"--periods is at most {MAX_PAIRS}")
         return Terms.standing(
             *(args.pairs, args.min_fidelity, args.period_ms, args.periods),
             use_within_ms=args.use_within_ms,

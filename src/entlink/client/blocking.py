@@ -17,7 +17,7 @@ from weakref import WeakSet
 
 from entlink.client.calls import orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
-from entlink.client.connection import Connection
+from entlink.client.connection import LINGER_S, Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
@@ -29,6 +29,7 @@ from entlink.clock import now_ns
 from entlink.model.time import NEVER
 
 P = ParamSpec("P")
+CLOSE_WITHIN_S = 2 * LINGER_S
 
 
 class BlockingOrder(BaseOrder[B]):
@@ -143,8 +144,7 @@ class Client(BaseClient):
             self._in_loop(self._closing.set)
             # A signal's handler may have interrupted a call. The thread waits for that call's lock.
             has_lock = self._lock._is_owned()  # type: ignore[attr-defined]
-            if not has_lock and not self._thread.is_current:
-                self._await_end(self._thread)
+            if not has_lock and not self._thread.is_current and self._await_end(self._thread):
                 atexit.unregister(self._close_at_exit)
 
     def __enter__(self) -> Self:
@@ -165,9 +165,11 @@ class Client(BaseClient):
         _serving.add(task := thread.loop.create_task(self._serve(connected)))
         task.add_done_callback(end)
 
-    def _await_end(self, thread: ClientThread) -> None:
-        self._has_ended.wait()
-        thread.join_if_empty()
+    def _await_end(self, thread: ClientThread) -> bool:
+        """Returns whether it came. `on_event` may be waiting for a lock that the caller has."""
+        if has_ended := self._has_ended.wait(CLOSE_WITHIN_S):
+            thread.join_if_empty()
+        return has_ended
 
     async def _serve(self, connected: Future[None]) -> None:
         try:

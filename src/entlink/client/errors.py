@@ -1,11 +1,16 @@
 """What can go wrong, by whose doing: the caller's, the service's or the connection's."""
 
+from collections.abc import Sequence
+
 from entlink.model.orders import Quote, Reason
 from entlink.wire.client_messages import Status
 
 
 class EntlinkError(Exception):
     """The base of every error that the client raises."""
+
+    results: Sequence[int | None] = ()
+    """From a call on qubits: those of the first actions, which were done before the error."""
 
 
 class InvalidRequest(EntlinkError, ValueError):

@@ -189,6 +189,9 @@ class Order(OrderState, eq=False):
         """Nobody will take them, and the other end should hear so at once."""
         self._report_losses(now, barred=self._keeps)
 
+    def lose_waiting_pairs(self, now: int) -> None:
+        self._report_losses(now, barred=True)
+
     # What the clock does
 
     def expire(self, now: int) -> None:
@@ -285,7 +288,7 @@ class Order(OrderState, eq=False):
         self._expect_more(message.more, now)
         self._add_voids(message.lost, now)
         if message.expired:
-            self._report_losses(now, barred=True)
+            self.lose_waiting_pairs(now)
 
     def _add_voids(self, runs: Runs, now: int) -> None:
         if not self.is_resumable and self.outcome and self.outcome.fulfilled:

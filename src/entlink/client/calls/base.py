@@ -86,7 +86,7 @@ class BaseClient(ABC):
                 self._connection.leave_timer()
                 self._wake(order)
             if order.is_over and order.context:
-                order.context.collect_late()
+                order.context.lose_late_pairs()
         elif type(event) is events.OrderIncoming:
             self._incoming.append(event.order)
             self._wake(self)

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Sequence
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient, Pairs, as_list
-from entlink.client.calls.waiting import answer_to
-from entlink.client.errors import InvalidRequest
+from entlink.client.calls.waiting import answer_to, patiently
+from entlink.client.errors import EntlinkError, InvalidRequest
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
 from entlink.client.reader import Steps
 from entlink.clock import now_ns
@@ -28,11 +28,20 @@ def operate(
 
     With `after_ms`, the node acts that long after the pairs' herald: one instant at both ends.
     """
-    listed, results = list(actions), []
-    for start in range(0, len(listed), ACTIONS_PER_LINE):
-        some = listed[start : start + ACTIONS_PER_LINE]
+    listed, results = list(actions), list[int | None]()
+
+    def next_part() -> Steps[wire.Results]:
+        some = listed[len(results) : len(results) + ACTIONS_PER_LINE]
         ref = client.session.ask(wire.Operate, now_ns(), actions=some, after_ms=after_ms)
-        results += (yield from answer_to(client, ref, wire.Results, after_ms / 1000)).results
+        return answer_to(client, ref, wire.Results, after_ms / 1000)
+
+    try:
+        for _ in range(0, len(listed), ACTIONS_PER_LINE):
+            # `NodeBusy` invites the caller to repeat the whole call, so a later part waits.
+            results += (yield from patiently(client, next_part) if results else next_part()).results
+    except EntlinkError as error:
+        error.results = results
+        raise
     return results
 
 
