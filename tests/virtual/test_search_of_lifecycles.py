@@ -6,6 +6,8 @@ import signal
 import pytest
 
 from entlink.cli import main
+from entlink.client.session import Session
+from entlink.model.orders import Reason
 from entlink.storage.interface import DiskError
 from entlink.storage.memory import MemoryDisk
 from entlink.virtual.search import sweep as sweeping
@@ -38,8 +40,8 @@ def test_no_lifecycle_breaks_a_promise(share):
         open_bug("removal", 86, "a receiver is told unconfirmed, though the holder runs"),
         open_bug("removal", 13, "with one old disk, an acknowledged order is forgotten"),
         ("lifecycle", 172),
-        open_bug("forgetful", 68, "a receiver that was away is told unconfirmed"),
-        open_bug("forgetful", 51, "after two old disks, unconfirmed comes before the deadline"),
+        ("forgetful", 68),
+        ("forgetful", 51),
     ],
 )
 def test_a_seed_that_found_a_bug(draw, seed):
@@ -58,6 +60,25 @@ def test_it_finds_a_failed_read_that_is_taken_for_an_empty_file(monkeypatch):
     monkeypatch.setattr(MemoryDisk, "read", read_or_nothing)
     results = sweep(range(60), jobs=1, draw="lifecycle")
     assert any(each.kind == "order_forgotten" for result in results for each in result.failures)
+
+
+@pytest.mark.parametrize("draw", ["closing", "forgetful"])
+def test_no_close_and_no_short_retention_time_breaks_a_promise(draw):
+    results = sweep(range(40), jobs=1, draw=draw)
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+
+
+def test_it_finds_a_close_that_fails_an_order_which_a_successor_fulfils(monkeypatch):
+    cancel = Session.cancel
+
+    def fail_at_once_if_closed(session, order, now):
+        if session.closed:
+            order.end("failed", Reason.CANCELLED, now)
+        cancel(session, order, now)
+
+    monkeypatch.setattr(Session, "cancel", fail_at_once_if_closed)
+    results = sweep(range(40), jobs=1, draw="closing")
+    assert any(each.kind == "contradiction" for result in results for each in result.failures)
 
 
 def test_the_command_ends_if_a_worker_is_killed(monkeypatch, capsys):

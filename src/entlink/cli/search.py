@@ -34,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default="mixed",
         help="what a seed stands for: any faults (default), restarts with old disks, "
         "many lost runs, standing orders among any of those, "
-        "second clients and failed reads, removed links, or a short retention time",
+        "second clients and failed reads, removed links, a short retention time, "
+        "or a close while a node is down",
     )
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(

@@ -23,6 +23,7 @@ from entlink.virtual.player import Habits
 from entlink.virtual.search import amnesia
 from entlink.virtual.search.attrition import with_attrition
 from entlink.virtual.search.case import Case, Meddler, Meddling, Request, Verb
+from entlink.virtual.search.closing import with_unheard_close
 from entlink.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.virtual.search.noise import with_noise
 from entlink.virtual.search.standing import with_standing
@@ -125,8 +126,16 @@ def draw_removal_case(seed: int) -> Case:
 
 def draw_forgetful_case(seed: int) -> Case:
     """A plain case, whose nodes forget finished orders sooner than most faults end."""
-    case = _draw_plain_case(seed)
-    return replace(case, retention_s=SHORT_RETENTION_S, timing=replace(case.timing, lifelines=True))
+    return replace(_on_one_machine(_draw_plain_case(seed)), retention_s=SHORT_RETENTION_S)
+
+
+def draw_closing_case(seed: int) -> Case:
+    case = _on_one_machine(_perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed))
+    return _with_enough_retention(with_unheard_close(Random(f"closing/{seed}"), case))
+
+
+def _on_one_machine(case: Case) -> Case:
+    return replace(case, timing=replace(case.timing, lifelines=True))
 
 
 def _perhaps_standing(draw: Callable[[int], Case], chance: float, seed: int) -> Case:
@@ -142,6 +151,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "lifecycle": draw_lifecycle_case,
     "removal": draw_removal_case,
     "forgetful": draw_forgetful_case,
+    "closing": draw_closing_case,
 }
 
 
