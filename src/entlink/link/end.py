@@ -145,7 +145,8 @@ class End:
         self.epoch_is_due = False
         """Whether the lead is waiting for a sync, to open one."""
         self._sessions = (0, 0, 0)
-        self._silent = False
+        self.was_silent = False
+        """The hardware, when the role last looked. It is told of each change from that."""
         self._to_arm: list[int] = []  # the stamps of safe grants
 
     def join(self, role: Role, applications: Applications) -> None:
@@ -219,7 +220,7 @@ class End:
             to_peer.reset()  # The next catch-up asks for what is damaged.
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
-        if self._silent or to_station.silent_since < now or to_device.silent_since < now:
+        if self.was_silent or to_station.silent_since < now or to_device.silent_since < now:
             self._follow_silence(now)
         replica = self.replica
         if replica.state is not SERVING and replica.catch_up and not replica.catch_up.done:
@@ -341,8 +342,8 @@ class End:
 
     def _follow_silence(self, now: int) -> None:
         """A channel that owes an answer keeps waking this end, which so sees it fall silent."""
-        if self._silent != self.hardware.is_silent(now):
-            self._silent = not self._silent
+        if self.was_silent != self.hardware.is_silent(now):
+            self.was_silent = not self.was_silent
             self.role.new_condition(now)
 
     def _on_herald(self, herald: station.Herald, now: int) -> None:

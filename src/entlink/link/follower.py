@@ -77,6 +77,7 @@ class Follower:
     def new_condition(self, now: int) -> None:
         end, told = self._end, self._condition
         hardware, trouble = end.hardware, end.own_trouble(now)
+        end.was_silent = hardware.is_silent(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         self._condition = peer.Condition(hardware.generation, trouble, end.clock.name, moved)
         if told is None or (told.hardware, told.trouble, told.deadlines.keys()) != (
