@@ -128,6 +128,9 @@ class Clients:
     def find(self, app: str, client: str) -> Connection | None:
         return self._by_app.get(app, {}).get(client)
 
+    def count(self, app: str) -> int:
+        return len(self._by_app.get(app, ()))
+
     def accept(self, connection: Connection, acceptance: Accept) -> bool:
         """If not, the client is told, and goes on accepting what it did."""
         app = connection.app

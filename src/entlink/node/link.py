@@ -118,7 +118,7 @@ class Link:
     def _find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
         self._parking.resume(self, now)
-        self.receiving.adopt_orphans(None, now)
+        self.receiving.adopt_orphans(now)
 
     def _forsake_if_unread(self, order: Order) -> None:
         if order.stored and order not in self.readers and order.name in self.end.book.open:
@@ -149,7 +149,7 @@ class Link:
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)
-        self.receiving.adopt_orphans(None, now)
+        self.receiving.adopt_orphans(now)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)
         if self.lead:

@@ -215,7 +215,7 @@ class Requests:
         for link in self._links:
             if link.end.book.open and link.end.replica.caught_up:
                 self._links.stirred[link] = None
-                link.receiving.adopt_orphans(None if request.again else connection, now)
+                link.receiving.offer_orphans(connection, not request.again, now)
 
     def _answer_after_offers(self, connection: Connection, ref: int, now: int) -> None:
         """After `ok`, no order comes in from a sender that is no longer accepted."""

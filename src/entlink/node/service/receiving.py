@@ -1,15 +1,19 @@
 """Finding a receiving application for the orders that come over one link."""
 
+from collections import Counter
+
 from entlink.link.end import End
 from entlink.link.order import Order
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, Accepted, Acked, Cursor, Ticket
+
+_ASKED_AT_ONCE, _BETWEEN_SEARCHES_NS = 512, 20 * MS
 
 
 class Receiving:
@@ -19,6 +23,10 @@ class Receiving:
         self._clients = clients
         self.listening_since = 0
         """When this end first caught up."""
+        self._unwanted: set[Order] = set()  # that no connection accepts
+        self._put_off: dict[Order, None] = {}
+        self._asked: Counter[str] = Counter()  # connections, by application
+        self._asked_since = -NEVER
 
     def objection(self, ticket: Ticket) -> Reason | None:
         receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms)
@@ -35,26 +43,34 @@ class Receiving:
             self._accept(order, receiver, Pace.LATER)
             self._readers.open(order, receiver)
 
-    def adopt_orphans(self, newcomer: Connection | None, now: int) -> None:
-        """Give the orders that nobody is reading to a client of their receiver.
+    def adopt_orphans(self, now: int) -> None:
+        """Give the orders that nobody is reading to a client of their receiver."""
+        orders = list(self._end.book.open.values())
+        self._unwanted.intersection_update(orders)
+        for order in orders:
+            if order not in self._put_off:
+                self._look_after(order, None, now)
 
-        A `newcomer` has just begun to accept, and so succeeds any client that was seen to leave.
-        """
+    def offer_orphans(self, connection: Connection, is_new: bool, now: int) -> None:
+        """It has sent `accept`. If that `is_new`, it succeeds any client that was seen to leave."""
         for order in list(self._end.book.open.values()):
-            record = order.record
-            if order.side != RECEIVER or (
-                record.ended and order.cursor.through >= record.committed
-            ):
-                continue
-            if order not in self._readers and order.name not in self._end.fences.inherited:
-                self._adopt(order, newcomer, now)
-            if order.attended and record.receiver_bases is None and not record.ended:
-                # It may have been accepted on a disk that is now lost.
-                receiver = self._readers.connection_of(order)
-                if receiver and receiver.accepts(order.name):
-                    self._accept(order, receiver, Pace.URGENT)
-                    self._readers.offer_again(order)
-                    self._end.changed(order, now)
+            if order.app == connection.app and connection.accepts(order.name):
+                self._unwanted.discard(order)
+                self._look_after(order, connection if is_new else None, now)
+
+    def _look_after(self, order: Order, newcomer: Connection | None, now: int) -> None:
+        record = order.record
+        if order.side != RECEIVER or (record.ended and order.cursor.through >= record.committed):
+            return
+        if order not in self._readers and order.name not in self._end.fences.inherited:
+            self._adopt(order, newcomer, now)
+        if order.attended and record.receiver_bases is None and not record.ended:
+            # It may have been accepted on a disk that is now lost.
+            receiver = self._readers.connection_of(order)
+            if receiver and receiver.accepts(order.name):
+                self._accept(order, receiver, Pace.URGENT)
+                self._readers.offer_again(order)
+                self._end.changed(order, now)
 
     def _accept(self, order: Order, receiver: Connection, pace: Pace) -> None:
         assert receiver.acceptance is not None
@@ -90,22 +106,52 @@ class Receiving:
     def _heir(self, order: Order, newcomer: Connection | None, now: int) -> Connection | None:
         """The last reader, or once that has had time to come back, the newest with room for it."""
         terms, (_, last) = order.record.ticket.terms, order.record.notes.reader
-        accepting = self._clients.accepting(order.app, order.name)
-        accepting = [each for each in accepting if each.client not in order.declined_by]
-        for connection in accepting:
-            if connection.client == last and takes_periods(connection, terms):
-                return connection
-        if newcomer and order.left_at and newcomer in accepting and has_room_for(newcomer, terms):
+        own = self._clients.find(order.app, last)
+        if own and _wants(own, order) and takes_periods(own, terms):
+            return own
+        if newcomer and order.left_at and _wants(newcomer, order) and has_room_for(newcomer, terms):
             return newcomer
-        heir = next((each for each in reversed(accepting) if has_room_for(each, terms)), None)
+        heir = self._search(order, now)
         if heir and last and now < (until := self._awaited_until(order)):
-            alarms, alarm = self._end.alarms, (self.adopt_orphans, None)
-            alarms[alarm] = min(until, alarms.get(alarm, NEVER))
+            self._look_again(order, until)
             return None
         return heir
+
+    def _search(self, order: Order, now: int) -> Connection | None:
+        """An application can have thousands of connections, so it gets only so much of a turn."""
+        if order in self._unwanted:
+            return None
+        if now >= self._asked_since + _BETWEEN_SEARCHES_NS:
+            self._asked_since, self._asked = now, Counter()
+        if self._asked[order.app] >= _ASKED_AT_ONCE:
+            self._look_again(order, self._asked_since + _BETWEEN_SEARCHES_NS)
+            return None
+        self._asked[order.app] += self._clients.count(order.app)
+        if not (accepting := self._clients.accepting(order.app, order.name)):
+            self._unwanted.add(order)
+        willing = (each for each in reversed(accepting) if each.client not in order.declined_by)
+        return next(
+            (each for each in willing if has_room_for(each, order.record.ticket.terms)), None
+        )
+
+    def _look_again(self, order: Order, at: int) -> None:
+        self._put_off[order] = None
+        alarms, alarm = self._end.alarms, (self._adopt_put_off, None)
+        alarms[alarm] = min(at, alarms.get(alarm, NEVER))
+
+    def _adopt_put_off(self, _: None, now: int) -> None:
+        orders, self._put_off = self._put_off, {}
+        for order in orders:
+            if self._end.book.open.get(order.name) is order:
+                self._look_after(order, None, now)
 
     def _awaited_until(self, order: Order) -> int:
         """A reader that this process has not seen leave gets longer: it has yet to find it."""
         if order.left_at:
             return order.left_at + RECONNECT_GRACE_NS
         return self.listening_since + VERDICT_GRACE_NS
+
+
+def _wants(connection: Connection, order: Order) -> bool:
+    is_willing = not connection.closed and connection.client not in order.declined_by
+    return is_willing and connection.accepts(order.name)
