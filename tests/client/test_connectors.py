@@ -7,8 +7,9 @@ import select
 import signal
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from random import Random
 from unittest.mock import Mock, patch
 
@@ -18,6 +19,7 @@ import qlink_interface as qlink
 from entlink import AsyncClient, AsyncOrder, Client, Lost, Terms
 from entlink.cli.printer import Printer
 from entlink.client.qlink import QlinkAdapter, _bases, _Voids
+from entlink.client.session import Session
 from entlink.model.runs import union
 from tests.client.test_examples import ENTLINK, EXAMPLES, example, output_of, started
 from tests.client.test_qlink import NODES, flatten, with_adapters
@@ -56,6 +58,7 @@ def test_a_line_is_written_whole_however_little_each_write_takes(capfd, monkeypa
 def test_a_void_is_printed_while_no_block_comes(capfd):
     class Order:
         name, untaken = "a/alice/1", (Lost(0, 2, "p/1", "p/2"),)
+        void = untaken
 
         def __iter__(self):
             eventually(lambda: '"void"' in capfd.readouterr().out)
@@ -67,6 +70,39 @@ def test_a_void_is_printed_while_no_block_comes(capfd):
 
     with pytest.raises(KeyboardInterrupt):
         Printer(as_json=True).follow(None, Order())
+
+
+def test_orders_that_only_wait_take_no_lock_and_share_one_watcher():
+    printer, before = Printer(as_json=True), threading.active_count()
+    orders = [Mock(void=()) for _ in range(20)]
+    voided = Mock(void=(Lost(0, 2, "p/1", "p/2"),), **{"take_void.return_value": ()})
+    with ExitStack() as stack:
+        for order in (*orders, voided):
+            stack.enter_context(printer._voids_as_they_come(order))
+        eventually(lambda: voided.take_void.call_count > 1)
+        assert threading.active_count() <= before + 1
+    assert not any(order.take_void.called for order in orders)
+
+
+def test_the_command_can_take_over_from_a_holder_that_left_no_proof(cluster, bob):
+    terms = {"pairs": 50, "min_fidelity": 0.8, "deadline_ms": 600_000}
+    no_proof = patch.multiple(Session, show_life=Mock(), close=Mock())
+    with no_proof, Client(cluster.credential("a", "alice")) as first:
+        first.create_measure("b", "bob", id="key", **terms)
+    command = order_command(cluster, "--measure", "-n", 50, "--deadline-ms", 600_000, "--id", "key")
+    refused = subprocess.run(map(str, command), capture_output=True, text=True)
+    assert refused.returncode == 1 and "--take-over" in refused.stdout
+    with started(*command, "--take-over") as second:
+        assert sum(map(len, bob.receive())) == 50
+        assert output_of(second).endswith("fulfilled\n")
+
+
+def test_the_command_refuses_more_periods_than_can_be_timed(cluster):
+    command = order_command(cluster, "--period-ms", 10, "--periods", "9" * 400)
+    assert (
+        "--periods is at most"
+        in subprocess.run(map(str, command), capture_output=True, text=True).stderr
+    )
 
 
 def test_the_command_says_which_pairs_the_other_end_never_confirmed(cluster, bob, capfd):

@@ -110,6 +110,28 @@ def test_nor_for_a_lock_that_its_caller_keeps_from_on_event(node):
         assert in_background(client.close)() is None
 
 
+def test_the_on_event_of_two_clients_can_each_use_the_other(node):
+    clients, both_are_in, done = [], threading.Barrier(2), threading.Semaphore(0)
+
+    def using(number):
+        def on_event(event):
+            if isinstance(event, events.Disconnected) and len(clients) == 2:
+                both_are_in.wait(PATIENCE_S)
+                clients[number].release([])
+                done.release()
+
+        return on_event
+
+    with node.client(on_event=using(1)) as one:
+        line = node.line
+        with node.client(on_event=using(0)) as other:
+            clients += one, other
+            line.shutdown(socket.SHUT_RDWR)
+            node.hang_up()
+            assert done.acquire(timeout=PATIENCE_S) and done.acquire(timeout=PATIENCE_S)
+            clients.clear()
+
+
 @pytest.mark.filterwarnings("ignore:.*multi-threaded")
 def test_a_forked_child_keeps_no_client_alive_and_cannot_use_one(node):
     def child():

@@ -30,9 +30,9 @@ def main(control):
     net = Net()
     net.receive()
 
-    def order(output, env):
+    def order(output, env, *more):
         terms = "--measure", "-n", 6000, "--deadline-ms", 600_000, "--id", "key"
-        words = "order", "--credential", net.alice, "b/bob", "--json", *terms
+        words = "order", "--credential", net.alice, "b/bob", "--json", *terms, *more
         with open(output, "w") as out:
             return spawn(sys.executable, "-m", "entlink", *words, env=env, stdout=out)
 
@@ -41,7 +41,7 @@ def main(control):
     first.send_signal(signal.SIGINT)
     need(ends(first, 10) and first.returncode == 130, "Ctrl-C did not end the first command")
     time.sleep(4)
-    second = order("second", old if control else None)
+    second = order("second", old) if control else order("second", None, "--take-over")
     need(ends(second, 30), "the second command did not end")
     got = f"exit {second.returncode}, after {notes('second')[-1]}"
     return judge(second.returncode == 0, got, "exit 0, with the rest of the pairs")

@@ -4,11 +4,12 @@ Exits with 0 if the order is fulfilled, and 1 if it is refused or fails.
 """
 
 import argparse
+from typing import Any
 
 from entlink.cli import numbers, pairs
 from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
-from entlink.client.blocking import Client
+from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.errors import HeldElsewhere, Refused, Unanswered
 from entlink.model.orders import MAX_PAIRS, Terms
 from entlink.wire.client_messages import DEFAULT_BASES
@@ -33,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--period-ms", type=numbers.positive, metavar="MS", help="the length of those periods")
     add("--confidence", type=float, default=0.95, metavar="P", help="to admit it at; default: 0.95")
     add("--id", help="lets a repeated command carry on with the order (default: random)")
+    add("--take-over", action="store_true", help="with --id: the earlier command is surely gone")
     add("--quote", action="store_true", help="only ask what the link would answer")
 
 
@@ -69,6 +71,17 @@ def _terms(args: argparse.Namespace) -> Terms:
     return Terms("measure" if args.measure else "keep", *asked, *holding)
 
 
+def _placed(
+    client: Client, peer: str, receiver: str, terms: Terms, args: argparse.Namespace
+) -> BlockingOrder[Any]:
+    try:
+        return client.create(peer, receiver, terms, bases=args.bases, id=args.id)
+    except HeldElsewhere as known:
+        if args.take_over and terms.is_resumable and not known.status.attended:
+            return client.resume(known.status.order)
+        raise
+
+
 def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
     printer = Printer(as_json=args.json)
     peer, _, receiver = args.to.partition("/")
@@ -78,12 +91,13 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
         return int(quote.reason is not None)
     receiver = receiver or client.credential.app
     try:
-        order = client.create(peer, receiver, terms, bases=args.bases, id=args.id)
+        order = _placed(client, peer, receiver, terms, args)
     except Refused as refusal:
         printer.quote(refusal.quote, terms, refusal.order)
         return 1
     except HeldElsewhere as known:
-        printer.say("known", str(known), order=known.status.order, state=known.status.state)
+        hint = ". Here that is --take-over" * (terms.is_resumable and not known.status.attended)
+        printer.say("known", f"{known}{hint}", order=known.status.order, state=known.status.state)
         return int(known.status.state != "fulfilled")
     except Unanswered as failure:
         printer.say("unanswered", str(failure), order=failure.order, reason=failure.reason)

@@ -5,6 +5,7 @@ import os
 import select
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -34,6 +35,8 @@ class Printer:
         self._as_json = as_json
         self._lock = threading.RLock()
         self._failure: OSError | None = None
+        self._followed: set[BlockingOrder[Any]] = set()
+        self._is_watching = False
 
     def say(self, kind: str, text: str, **fields: object) -> None:
         self._write([_json(kind, fields) if self._as_json else text])
@@ -83,19 +86,28 @@ class Printer:
 
     @contextmanager
     def _voids_as_they_come(self, order: BlockingOrder[Any]) -> Iterator[None]:
-        """Also while no block does."""
-        done = threading.Event()
-
-        def watch() -> None:
-            while not done.wait(VOID_POLL_S):
-                with suppress(OSError):  # `follow` meets it too, before it acknowledges more
-                    self._voids(order)
-
-        threading.Thread(target=watch, daemon=True).start()
+        """Also while no block does. One thread watches all orders, of which there can be many."""
+        with self._lock:
+            if not self._is_watching:
+                self._is_watching = True
+                threading.Thread(target=self._watch, daemon=True).start()
+            self._followed.add(order)
         try:
             yield
         finally:
-            done.set()
+            self._followed.discard(order)
+
+    def _watch(self) -> None:
+        while True:
+            time.sleep(VOID_POLL_S)
+            for order in self._followed.copy():
+                with suppress(OSError):  # `follow` meets it too, before it acknowledges more
+                    if order.void:
+                        self._voids(order)
+            with self._lock:
+                if not self._followed:
+                    self._is_watching = False
+                    return
 
     def _period(self, block: StoredBlock) -> None:
         if block.period is not None:

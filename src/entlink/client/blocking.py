@@ -23,7 +23,7 @@ from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.session import logger
-from entlink.client.threads import ClientThread, assign_thread
+from entlink.client.threads import ClientThread, assign_thread, here
 from entlink.client.timer import sleep_s
 from entlink.clock import now_ns
 from entlink.model.time import NEVER
@@ -211,6 +211,10 @@ class Client(BaseClient):
         self._closing, self._has_ended = asyncio.Event(), threading.Event()
 
     def _act(self, action: Callable[[], object]) -> None:
+        if here.thread and self._has_other_lock(here.thread):
+            with here.thread.unlocked():
+                self._act(action)
+            return
         with self._lock:
             action()
             self._flush()
@@ -227,6 +231,9 @@ class Client(BaseClient):
             self._in_loop(self._connection.flush)
 
     def _run(self, steps: Steps[T]) -> T:
+        if here.thread and self._has_other_lock(here.thread):
+            with here.thread.unlocked():
+                return self._run(steps)
         subject: object = None
         waiter = threading.Lock()
         wake = waiter.release
@@ -251,6 +258,9 @@ class Client(BaseClient):
                     self._stop_waiting(subject, wake)
                 steps.close()
                 self._flush()
+
+    def _has_other_lock(self, thread: ClientThread) -> bool:
+        return thread is not self._thread and thread.lock._is_owned()  # type: ignore[attr-defined]
 
     def _is_in_own_thread(self) -> bool:
         return self._thread is not None and self._thread.is_current

@@ -7,6 +7,8 @@ minute contending for the interpreter.
 import asyncio
 import os
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 MAX_THREADS = 32
 """So many clients have one each. Further ones share them."""
@@ -44,10 +46,27 @@ class ClientThread:
         if self._is_empty.is_set():
             self._thread.join()
 
+    @contextmanager
+    def unlocked(self) -> Iterator[None]:
+        """From `on_event`, while it uses another thread's client, whose own may be using this."""
+        state = self.lock._release_save()  # type: ignore[attr-defined]
+        try:
+            yield
+        finally:
+            self.lock._acquire_restore(state)  # type: ignore[attr-defined]
+
     def _run(self) -> None:
+        here.thread = self
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             asyncio.set_event_loop(self.loop)
             runner.run(self._is_empty.wait())
+
+
+class _Here(threading.local):
+    thread: ClientThread | None = None
+
+
+here = _Here()
 
 
 class _Pool:
