@@ -81,6 +81,7 @@ def test_outcomes_that_nobody_acknowledges_are_erased_after_the_retention_time()
     cluster = Cluster([link()], ("raw",), seed=1, retention_s=100)
     client, _, blocks = unacknowledged_order(cluster, "a", 100_000)
     outcomes = telling(block["outcomes"] for block in blocks)
+    client.answer_pings()
     client.send("cancel", ref=1, order="a/raw/o")
     cluster.run(95)
     assert found(outcomes, on_disk(cluster, "a")) == outcomes

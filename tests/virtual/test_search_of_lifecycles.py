@@ -16,10 +16,6 @@ from entlink.virtual.search.sweep import run_seed, sweep
 SHARES = 4
 
 
-def open_bug(draw, seed, what):
-    return pytest.param(draw, seed, marks=pytest.mark.xfail(reason=what, strict=False))
-
-
 @pytest.mark.parametrize("share", range(SHARES))
 def test_no_lifecycle_breaks_a_promise(share):
     results = list(sweep(range(share, 60, SHARES), jobs=1, draw="lifecycle"))
@@ -31,17 +27,19 @@ def test_no_lifecycle_breaks_a_promise(share):
 @pytest.mark.parametrize(
     ("draw", "seed"),
     [
-        open_bug("removal", 47, "a pair that its client takes after the removal is voided"),
-        open_bug("removal", 84, "that, and a pair that is lost is not voided"),
-        open_bug("removal", 16, "the other end goes on getting pairs that are never voided"),
-        open_bug("removal", 56, "a void that was on its way is dropped"),
-        open_bug("removal", 15, "a client is told that its own new order is another's"),
-        open_bug("removal", 172, "that order stays unconfirmed, with pairs at one end only"),
-        open_bug("removal", 86, "a receiver is told unconfirmed, though the holder runs"),
-        open_bug("removal", 13, "with one old disk, an acknowledged order is forgotten"),
+        ("removal", 47),
+        ("removal", 84),
+        ("removal", 16),
+        ("removal", 56),
+        ("removal", 15),
+        ("removal", 172),
+        ("removal", 86),
+        ("removal", 13),
         ("lifecycle", 172),
         ("forgetful", 68),
         ("forgetful", 51),
+        ("closing", 3082),
+        ("closing", 3493),
     ],
 )
 def test_a_seed_that_found_a_bug(draw, seed):

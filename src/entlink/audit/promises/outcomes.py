@@ -11,7 +11,8 @@ THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""
 SEEMS_LOST_NS = 2_800 * MS
 """A disconnected client seems lost when frozen for 3 s, less the time to redial."""
-SEEMS_LOST_CONNECTED_NS = 59 * SECOND
+SEEMS_LOST_UNSEEN_NS = 59 * SECOND
+"""So does one that a restarted node has yet to hear from. One that is connected never does."""
 HOLDER_GRACE_NS = 3 * SECOND
 """How long a node waits for a holder that has hung up, before it says `unconfirmed`."""
 SILENT_HOLDER_NS = 60 * SECOND
@@ -122,9 +123,9 @@ def _check_single(
 
 
 def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
-    """A receiver's client need not wait once it is told that its order is unknown."""
+    """A client need not wait once it is told that its order is unknown."""
     is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < 0
-    return is_early and told.reason != "history_lost"
+    return is_early and told.reason not in ("history_lost", "forgotten")
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:
@@ -132,8 +133,9 @@ def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> b
         return True
     freezes = disruptions.freezes(story.requester, story.submitted, until)
     longest_ns = max((end - start for start, end in freezes), default=0)
-    cut_off = disruptions.requester_cut_off(story)
-    return longest_ns >= (SEEMS_LOST_NS if cut_off else SEEMS_LOST_CONNECTED_NS)
+    if disruptions.requester_cut_off(story):
+        return longest_ns >= SEEMS_LOST_NS
+    return disruptions.requesters_node_restarted(story) and longest_ns >= SEEMS_LOST_UNSEEN_NS
 
 
 def _check_handovers(story: Story, disruptions: Disruptions, findings: Findings) -> None:

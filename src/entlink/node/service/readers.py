@@ -222,7 +222,8 @@ class Readers:
             if record.committed or (record.doubted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.
                 return True
-            self._refuse(order, connection, Reason.LINK_DOWN if given_up else record.failure, now)
+            failure = None if given_up else record.failure  # Its periods may just have run out.
+            self._refuse(order, connection, failure or Reason.LINK_DOWN, now)
             return False
         if order.side == REQUESTER:
             order.acknowledged = True
@@ -246,16 +247,14 @@ class Readers:
         if is_unanswered and not (record.ended or _is_accepted(record)):
             self._end.cancel(order, self._end.trouble(now) or Reason.NOT_ACCEPTING, now)
 
-    def _refuse(
-        self, order: Order, connection: Connection, reason: Reason | None, now: int
-    ) -> None:
+    def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
         """A client gives a verdict after `link_down`. Otherwise both disks must have one first."""
         replica = self._end.replica
         if reason is not Reason.LINK_DOWN and order.record.verdict is None:
             verdict = Verdict("failed", reason, refused=True)
             replica.publish(Decided(order.name, verdict), Pace.LATER)
         recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
-        if reason and (recorded or order.name not in self._end.book.open):
+        if recorded or order.name not in self._end.book.open:
             self._tally.refuse(connection, order.record.ticket, refusal(reason), now, final=False)
             self._unlink(order.name)
 

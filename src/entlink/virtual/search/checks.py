@@ -130,8 +130,12 @@ def _is_booked_up(case: Case, report: Report, name: str) -> bool:
 
 
 def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
-    """The audit lets the loss of both disks excuse `unconfirmed`, but the holder still knows."""
-    struck = {strike.fault.target for strike in case.strikes}
+    """The audit lets the loss of both disks excuse `unconfirmed`, but the holder still knows.
+
+    It excuses it of one that was cut off too, but a node that can test its lifeline must wait.
+    """
+    faults = [strike.fault for strike in case.strikes]
+    struck = {f.target for f in faults if f.action == "kill_app" or not case.timing.lifelines}
     refused = {r.order for r in cluster.history if isinstance(r, records.Refused)}
     answers = (r for r in cluster.history if isinstance(r, records.LookedUp))
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
