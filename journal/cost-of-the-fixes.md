@@ -14,3 +14,17 @@ They were in turn on a 32-core machine that ran nothing else, and all twelve wer
 
 By the medians, about 1% fewer orders are fulfilled, for 29% more CPU in `overload` and 25% more in `tidewater`. The likely main
 part is that a verdict is now synced at both ends before it is told, which doubles an order's syncs. It was not measured apart.
+
+## The later fixes
+
+Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 3.11. Wake-ups and syncs stayed within their budgets.
+
+| Order | Budget before | Measured after | Budget now |
+|---|---|---|---|
+| a set | 42,500 | 42,661 | 44,000 |
+| one by one | 45,100 | 46,942 | 48,500 |
+| a single pair | 39,500 | 40,451 | 42,000 |
+| measured | 63,000 | 62,071 | 64,500 |
+| refused | 4,300 | 4,268 | 4,450 |
+
+About 600 of each admitted order's go to [remembering its outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
