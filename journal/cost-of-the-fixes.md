@@ -27,4 +27,4 @@ Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 
 | measured | 63,000 | 62,071 | 64,500 |
 | refused | 4,300 | 4,268 | 4,450 |
 
-About 600 of each admitted order's go to [remembering its outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
+Part of the rise goes to [remembering each outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
