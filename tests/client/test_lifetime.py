@@ -10,18 +10,21 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
 
 import entlink
 from entlink import AsyncClient, Client, Credential, now_ns
-from entlink.client import connection, dialling, events
+from entlink.client import connection, dialling, events, session
+from entlink.client.calls import voids
 from entlink.client.reader import Reader
+from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S, eventually
-from tests.support.scripted_node import Script
+from tests.support.scripted_node import OWN, Script
 
 decode = msgspec.json.Decoder(wire.Request).decode
 
@@ -130,6 +133,55 @@ def test_the_on_event_of_two_clients_can_each_use_the_other(node):
             node.hang_up()
             assert done.acquire(timeout=PATIENCE_S) and done.acquire(timeout=PATIENCE_S)
             clients.clear()
+
+
+def test_closing_a_client_that_is_connecting_ends_that_call(node):
+    client = Client(node.credential(), timeout_s=10 * PATIENCE_S)
+    error = in_background(client.connect)
+    eventually(lambda: client._session)
+    client.close()
+    assert isinstance(error(), entlink.ClientClosed)
+
+
+def test_a_client_outlives_the_cancelling_of_every_task(cluster):
+    async def cancel_all():
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.wait(others)
+
+    async def main():
+        async with AsyncClient(cluster.credential("a", "alice"), timeout_s=PATIENCE_S) as alice:
+            await cancel_all()
+            assert await alice.links()
+            terms = {"pairs": 500_000, "min_fidelity": 0.8, "deadline_ms": 3_600_000}
+            order = await alice.create_measure("b", "bob", **terms)
+            await cancel_all()
+        return order.name
+
+    with (
+        Client(cluster.credential("b", "bob")) as bob,
+        patch.multiple(connection, LINGER_S=PATIENCE_S),
+        patch.multiple(session, CLOSING_NS=int(PATIENCE_S * 1e9)),
+    ):
+        bob.accept("a/alice")
+        name = asyncio.run(main())
+        eventually(lambda: bob.look_up(name).reason == "cancelled")
+
+
+def test_await_voids_keeps_to_its_time_when_the_node_falls_silent(monkeypatch):
+    script = Script()
+    client = Client(script.session.credential, timeout_s=3)
+    client._session, start = script.session, script.now
+    for module in "voids", "waiting":
+        monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", lambda: script.now)
+    order = Mock(peer="b", void=(), cursor=Mock(through=4), _order=Mock(is_requester=True))
+    order.name = OWN
+    for _ in voids.await_voids(client, order):
+        for line in script.sent() if script.now < start + 2700 * MS else ():
+            client._answers[line.ref] = wire.Status(OWN, "failed", line.ref)
+        script.wait(10 * MS)
+    assert script.now - start <= 3200 * MS
 
 
 @pytest.mark.filterwarnings("ignore:.*multi-threaded")

@@ -1,7 +1,8 @@
-"""An application's idle connections cost its node little, however many orders wait for them."""
+"""Connections and orders that only wait cost a node little, and keep nobody out."""
 
 import pytest
 
+from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.node.connection import Connection
 from entlink.virtual.cluster import Cluster
@@ -38,3 +39,19 @@ def test_the_search_for_a_reader_takes_little_of_any_turn(monkeypatch, accepted)
     workers[0].send("accept", ref=2, senders=["*"])
     cluster.run(0.01)
     assert len(workers[0].of_type("incoming")) == ORDERS
+
+
+def test_standing_orders_that_have_run_out_do_not_fill_their_receiver():
+    cluster = Cluster([link()], ["app", "gone"])
+    receiver, gone = cluster.app("b"), cluster.app("a", "gone")
+    limits = {"max_open": 3, "max_periods": 1}
+    receiver.post(lambda: receiver.session.accept(["*/*"], receiver.now(), **limits))
+    cluster.run(0.1)
+    for _ in range(3):
+        terms = Terms.standing(1, 0.9, 100, 1, deadline_ms=3_600_000)
+        order = gone.order("b", terms, receiver="app")
+        cluster.run_until(lambda order=order: order.stream.reported)
+        gone.post(gone.session.detach, order, gone.now())
+        cluster.run(1)
+    cluster.run(5)
+    assert run_to_end(cluster, cluster.app("a").order("b", key(10))) == ["fulfilled"]

@@ -175,7 +175,7 @@ class Client(BaseClient):
         try:
             self._connection = Connection(self._source, self._dispatch, self._lock)
             self._session = self._connection.session
-            await self._connection.ready(self.timeout_s)
+            await self._ready_unless_closed()
         except Exception as error:
             connected.set_exception(error)
         else:
@@ -186,6 +186,18 @@ class Client(BaseClient):
                 connected.set_exception(ClientClosed("the client's thread has ended"))
             if self._session:
                 await self._close_connection()
+
+    async def _ready_unless_closed(self) -> None:
+        ready = asyncio.create_task(self._connection.ready(self.timeout_s))
+        closing = asyncio.create_task(self._closing.wait())
+        try:
+            await asyncio.wait([ready, closing], return_when=asyncio.FIRST_COMPLETED)
+            if not ready.done():
+                raise ClientClosed("the client was closed while it was connecting")
+            ready.result()
+        finally:
+            ready.cancel()
+            closing.cancel()
 
     async def _close_connection(self) -> None:
         try:

@@ -115,6 +115,7 @@ class Connection:
         self._dial_queue = _dial_queues.setdefault(self._loop, asyncio.Semaphore(DIALS_PER_TURN))
         self._has_dialled = asyncio.Event()
         self._dialler = self._loop.create_task(self._keep_connected())
+        self._is_shut = False
 
     async def ready(self, timeout_s: float = 5) -> None:
         """Wait until the node has accepted the credential. The time runs from the first dial."""
@@ -132,6 +133,8 @@ class Connection:
             session.close(now_ns(), detach=detach)
         give_up_s = self._loop.time() + LINGER_S
         try:
+            if not session.settled:
+                self.keep_dialling()
             self.flush()
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
             if transport := self._transport:
@@ -139,10 +142,16 @@ class Connection:
                 left_s = give_up_s - self._loop.time()
                 await self._until(lambda: self._transport is not transport, left_s)
         finally:
+            self._is_shut = True
             self._dialler.cancel()  # which drops the socket
             self._has_dialled.set()
         await asyncio.wait([self._dialler])
         self._timer.set(NEVER)
+
+    def keep_dialling(self) -> None:
+        """A program that cancels all of its tasks cancels this connection's too."""
+        if self._dialler.cancelling() and not self._is_shut:
+            self._dialler = self._loop.create_task(self._keep_connected())
 
     @property
     def needs_flush(self) -> bool:

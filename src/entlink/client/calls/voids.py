@@ -4,12 +4,12 @@ from contextlib import suppress
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import look_up
-from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
+from entlink.client.calls.waiting import ASK_AGAIN_S, after, answer_to, pause
 from entlink.client.errors import NodeBusy, NodeUnreachable
 from entlink.client.reader import BaseOrder, Steps
 from entlink.clock import now_ns
 from entlink.model.runs import uncovered
+from entlink.wire import client_messages as wire
 
 
 def await_voids(client: BaseClient, /, order: BaseOrder[Any]) -> Steps[range]:
@@ -20,7 +20,9 @@ def await_voids(client: BaseClient, /, order: BaseOrder[Any]) -> Steps[range]:
     confirmed, through, give_up_at = 0, order.cursor.through, after(client.timeout_s)
     while confirmed < through and now_ns() < give_up_at:
         with suppress(NodeBusy, NodeUnreachable):
-            status = yield from look_up(client, order)
+            about = {"order": order.name, "peer": order.peer}
+            ref = client.session.ask(wire.LookUp, now_ns(), **about)
+            status = yield from answer_to(client, ref, wire.Status, by=give_up_at)
             theirs = status.acknowledged[order._order.is_requester]
             untold = (part.start for run in status.void for part in uncovered(run, order.void))
             confirmed = max(confirmed, min([theirs, *untold]))

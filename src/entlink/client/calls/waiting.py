@@ -19,8 +19,10 @@ def ask(client: BaseClient, kind: type[Question], expected: type[T], **fields: A
     return (yield from answer_to(client, client.session.ask(kind, now_ns(), **fields), expected))
 
 
-def answer_to(client: BaseClient, ref: int, expected: type[T], takes_s: float = 0) -> Steps[T]:
-    give_up_at = after(client.timeout_s + takes_s)
+def answer_to(
+    client: BaseClient, ref: int, expected: type[T], takes_s: float = 0, *, by: int = NEVER
+) -> Steps[T]:
+    give_up_at = min(after(client.timeout_s + takes_s), by)
     client._answers[ref] = None
     try:
         while (answer := client._answers[ref]) is None:

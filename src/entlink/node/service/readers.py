@@ -146,7 +146,7 @@ class Readers:
         record, is_open = order.record, order.name in self._end.book.open
         if record.replaced and self._dismiss_if_replaced(order, reader, now):
             return
-        if not order.standing and order.cursor.through >= record.ticket.terms.pairs:
+        if record.ended if order.standing else order.cursor.through >= record.ticket.terms.pairs:
             reader.connection.incoming.discard(order.name)  # Its end waits only for the requester.
         if reader.announced or self._announce(order, reader, now):
             if order.standing and not reader.has_period:
