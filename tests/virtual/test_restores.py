@@ -93,16 +93,23 @@ def test_both_ends_learn_of_an_order_that_only_the_later_backup_has(cluster, tur
         assert cluster.operator(node).ask(wire.LookUp, order=order.name).state == "fulfilled"
 
 
+def lose_history(cluster, earlier, forks):
+    """The link begins anew, or goes on from two earlier backups."""
+    restore(cluster, earlier, "ab") if forks else lose_both_disks(cluster)
+
+
 @pytest.mark.parametrize("restored", "ab")
-def test_a_backup_of_a_lost_history_takes_no_order_from_the_new_one(restored):
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_backup_of_a_lost_history_takes_no_order_from_the_new_one(restored, forks):
     cluster = Cluster([link()], seed=1, retention_s=5)
+    earlier = copy_disks(cluster)
     for _ in range(3):  # so that its stamps are higher
         cluster.inject("kill", "*", for_s=0.1)
         cluster.run(1)
     run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
     cluster.run(200)
     backups = copy_disks(cluster)
-    lose_both_disks(cluster)
+    lose_history(cluster, earlier, forks)
     order = acknowledged(cluster, "a", "b", key(3000))
     cluster.run(3)
     cluster.inject("kill", "ab".replace(restored, ""), for_s=0.1)
@@ -111,10 +118,14 @@ def test_a_backup_of_a_lost_history_takes_no_order_from_the_new_one(restored):
 
 
 @pytest.mark.parametrize("restored", "ab")
-def test_a_history_that_began_apart_is_no_witness_for_a_backup(cluster, restored):
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_history_that_began_apart_is_no_witness_for_a_backup(cluster, restored, forks):
+    earlier = copy_disks(cluster)
+    restart(cluster, {node: earlier[node] for node in "ab"})
+    cluster.run(1)
     hang_up(cluster, begin_unsaved(cluster, 10_000))
     backups = copy_disks(cluster)
-    lose_both_disks(cluster)
+    lose_history(cluster, earlier, forks)
     cluster.inject("kill", "ab".replace(restored, ""), for_s=0.1)
     restore(cluster, backups, restored)
     for node in "ab":

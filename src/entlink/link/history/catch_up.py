@@ -206,10 +206,9 @@ class CatchUp:
         else:
             was_never_safe = self._they_are_behind and not is_worth_keeping(record)
             is_over = was_never_safe or record.opened <= self._expired_through()
-        is_foreign = not set(theirs.marks.origins) <= set(self._mine.marks.origins)
         if is_over:
             self._corrections.append(Forgotten(name))
-        elif went_on or (self.cold and theirs.is_restored and is_foreign):
+        elif went_on or (self.cold and theirs.is_restored):
             self._save(known := Known(from_backups(record)))
             self._corrections.append(known)
         else:
@@ -220,10 +219,11 @@ class CatchUp:
         assert self._theirs is not None
         theirs, mine, removed = self._theirs.marks, self._book.marks, self._book.removed
         origins = self._mine.marks.origins
-        if origins and theirs.origins and origins != theirs.origins:
-            return 0  # Stamps of histories that began apart do not compare.
+        began_apart = origins and theirs.origins and origins != theirs.origins
+        if began_apart or not (self._they_are_behind or _descends(self._mine.marks, theirs)):
+            return 0  # Their stamps do not compare with this end's.
         # A running peer that has seen every filing is right: this end has lost a long order.
-        missed_some = theirs.filed_through < mine.filed_through and _descends(mine, theirs)
+        missed_some = theirs.filed_through < mine.filed_through
         forgotten = mine.forgotten_through if self._theirs.restarted or missed_some else 0
         is_earlier = (
             self._they_are_left or self._they_are_behind or removed.lineage == theirs.lineage
