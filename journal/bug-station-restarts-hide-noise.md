@@ -21,7 +21,5 @@ its attempts to tests, up from 0.11%.
 
 **What else was tried.** The first version reported a new assurance at the usual leisurely pace, and a healthy link
 stayed shut for 10 s. With urgency from 0.7 of the time, a busy link gave 0.54% of its attempts, which is over the
-stated 0.5%. Still open: a station and a lead that restart together lose the evidence, and the link gets a new 145 s. It
-would have to be on the disks, and then every start after a longer stop would refuse orders for a second or more. A link
-with no disks at all must either be trusted or be tested before its first order. An expected failure in the same file
-shows it.
+stated 0.5%. A station and a lead that restarted together still lost the evidence: see
+bug-joint-restarts-hide-noise.md.

@@ -68,8 +68,18 @@ def test_only_the_service_s_discard_spoils_a_pair(run, t, by_application, found)
 def test_only_a_restart_or_a_lost_memory_cuts_a_hold_short(run, action, target, excused):
     run.sensing_order()
     run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
-    run.fault(action, target, DELIVERED / SECOND, 2)
+    run.fault(action, target, DELIVERED / SECOND, (DELIVERED + MS // 2) / SECOND)
     assert run.found() == (set() if excused else {"reset_within_hold"})
+
+
+@pytest.mark.parametrize(
+    "down_s", [(DELIVERED / SECOND, 2), (0.1, 0.5)], ids=["not back", "back before the order"]
+)
+def test_a_peers_restart_cuts_short_only_the_holds_whose_partners_it_resets(run, down_s):
+    run.sensing_order()
+    run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
+    run.fault("kill", "b", *down_s)
+    assert run.found() == {"reset_within_hold"}
 
 
 def test_a_missing_end_of_a_half_is_trusted_only_if_the_truth_is_whole(run):

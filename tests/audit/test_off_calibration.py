@@ -108,10 +108,10 @@ def test_noisy_pairs(run, order, loss, at_s, found, excused, scheduled):
         ([("device_loss", "a:b", 0, 900, 0.3)], 160),
         ([("delay", "*", 0, 900, 300)], 160),
         ([("hoard", "a", 0, 900)], 160),
-        ([("loss", "*", 20, 50, 1)], 190),
-        ([("kill_station", "a:b", at_s, at_s + 1) for at_s in range(149, 900, 149)], 161),
-        ([("kill_station", "a:b", at_s, at_s + 5) for at_s in range(20, 900, 50)], 180),
-        ([("kill_station", "a:b", 100, 102), ("kill", "a", 100, 102)], 162),
+        ([("loss", "*", 20, 50, 1)], 160),
+        ([("kill_station", "a:b", at_s, at_s + 1) for at_s in range(149, 900, 149)], 160),
+        ([("kill_station", "a:b", at_s, at_s + 5) for at_s in range(20, 900, 50)], 160),
+        ([("kill_station", "a:b", 100, 102), ("kill", "a", 100, 102)], 160),
     ],
 )
 @pytest.mark.parametrize("is_overdue", [False, True])
@@ -123,6 +123,16 @@ def test_noise_has_one_allowance_whatever_else_goes_wrong(run, faults, overdue_s
     run.sensing_order(round((overdue_s + (0.5 if is_overdue else -0.5)) * SECOND))
     expected = ({"below_minimum"}, 0) if is_overdue else (set(), 2)
     assert (run.found(), run.audit().pairs_off_calibration) == expected
+
+
+@pytest.mark.parametrize(("at_s", "found"), [(1, set()), (60, {"standstill"})])
+def test_a_noisy_link_must_serve_what_its_tests_have_had_time_to_show(run, at_s, found):
+    run.links["a:b"] = structs.replace(LINK, success_prob=1e-2)
+    run.fault("noisy", "a:b", 0, 900, 0.17)
+    name = run.submit(at_s * SECOND, structs.replace(KEY, min_fidelity=0.65))
+    run.measure((at_s + 30) * SECOND, name, 40)
+    run.end((at_s + 30) * SECOND + MS, name)
+    assert run.found() == found
 
 
 def test_overlapping_faults_combine_on_the_timeline():

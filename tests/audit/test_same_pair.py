@@ -241,3 +241,13 @@ def test_a_pair_that_was_never_made_is_in_doubt_only_if_nobody_could_know(run, f
     for fault in faults:
         run.fault(*fault)
     assert run.found() == (set() if excused else {"pair_never_made"})
+
+
+def test_a_silent_station_puts_no_pair_in_doubt_while_its_order_has_time(run):
+    name = run.submit(SECOND, structs.replace(SENSING, deadline_ms=20_000))
+    run.end(3 * SECOND, name, "failed", "handover_missed")
+    for node in "ab":
+        run.history.append(r.Lost(3 * SECOND, node, "x", name, PREFIX, [1], b"\0", in_doubt=True))
+    run.fault("kill", "a", 1.1, 1.15)
+    run.fault("pause_station", "a:b", 1.1, 4)
+    assert run.found() == {"pair_never_made"}

@@ -97,10 +97,34 @@ def test_a_restarted_end_does_not_wait_for_ever_for_a_dead_station(
     order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
     cluster.inject("kill_station", "a:b", for_s=1000)
     cluster.inject("kill", victim, for_s=0.1)
-    cluster.run(COUNT_PATIENCE_NS / SECOND + 0.5)
+    cluster.run((PATIENT.deadline_ns + COUNT_PATIENCE_NS) / SECOND)
     assert [told.state for told in recorded(cluster, records.Outcome, order=order)] == [
         "failed"
     ] * 2
+
+
+@ENDS
+@VICTIMS
+def test_an_order_outlasts_a_restart_beside_a_silent_station(cluster, requester, receiver, victim):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("pause_station", "a:b", for_s=10)
+    cluster.inject("kill", victim, for_s=0.1)
+    assert run_to_end(cluster, order, within_s=12) == ["fulfilled"]
+    assert recorded(cluster, records.Lost) == []
+    audited(cluster)
+
+
+@ENDS
+@VICTIMS
+def test_a_cancel_ends_the_wait_for_a_dead_station(cluster, requester, receiver, victim):
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("kill_station", "a:b", for_s=1000)
+    cluster.inject("kill", victim, for_s=0.1)
+    cluster.run(3)
+    cluster.app(requester).cancel(order)
+    cluster.run(COUNT_PATIENCE_NS / SECOND + 0.5)
+    outcomes = recorded(cluster, records.Outcome, order=order)
+    assert [(told.state, told.reason) for told in outcomes] == [("failed", "cancelled")] * 2
 
 
 @ENDS

@@ -18,7 +18,6 @@ def still_open(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
 
 
-@still_open("an end that restarts waits only 1 s for its station's count")
 def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
     cluster = Cluster([link(success_prob=1e-5)])
     order = cluster.app("a").order("b", Terms("keep", 8, 0.5, 20_000, False, 5))

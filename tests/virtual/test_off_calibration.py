@@ -155,8 +155,11 @@ def test_a_loss_outlives_the_station_and_the_lead_together_until_the_link_is_sou
         cluster.inject("kill_station", "a:b", 0.1)
         for node, action in faults.items():
             cluster.inject(action, node, 0.1)
-        cluster.run(2)
+        cluster.run(0.5)
         assert (at_lead(cluster).state, at_lead(cluster).measured.fidelity_loss) == ("noisy", loss)
+        cluster.run(1.5)  # A new sample may have refined it by now.
+        assert at_lead(cluster).state == "noisy"
+        assert at_lead(cluster).measured.fidelity_loss == pytest.approx(loss, abs=0.03)
         cluster.run(20)
     cluster.run(64)
     assert at_lead(cluster).state == "idle" and is_admitted(cluster)

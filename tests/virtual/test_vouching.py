@@ -5,12 +5,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from entlink.audit import records
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
 from entlink.virtual.cluster import Cluster
 from tests.station.test_sampler import samples
-from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
+from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 from tests.virtual.test_off_calibration import at_lead
 
 NOTICE_S = 150
@@ -121,16 +122,91 @@ def test_going_untested_outlives_the_station_and_the_lead_together():
     assert answer(cluster) == "fulfilled"
 
 
-@pytest.mark.xfail(reason="only the station and the lead have the evidence, and only in memory")
-def test_evidence_outlives_the_station_and_the_lead_together():
+@pytest.mark.parametrize("is_noisy", [False, True])
+@pytest.mark.parametrize(
+    "faults",
+    [
+        {"a:b": "kill_station", "a": "kill"},
+        {"a:b": "kill_station", "a": "wipe"},
+        {"a:b": "kill_station", "a": "wipe", "b": "wipe"},
+        {"a:b": "power_cut_station", "a": "power_cut", "b": "power_cut"},
+    ],
+    ids=lambda faults: "+".join(faults.values()),
+)
+def test_evidence_outlives_the_station_and_the_lead_together(faults, is_noisy):
     cluster = metro_link(1)
     cluster.app("a").order("b", long_key(0.25))
-    cluster.inject("noisy", "a:b", 1000, 0.17)
+    if is_noisy:
+        cluster.inject("noisy", "a:b", 1000, 0.17)
     for _ in range(NOTICE_S // 5):
-        cluster.inject("kill_station", "a:b", 0.05)
-        cluster.inject("kill", "a", 0.05)
+        for target, action in faults.items():
+            cluster.inject(action, target, 0.05)
         cluster.run(5)
+    assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
+
+
+def test_a_smaller_fall_adds_up_over_restarts_of_the_station_and_the_lead():
+    cluster = metro_link(1)
+    cluster.inject("noisy", "a:b", 1000, 0.085)
+
+    def restart(second):
+        if second % 5 == 0:
+            cluster.inject("kill_station", "a:b", 0.05)
+            cluster.inject("kill", "a", 0.05)
+        cluster.run(0.2)
+
+    def is_noticed():
+        return 0 < loss(cluster) < MAX_LOSS
+
+    seconds_until(cluster, is_noticed, 4 * NOTICE_S, restart)
+    assert cluster.now_s < 4 * NOTICE_S
+
+
+@pytest.mark.parametrize("is_noisy", [False, True])
+def test_a_network_that_was_stopped_for_long_is_tested_before_it_serves(is_noisy):
+    cluster = metro_link(1)
+    cluster.inject("kill_station", "a:b", 1000)
+    cluster.inject("kill", "*", 1000)
+    if is_noisy:
+        cluster.inject("noisy", "a:b", 2000, 0.17)
+    cluster.run(1000.2)
     assert answer(cluster) == Reason.LINK_NOISY
+    cluster.run(2)
+    assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
+
+
+def test_a_new_length_of_fibre_does_not_count_as_a_test():
+    cluster = metro_link(1)
+    cluster.inject("dark", "a:b", 200)
+    cluster.run(100)
+    cluster.recalibrate(replace(link(success_prob=1e-4), km=11), ("a", "b", "a:b"))
+    cluster.run(50)
+    assert loss(cluster) == MAX_LOSS
+
+
+def test_a_grant_stops_with_the_vouching_though_the_ends_cannot_open_an_epoch():
+    cluster = metro_link(1)
+    cluster.app("a").order("b", Terms.standing(1, 0.9, 20_000, 15))
+    cluster.run(1)
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    cluster.inject("cut", "b>a", 1000)
+    cluster.app("a").order("b", ONE_PAIR)  # Its record stays unsafe.
+    cluster.run(NOTICE_S)
+    delivered = len(recorded(cluster, records.Stored))
+    cluster.run(100)
+    assert len(recorded(cluster, records.Stored)) == delivered > 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_change_of_the_loss_cuts_no_herald_in_two(seed):
+    cluster = Cluster([link(success_prob=1e-3, decay_ms=5000)], seed=seed)
+    cluster.inject("delay", "a:b", 1000, 2)
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    orders = []
+    while not loss(cluster):
+        orders.append(cluster.app("a").order("b", Terms("keep", 200, 0.25, 5000, hold_ms=1)))
+        run_to_end(cluster, orders[-1])
+    assert "failed: handover_missed" not in [str(order.outcome) for order in orders]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -152,12 +228,13 @@ def test_a_long_lived_warm_memory_leaves_attempts_enough_to_show_half_the_rate(s
     assert order.declined and order.declined.cause is Cause.DIM
 
 
-@pytest.mark.xfail(reason="holds leave no qubit for test pairs, and the policy keeps none for them")
-def test_a_healthy_link_whose_small_memory_is_kept_full_never_stops_vouching():
-    cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=1e5)], ("app", "other"))
+@pytest.mark.parametrize(("seed", "deadline_ms"), [(0, 2000), (1, 2000), (2, 20_000)])
+def test_a_healthy_link_whose_small_memory_is_kept_full_never_stops_vouching(seed, deadline_ms):
+    small = link(qubits=4, success_prob=5e-4, decay_ms=1e5)
+    cluster = Cluster([small], ("app", "other"), seed=seed)
 
     def keep_it_full(second):
         cluster.app("a").order("b", Terms("keep", 3, 0.9, 1000, True, 10_000))
-        cluster.app("a", "other").order("b", Terms("keep", 1, 0.9, 2000, False, 900))
+        cluster.app("a", "other").order("b", Terms("keep", 1, 0.9, deadline_ms, False, 900))
 
     assert seconds_until(cluster, lambda: loss(cluster), 300, keep_it_full) == 300

@@ -57,6 +57,8 @@ class Order(Struct, eq=False):
     """Whether a client at this end is reading it."""
     cancelled: Reason | None = None
     """Why this end has asked the lead to fail it."""
+    is_unwanted: bool = False
+    """A client's request to end it is waiting until this end can answer for it."""
     acknowledged: bool = False
     """Whether this process has told the holder that it is admitted."""
     stated_deadline: int = 0

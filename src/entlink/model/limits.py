@@ -9,7 +9,7 @@ SHORT_HOLD_NS = 20 * MS
 """A client's reports that nobody is waiting for go with the release of qubits held no longer."""
 
 COUNT_PATIENCE_NS = SECOND
-"""How long a restarted end waits for the station to say how far its grants got."""
+"""The least that a restarted end waits for the station to say how far its grants got."""
 
 VERDICT_GRACE_NS = 3 * SECOND
 """Past its deadline, an order whose holder hung up this long ago is `unconfirmed`."""

@@ -64,6 +64,8 @@ MAX_PAIRS_PER_S = 200_000
 """A node could not keep up with a faster link, and would fail the orders that it had admitted."""
 STALE_DECAYS = 0.5
 """A pair past this part of the decay time is of little use, to an application or as a test."""
+OVERDUE = 0.8
+"""Of the time for which test pairs vouch. From then on samples are urgent, and short."""
 LEAST_TUNED_FIDELITY = 0.501
 """A tunable link's new pairs stay entangled."""
 _ROUNDING = 1e-9
@@ -165,6 +167,10 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
         slowness = max(200 / (self.emitters * self.emitter_rate), 1)
         return int(min(145 * SECOND * slowness, NEVER / 8))
 
+    def tested_at(self, on_earlier_clock: int, now: int) -> int:
+        """A new clock is set from the wall clock, which may be wrong. So tests are due at once."""
+        return min(on_earlier_clock, now - int(OVERDUE * self.vouching_ns))
+
     def lowered(self, fidelity_loss: float) -> "Calibration":
         """With new pairs that much worse, at every setting."""
         if not fidelity_loss:
@@ -194,6 +200,7 @@ class Evidence(Struct, frozen=True, array_like=True):
 
     tested_at: int
     """The test pairs since then rule out a marked fall. With none, it is the link's start."""
-    blocks: list[tuple[int, int, tuple[int, float, float, float]]] = []
-    """Runs of samples, newest first: how many, since when, and their sums."""
-    clearest: tuple[float, float] = (0.0, 0.0)
+    samples: bytes = b""
+    """Their sums, which only a station reads."""
+    is_dated: bool = True
+    """Whether the times in those are on the link's present clock."""

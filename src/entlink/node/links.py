@@ -19,7 +19,7 @@ class Links:
         """Those that may have something to send."""
         self.wake_at: dict[Link, int] = {}
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
-        self.parking = Parking[Link]()
+        self.parking = Parking[Link](clients.is_operator)
         self._by_name: dict[str, Link] = {}
         self._host = host
         self._clients = clients

@@ -14,6 +14,7 @@ from entlink.simulator.store import NatureStore, Snapshot
 from entlink.simulator.truth import Truth, WriteTruth
 from entlink.simulator.tunable import TunableNature
 from entlink.station.station import Station
+from entlink.station.trust import FirstStart
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
@@ -67,6 +68,8 @@ class Midpoint:
                     timer |= {at: reset + self._now - past.saved_at for at, reset in timer.items()}
             machine_failed = past.running and past.clock.boot_id != host.boot_id
             self._truth.down(past.saved_at, self._now, truth_lost=machine_failed)
+        start = FirstStart(config.calibration.fidelity, self._clock.name, self._now)
+        first = self._state.first_start = start.unless(self._state.first_start)
         store.save(self._state)
 
         stream = f"{seed}/{config.link}/{self._state.starts}"
@@ -75,7 +78,8 @@ class Midpoint:
         self._nature = kind(
             config.link, config.calibration, *memory, self._truth, stream, self._now
         )
-        self._station = Station(config, self._nature, random_bytes)
+        since = first.seen_from(start, config.calibration)
+        self._station = Station(config, self._nature, random_bytes, since)
         self._devices = tuple(
             Device(config, end, self._nature, operations, random_bytes)
             for end, operations in enumerate(self._state.operations)

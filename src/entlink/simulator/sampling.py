@@ -11,7 +11,7 @@ from entlink.hardware.optics import SampledPairs
 from entlink.model.physics import Bell, X, Y, Z
 from entlink.simulator.werner import agreement, axis_of, visibility
 
-_MOST_SHARED = 0.5
+_MOST_SHARED = 0.9
 _DIFFER = [[round(1 - agreement(bell, 1, a, a)) for a in map(axis_of, (X, Y, Z))] for bell in Bell]
 
 

@@ -20,6 +20,7 @@ from entlink.hardware.device import REMEMBERED_ACTIONS
 from entlink.model.config import StationConfig
 from entlink.simulator.clock import LinkClock
 from entlink.simulator.memory import Pair, Timers
+from entlink.station.trust import FirstStart
 
 MAX_OPERATIONS = 256
 """How many of its latest operations each device can answer again."""
@@ -53,6 +54,7 @@ class Snapshot(Struct, array_like=True):
     pairs: dict[int, Pair]
     operations: tuple[Operations, Operations]
     timers: Timers = msgspec.field(default_factory=lambda: ({}, {}))
+    first_start: FirstStart | None = None
 
 
 _ENCODER = msgspec.msgpack.Encoder()

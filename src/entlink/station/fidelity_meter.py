@@ -10,6 +10,8 @@ from bisect import bisect
 from itertools import accumulate
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from entlink.model.physics import MAX_LOSS, Evidence
 from entlink.model.time import NEVER
 
@@ -80,6 +82,9 @@ class Block(NamedTuple):
         return Block(self.samples + older.samples, older.since, self.tests.plus(older.tests))
 
 
+_SAMPLES = msgpack.Decoder(tuple[list[Block], tuple[float, float]])
+
+
 class FidelityMeter:
     """It tests spans of the latest samples, each about half as long again as the one before."""
 
@@ -108,18 +113,21 @@ class FidelityMeter:
 
     @property
     def evidence(self) -> Evidence:
-        return Evidence(self.tested_at, [*self._blocks], self._clearest)
+        samples = msgpack.encode((self._blocks, self._clearest)) if self._blocks else b""
+        return Evidence(self.tested_at, samples)
 
     def assume(self, stated: float, measured: float | None, earlier: Evidence | None) -> None:
-        """An earlier run of the station found this. Of its evidence, the disks keep only a loss."""
+        """An earlier run of the station found this. A recalibration leaves only a loss of it."""
         if earlier:
             self.trusted_at = earlier.tested_at
         if stated < self.loss or (stated and stated == self.loss):
             return
-        if earlier and earlier.blocks:
-            older = (Block(size, since, Tests(*sums)) for size, since, sums in earlier.blocks)
+        if earlier and earlier.samples:
+            older, self._clearest = _SAMPLES.decode(earlier.samples)
+            if not earlier.is_dated:
+                older = [block._replace(since=-NEVER) for block in older]
             self._blocks = [*self._blocks, *older][:_MAX_BLOCKS]
-            self.loss, self._clearest = stated, earlier.clearest
+            self.loss = stated
             self._judge()
         elif stated and measured is not None:
             count, error_rate = _WORTH_OF_A_REMINDER, 2 * (1 - self._fidelity) / 3

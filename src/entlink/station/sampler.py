@@ -14,7 +14,7 @@ from zlib import crc32
 
 from entlink.hardware.device import MAX_TEST_PAIRS, Sample, Sampled
 from entlink.hardware.optics import Optics, SampledPairs
-from entlink.model.physics import STALE_DECAYS, Calibration, Measurements
+from entlink.model.physics import OVERDUE, STALE_DECAYS, Calibration, Measurements
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.station.fidelity_meter import YARDSTICK_LOSS, FidelityMeter, Tests
 from entlink.station.rate_meter import FEWEST_SHOWN, TICK_NS
@@ -27,16 +27,16 @@ USUAL_WORTH, URGENT_WORTH = 3.5, 14.0
 """For each period, and for each urgent sample: its evidence of the yardstick's loss, on average."""
 LEAST_WORTH = 0.03
 """Of a new pair, for sizing a share. One that is worth less has little fidelity left to lose."""
-OVERDUE = 0.8
-"""Of the time for which test pairs vouch. From then on samples are urgent, and short."""
 FREE_FACTOR = 2
 """Of expiring pairs, it asks for that many times the worth."""
 MAX_SHARE = 0.05
 """Of the attempts that the link could make."""
 HOPEFUL_SHARE = 0.15
 """While a noisy link seems to have recovered, which takes more pairs to show than a fall."""
-_MOST_BOOST = 8
-"""While its qubits are mostly held, a share is up to so many times `MAX_SHARE`."""
+LEAST_LEFT, LEFT_AT_LAST = 0.5, 0.1
+"""Held qubits do not attempt, so the same pairs can be most of those that are made. This part is
+left to orders, and it shrinks as the evidence's time runs out."""
+_ACTIVITY_LOOKS = 4
 _YEAR_NS = 365 * 86_400 * SECOND
 _FEWEST_EXPIRING = 24
 _SHORTEST_LOOK_NS = 10 * MS
@@ -47,9 +47,12 @@ _DIFFER = [(bell & 1, (bell >> 1) ^ (bell & 1) ^ 1, bell >> 1) for bell in range
 
 
 class Sampler:
-    def __init__(self, link: str, calibration: Calibration, optics: Optics) -> None:
+    def __init__(self, link: str, calibration: Calibration, optics: Optics, since: int) -> None:
+        """The link first ran at `since`."""
         self.due_at = 0
         """When to call `advance`."""
+        self.toll = 0.0
+        """The share that it takes, if that is too large for the orders' chances to leave out."""
         self._calibration = calibration
         self._optics = optics
         self._rate = calibration.emitters * calibration.emitter_rate / SECOND
@@ -65,10 +68,12 @@ class Sampler:
         self._overdue_ns = int(OVERDUE * calibration.vouching_ns)
         alarm = math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5
         self.meter = FidelityMeter(alarm, calibration.fidelity)
+        self.meter.trusted_at = since
         fresh = SampledPairs([0], b"", [1.0], [0])
         self._fresh_worth = self._free_worth = _worth(self._sum(fresh, [True]))  # of one pair
         self._free_rate = math.inf  # the worth that expires in a nanosecond
-        self._boost = 1
+        self._activity = 1.0  # the pairs that the link has lately made, over those that it could
+        self._made_before = 0
         self._is_unanswered = False
         self._sample: Sample | None = None  # while the devices take it; its number is its start
         self._pairs: tuple[int, SampledPairs, list[bool]] | None = None  # and which are young
@@ -82,19 +87,21 @@ class Sampler:
 
     def assume(self, earlier: Light, now: int) -> None:
         """An earlier run of the station found this."""
-        self._start(now)
-        found = earlier.measurements
-        self.meter.assume(found.fidelity_loss, found.fidelity, earlier.evidence)
-        self.due_at = min(self.due_at, now if self._is_urgent(now) else self._next_sample(now))
+        found, meter = earlier.measurements, self.meter
+        meter.assume(found.fidelity_loss, found.fidelity, earlier.evidence)
+        meter.trusted_at = min(meter.trusted_at, now)
+        if self._sample is None and self._pairs is None:
+            self.due_at = now if self._is_urgent(now) else self._next_sample(now)
 
     def advance(self, now: int, *, busy_at: int) -> Sample | None:
         """Returns a new sample for both ends' devices, if it is time for one."""
         if not self.due_at:
-            self._start(now)
+            self.due_at = self._next_sample(now)
         elif sample := self._sample:
             self._look(sample, now)
         elif self._optics.nonce is None:
-            self.due_at = self._after(SECOND if self._is_urgent(now) else self._idle_ns, now)
+            self.toll = 0.0
+            self.due_at = self._after(TICK_NS if self._is_urgent(now) else self._idle_ns, now)
         else:
             return self._begin(now, is_busy=now - busy_at < self._length_ns)
         return None
@@ -121,15 +128,11 @@ class Sampler:
         if is_too_small or meter.is_suspicious or meter.is_hopeful or self.is_overdue(now):
             self.due_at = self._after(0, now)
         else:
+            self.toll = 0.0
             self.due_at = (
                 self._after(2 * self._look_ns, now) if meter.loss else self._next_sample(now)
             )
         return True
-
-    def _start(self, now: int) -> None:
-        if not self.due_at:
-            self.meter.trusted_at = now
-            self.due_at = self._next_sample(now)
 
     def is_overdue(self, now: int) -> bool:
         return now >= self.meter.tested_at + self._overdue_ns
@@ -139,7 +142,7 @@ class Sampler:
 
     def _length_for(self, now: int) -> int:
         """Shorter samples outlast fewer restarts, and date a recovery more closely."""
-        if self.is_overdue(now):
+        if self.is_overdue(now) or self.toll:
             return self._look_ns
         return 2 * self._look_ns if self.meter.loss else self._length_ns
 
@@ -151,14 +154,22 @@ class Sampler:
         worth, within_ns = (
             (URGENT_WORTH, length_ns) if is_urgent else (USUAL_WORTH, self._period_ns)
         )
-        expiring = max(FREE_FACTOR * worth / self._free_worth, _FEWEST_EXPIRING)
+        time_left = 1 - (now - self.meter.tested_at) / self._calibration.vouching_ns
+        factor = FREE_FACTOR if time_left > 0 else 1  # If not, orders are waiting for it.
+        expiring = max(factor * worth / self._free_worth, _FEWEST_EXPIRING)
+        if self._free_rate == math.inf and is_busy and is_urgent:
+            self._free_rate = 0.0  # It has no time to find that out.
         share = max(worth / within_ns - self._free_rate, 0) / self._rate
         share /= max(self._fresh_worth, LEAST_WORTH)
         share = min(share, MAX_SHARE) if is_busy else MAX_SHARE * (share > 0)
-        self._boost = self._boost if is_urgent else 1
-        if share and self.meter.is_hopeful and self._boost == 1:
+        if share and self.meter.is_hopeful:
             share = HOPEFUL_SHARE
-        share *= self._boost
+        if is_busy or is_urgent:
+            left = LEAST_LEFT * min(max(time_left, 0) / (1 - OVERDUE), 1) ** 2
+            share = min(share / self._activity, 1 - max(left, LEFT_AT_LAST))
+        self.toll = math.ceil(16 * share) / 16 if share > HOPEFUL_SHARE / 2 else 0.0
+        if share:
+            self._made_before = self._optics.attempts(now)[1]
         self._sample = Sample(
             now, min(int(expiring), MAX_TEST_PAIRS), share, self._after(length_ns, now)
         )
@@ -184,16 +195,17 @@ class Sampler:
             worth = _worth(expired)
             self._free_rate = worth / (now - sample.number)
             self._free_worth = worth / expired.pairs if expired.pairs else self._fresh_worth
-            if sample.share and self._is_urgent(now) and self._optics.lit:
-                self._follow_yield(sample, pairs.ages_ns.count(0))
+            if sample.share and self._optics.lit:
+                self._follow_activity(sample, pairs.ages_ns.count(0), now)
 
-    def _follow_yield(self, sample: Sample, taken: int) -> None:
-        """Held qubits do not attempt, so a share of the others' attempts can bring far too few."""
-        wanted = sample.share / self._boost * (sample.until - sample.number) * self._rate
-        if taken < wanted / 2 - math.sqrt(wanted):
-            self._boost = min(2 * self._boost, _MOST_BOOST)
-        elif taken > wanted:
-            self._boost = max(int(self._boost * wanted / taken), 1)
+    def _follow_activity(self, sample: Sample, taken: int, now: int) -> None:
+        made, took_ns = (
+            self._optics.attempts(now)[1] - self._made_before + taken,
+            now - sample.number,
+        )
+        seen = min(max(made / (self._rate * took_ns), 1e-6), 1)
+        kept = math.exp(-took_ns / (_ACTIVITY_LOOKS * self._look_ns))
+        self._activity = seen + kept * (self._activity - seen)
 
     def _sum(self, pairs: SampledPairs, chosen: Iterable[int]) -> Tests:
         """With no errors."""

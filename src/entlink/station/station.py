@@ -66,8 +66,13 @@ class Station:
     """
 
     def __init__(
-        self, config: StationConfig, optics: Optics, random_bytes: Callable[[int], bytes]
+        self,
+        config: StationConfig,
+        optics: Optics,
+        random_bytes: Callable[[int], bytes],
+        since: int,
     ) -> None:
+        """The link first ran at `since`, as `FirstStart` has it."""
         self.channels = tuple(
             Channel(
                 station_channel_name(config.link, node),
@@ -89,7 +94,7 @@ class Station:
         self._optics = optics
         self._meter = RateMeter(config.calibration)
         self._read_meter_at = NEVER
-        self._sampler = Sampler(config.link, config.calibration, optics)
+        self._sampler = Sampler(config.link, config.calibration, optics, since)
         self._is_reminded = False
         self._sessions = [0, 0]
         self._open: dict[int, _Open] = {}  # by stamp
@@ -147,7 +152,11 @@ class Station:
         elif is_due or self._read_meter_at == NEVER:
             self._read_meter_at = meter.next_reading(now)
         light = self._light
-        if light is None or light.lit != optics.lit or light.rate != meter.rate:
+        if light is None or (light.lit, light.rate, light.toll) != (
+            optics.lit,
+            meter.rate,
+            self._sampler.toll,
+        ):
             self._send_light(Pace.URGENT)
         self.serve_at = min(expires, self._read_meter_at, self._sampler.due_at)
 
@@ -177,8 +186,8 @@ class Station:
             self._sampler.measurements(meter.pairs_per_s),
             self._sampler.meter.evidence,
         )
-        lit = self._optics.lit
-        self._light = Light(lit, meter.rate, self._run, measured, self._is_reminded, evidence)
+        found = measured, self._is_reminded, evidence, self._sampler.toll
+        self._light = Light(self._optics.lit, meter.rate, self._run, *found)
         self.channels[LEAD].send(self._light, pace)
 
     def _sample(self, now: int) -> None:
@@ -199,8 +208,9 @@ class Station:
             self.serve_at = now
 
     def _remind(self, earlier: Light, now: int) -> None:
-        self._meter.assume(earlier.rate, self._optics.attempts(now))
-        self._sampler.assume(earlier, now)
+        if not self._is_reminded:  # Or it would count the same test pairs twice.
+            self._meter.assume(earlier.rate, self._optics.attempts(now))
+            self._sampler.assume(earlier, now)
         self._is_reminded, self._light, self.serve_at = True, None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:

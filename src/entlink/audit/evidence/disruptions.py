@@ -121,12 +121,18 @@ class Disruptions:
         return self._unnoticed[key]
 
     def _noticed_by(self, link: str, fault: Fault, start: int) -> int:
-        """There is one allowance for each fault. A restart only pauses it."""
+        """There is one allowance for each fault. A restart at most pauses it."""
         if (key := (link, start, fault.action, fault.value)) not in self._noticed:
-            notice_ns = faults.notice_ns(fault, self._truth.links[link].physics)
+            physics = self._truth.links[link].physics
+            notice_ns = faults.notice_ns(fault, physics)
             if notice_ns and fault.action in ("dim", "noisy"):
                 blind = self._on_link(link, faults.hides_hardware)
-                self._noticed[key] = after_seeing(start, notice_ns, blind)
+                noticed_by = after_seeing(start, notice_ns, blind)
+                if vouching_ns := faults.vouching_ns(fault, physics):
+                    renewals = self._on_link(link, faults.hides_age)
+                    since = max([start, *(at for _, at in renewals.within(start, noticed_by))])
+                    noticed_by = min(noticed_by, since + vouching_ns)
+                self._noticed[key] = noticed_by
             else:
                 self._noticed[key] = start + notice_ns
         return self._noticed[key]
@@ -158,6 +164,16 @@ class Disruptions:
                 if end < until and start >= self._noticed_by(link, fault, since):
                     known += fault.value
         return most, known
+
+    def studied_ns(self, link: str, start: int, end: int) -> int:
+        """For how long, by `start`, the service has surely been measuring this time's noise."""
+        noticed_by = (
+            self._noticed_by(link, fault, since)
+            for fault, (since, until) in self._faults_on(link)
+            if fault.action == "noisy" and since <= end and start < until
+        )
+        upsets = self._on_link(link, faults.is_outage).within(0, start)
+        return max(start - max([0, *noticed_by, *(until for _, until in upsets)]), 0)
 
     def trouble(self, story: Story, start: int, end: int, longer_than_ns: int = 0) -> Spells:
         """When, in this time, the link could not serve the order or an application stood still."""
@@ -253,23 +269,39 @@ class Disruptions:
     def count_lost(self, story: Story, until: int) -> bool:
         """Whether, by that stamp, faults may have hidden how many stored pairs the order got.
 
-        Each end knows what it handed over, unless it restarts. The station knows too.
+        Each end knows what it handed over, unless it restarts. The station knows too,
+        but cannot be waited for once the order is over.
         """
         start, end = self.clocks.earliest(story.submitted), self.clocks.latest(until)
         restarts = sum(
             self._struck((node, "*"), STOPS_NODE, start, end) for node in story.link.split(":")
         )
-        return restarts + self._on_link(story.link, faults.hides_count).touch(start, end) >= 2
+        silences = self._on_link(story.link, faults.silences_station)
+        is_hidden = self._on_link(story.link, faults.forgets_count).touch(start, end) or (
+            silences.touch(max(start, self._over_at(story) - RECOVERY_NS), max(start, end))
+        )
+        return restarts + is_hidden >= 2
 
-    def memory_upset(self, link: str, since: int, until: int) -> bool:
+    def _over_at(self, story: Story) -> int:
+        """The earliest that a node may have given the order up, other than for pairs in doubt."""
+        verdict, times = story.verdict, [story.deadline, story.cancelled_at]
+        if verdict is None:
+            times.append(story.submitted)
+        elif verdict.reason != "handover_missed" or any(end.first_miss for end in story.ends):
+            times.append(verdict.at)
+        return min(self.clocks.earliest(at) for at in times if at is not None)
+
+    def memory_upset(self, story: Story, since: int, until: int) -> bool:
         """Whether, between two stamps, a fault may have cost the ends the halves that they held.
 
-        A node's restart resets its own, and its peer then drops their partners.
+        A node's restart resets those of the orders that it had, and its peer then drops their
+        partners. Until it is back, neither does.
         """
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
-        devices = self._on_link(link, faults.upsets_devices)
-        nodes = *link.split(":"), "*"
-        return devices.touch(start, end) or self._struck(nodes, STOPS_NODE, start, end)
+        link, submitted = story.link, self.clocks.earliest(story.submitted)
+        stops = (spell for node in link.split(":") for spell in self._spells_of(node, STOPS_NODE))
+        is_reset = any(max(submitted, start - RECOVERY_NS) <= back <= end for _, back in stops)
+        return is_reset or self._on_link(link, faults.upsets_devices).touch(start, end)
 
     def requester_cut_off(self, story: Story) -> bool:
         """Whether, since the order, its node may have seen the requester's connection break."""

@@ -13,7 +13,7 @@ _STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "read_error", "unlink",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
-"""A restarted end waits a second for its station. A handshake can take the other half."""
+"""A restarted end gives its station a second at least. A handshake can take half of that."""
 _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
 UPSETS_CLOCKS = frozenset({"wipe_station", "power_cut_station", "slew"})
@@ -52,10 +52,13 @@ def hides_hardware(fault: Fault) -> bool:
     return stops_a_part or fault.action in ("cut", "dark")
 
 
-def hides_count(fault: Fault) -> bool:
-    """Whether the station forgets how many pairs it has bound, or cannot say for long."""
-    if fault.action in STOPS_STATION or removes_link(fault):
-        return True
+def forgets_count(fault: Fault) -> bool:
+    """Whether the station forgets how many pairs it has bound."""
+    return fault.action in STOPS_STATION or removes_link(fault)
+
+
+def silences_station(fault: Fault) -> bool:
+    """Whether it may not be heard for long."""
     silences = fault.action in ("pause", "pause_station", "cut", "loss", "delay", "reorder")
     return silences and holds_up_news(fault) and fault.until - fault.t >= _COUNT_PATIENCE_NS
 
@@ -91,6 +94,18 @@ def notice_ns(fault: Fault, link: LinkPhysics) -> int:
         return 0
     ns = round(usual_ns / min(change, 1) ** 2 * _YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
     return max(ns, _LEAST_FIDELITY_NOTICE_NS) if fault.action == "noisy" else ns
+
+
+def vouching_ns(fault: Fault, link: LinkPhysics) -> int | None:
+    """After so long no poor pair is excused, even if the link stood still and so learnt nothing."""
+    if fault.action != "noisy" or fault.value < _FIDELITY_CHANGE:
+        return None
+    return max(notice_ns(fault, link), _FIDELITY_NOTICE_NS)
+
+
+def hides_age(fault: Fault) -> bool:
+    """Whether the link may count as new, or have only a wall clock to say how long it was down."""
+    return fault.action in ("recalibrate", "unlink", "wipe_station", "power_cut_station")
 
 
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:

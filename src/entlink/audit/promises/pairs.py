@@ -176,7 +176,7 @@ def check_use(story: Story, disruptions: Disruptions, findings: Findings) -> Non
         for key, at, reset_at in end.discards or ():
             after_ms = disruptions.clocks.elapsed(at, reset_at)[1] / MS
             is_early = after_ms < use_ms and key in shared
-            if is_early and not disruptions.memory_upset(story.link, at, reset_at):
+            if is_early and not disruptions.memory_upset(story, at, reset_at):
                 detail = f"{end.link.pair_id(key)} was reset {after_ms} ms after {end.node} got it"
                 findings.violation(Kind.BELOW_MINIMUM_AT_USE, detail, story.name)
 
@@ -198,7 +198,7 @@ def check_holds(story: Story, disruptions: Disruptions, findings: Findings) -> N
         for key, at, reset_at in end.resets or ():
             least_ns, most_ns = disruptions.clocks.elapsed(at, reset_at)
             is_early = least_ns >= 0 and most_ns < story.terms.hold_ms * MS
-            if is_early and not disruptions.memory_upset(story.link, at, reset_at):
+            if is_early and not disruptions.memory_upset(story, at, reset_at):
                 assert end.link is not None
                 detail = f"{end.link.pair_id(key)} was reset at {end.node} after {most_ns / MS} ms"
                 findings.violation(Kind.RESET_WITHIN_HOLD, detail, story.name)

@@ -21,6 +21,8 @@ LEFT_BY_STANDING = 1 / 16
 """Of a link, at least. A second booking can have three quarters of the reserve."""
 MEASURING_ERROR = 0.25
 """A noisy link's stated fidelity errs on the low side, at first by up to this much."""
+TESTED_SHARE, ERROR_OF_ONE_TEST, LEAST_ERROR = 0.02, 6.0, 0.04
+"""It falls with the root of the number of test pairs, to the steps in which a loss is stated."""
 BOOKING_NS = 5 * SECOND
 """A measured order with a later deadline keeps an even pace,"""
 MOST_BEHIND_NS, MOST_BEHIND, LUCK_SIGMAS = 9 * SECOND, 0.4, 6
@@ -156,10 +158,19 @@ class ProgressChecker:
         loss, _ = self._disruptions.fidelity_loss(story.link, start, end)
         if self._disruptions.lingering(story.link).touch(start, end):
             return 0
-        if loss and self._physics.fidelity - loss - MEASURING_ERROR < story.terms.min_fidelity:
+        if (
+            loss
+            and self._physics.fidelity - loss - self._error(story, start, end)
+            < story.terms.min_fidelity
+        ):
             return 0
         left = LEFT_BY_STANDING if self._standing.touch(start, end) else 1
         return left * self._disruptions.rate_factor(story.link, start, end) * self._setting
+
+    def _error(self, story: Story, start: int, end: int) -> float:
+        studied_s = self._disruptions.studied_ns(story.link, start, end) / SECOND
+        tests = max(TESTED_SHARE * self._physics.pairs_per_s * studied_s, 1)
+        return min(LEAST_ERROR + ERROR_OF_ONE_TEST / tests**0.5, MEASURING_ERROR)
 
     @cached_property
     def _setting(self) -> float:

@@ -1,13 +1,15 @@
 """How far this end got with a grant, once it has stopped serving it.
 
 A running end knows. One that has restarted *inherits* the open grants, of which it may have handed
-over any part. Only the station can then say, and failing that the whole grant is in doubt.
+over any part. Only the station can then say. It is waited for until the order is over, as the
+applications are then owed its outcome. Failing that, the whole grant is in doubt.
 """
 
 from collections.abc import Callable, Iterable
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
+from entlink.link.history import deadlines
 from entlink.link.order import Order
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.wire.channel import Channel
@@ -26,31 +28,66 @@ class Fences:
         self._station = station
         self._alarms = alarms
         self._tell = tell
-        self._uncounted: dict[int, tuple[Order, Grant]] = {}  # by stamp
+        self._uncounted: dict[int, tuple[Order, Grant, int]] = {}  # by stamp, with until when
+        self._winding: dict[int, tuple[Order, Grant, int]] = {}  # and how far each was bound
 
     def inherit(self, orders: Iterable[Order], now: int) -> None:
         """Call once, when this end has first caught up. A grant that was armed is among these."""
         for order in orders:
             if grant := order.record.grant:
                 self.inherited[order.name] = grant
-                self._uncounted[grant.stamp] = order, grant
-                self._alarms[self.counted, Counted(grant.stamp, None)] = now + COUNT_PATIENCE_NS
+                until = now + order.record.ticket.terms.deadline_ns
+                self._uncounted[grant.stamp] = order, grant, until
+                self._alarms[self._give_up_if_over, grant.stamp] = now + COUNT_PATIENCE_NS
         self.ask_station()
 
     def ask_station(self) -> None:
-        for _, grant in self._uncounted.values():
+        for _, grant, _ in self._uncounted.values():
             self._station.send(Withdraw(grant.stamp, asks_count=True, run=grant.run))
 
+    def wind_down(self) -> None:
+        """Have the station bind no more of any grant, but hand over all that it has bound."""
+        self._winding = {}
+        for stamp, queued in list(self._grants.queue.items()):
+            if queued.armed:
+                self._winding[stamp] = queued.order, queued.grant, queued.grant.end
+                self._station.send(Withdraw(stamp, asks_count=True, run=queued.grant.run))
+            else:
+                self._grants.fence(queued.order)
+
+    def has_wound_down(self) -> bool:
+        """If so, it forgets those grants."""
+        queue = self._grants.queue
+        self._winding = {
+            stamp: (order, grant, bound)
+            for stamp, (order, grant, bound) in self._winding.items()
+            if stamp in queue and order.heralded < bound
+        }
+        return not self._winding
+
     def counted(self, counted: Counted, now: int) -> None:
+        if winding := self._winding.get(counted.stamp):
+            order, grant, _ = winding
+            self._winding[grant.stamp] = order, grant, grant.position + (counted.count or 0)
         if (uncounted := self._uncounted.pop(counted.stamp, None)) is None:
             return
-        order, grant = uncounted
-        self._alarms.pop((self.counted, Counted(grant.stamp, None)), None)
+        order, grant, _ = uncounted
+        self._alarms.pop((self._give_up_if_over, grant.stamp), None)
         if order.record.grant == grant:
             known = counted.count is not None
             position = grant.end if counted.count is None else grant.position + counted.count
             order.fenced = Fenced(order.name, grant.stamp, position, known, not known)
             self._tell(order.fenced, now)
+
+    def _give_up_if_over(self, stamp: int, now: int) -> None:
+        order, _, until = self._uncounted[stamp]
+        record = order.record
+        over_at = min(deadlines.passed_at(order), until)
+        is_given_up = order.failing or order.cancelled or order.is_unwanted
+        if now >= over_at or is_given_up or record.verdict or record.ended:
+            self.counted(Counted(stamp, None), now)
+        else:
+            self._alarms[self._give_up_if_over, stamp] = min(now + COUNT_PATIENCE_NS, over_at)
 
     def fence(self, order: Order) -> Fenced | None:
         """None if the order has no open grant, or while the station's count is awaited."""

@@ -31,6 +31,7 @@ class Lead:
     def __init__(self, end: End) -> None:
         self._end = end
         self._epochs = Epochs(end)
+        self._findings = self._epochs.findings
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._policy = self._admissions.policy
         self._jobs = self._admissions.jobs
@@ -117,17 +118,17 @@ class Lead:
         self._streams.clear()
         self._policy = self._admissions.follow_calibration()
         self._policy.set_link(end.calibration)
-        self._policy.set_rate(self._epochs.light.rate)
+        self._policy.set_rate(self._findings.light.rate_left)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
 
     def new_calibration(self, old: Calibration) -> None:
-        self._epochs.recalibrated(old)
+        self._findings.recalibrated(old)
 
     def new_condition(self, now: int) -> None:
-        self._epochs.open_if_due()
+        self._epochs.open_if_due(now)
         if self._end.clock.known:
             self._rebase(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
 
@@ -139,15 +140,19 @@ class Lead:
             return theirs
         if not self._epochs.is_equipped():
             return Reason.LINK_DOWN
-        return theirs if self._epochs.light.lit else Reason.LINK_DARK
+        return theirs if self._findings.light.lit else Reason.LINK_DARK
 
     @property
     def measurements(self) -> Measurements:
-        return self._epochs.light.measurements
+        return self._findings.light.measurements
+
+    @property
+    def is_untested(self) -> bool:
+        return bool(self.measurements.fidelity_loss) and self.measurements.fidelity is None
 
     @property
     def station_run(self) -> int:
-        return self._epochs.light.run
+        return self._findings.light.run
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
@@ -330,7 +335,7 @@ class Lead:
 
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition
-        self._epochs.open_if_due()
+        self._epochs.open_if_due(now)
         self._rebase(condition.deadlines, now)
 
     # The station
@@ -356,9 +361,9 @@ class Lead:
         hardware = self._end.hardware
         if not hardware.shares_calibration(hardware.station):
             return  # Its findings are against another one.
-        self._epochs.station_says(light)
-        self._policy.set_rate(self._epochs.light.rate)
-        self._standing.set_rate(self._epochs.light.rate, now)
+        self._findings.station_says(light, now)
+        self._policy.set_rate(self._findings.light.rate_left)
+        self._standing.set_rate(self._findings.light.rate, now)
         if self.measurements.fidelity_loss and self._epochs.is_equipped():
             self._admissions.make_room_for_tests(now)
 
@@ -366,6 +371,8 @@ class Lead:
         """Only this commit gives a measured pair to an order."""
         epoch = self._epochs.current
         if not (epoch and epoch.nonce == batch.nonce and self._epochs.is_equipped()):
+            return
+        if not self._findings.vouches(now):  # After a pause, input comes before the alarms.
             return
         order = self._streams.heard(batch.stream, len(batch.bells))
         if order and not order.record.ended and (missing := rules.missing(order.record)) > 0:

@@ -6,6 +6,7 @@ from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from msgspec import json
 
+from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.node.connection import Connection
 from entlink.wire import client_messages as client
@@ -15,6 +16,8 @@ _OVERHEAD_BYTES = 512
 
 
 class _Link(Protocol):
+    end: End
+
     @property
     def is_caught_up(self) -> bool: ...
 
@@ -64,12 +67,17 @@ class _Queue:
 class Parking(Generic[L]):
     handle: Callable[[Connection, client.Request, int], None]
 
-    def __init__(self) -> None:
+    def __init__(self, is_operator: Callable[[Connection], bool]) -> None:
         self.orders: dict[L, _Queue] = {}
+        self._is_operator = is_operator
 
     def park(self, name: str, link: L, connection: Connection, request: _Request) -> None:
         queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
         queue.add(name, _Parked(connection, request, len(json.encode(request)) + _OVERHEAD_BYTES))
+        if isinstance(request, client.Cancel | client.Verdict):
+            order = link.end.book.open.get(name)
+            if order and (order.app == connection.app or self._is_operator(connection)):
+                order.is_unwanted = True
         if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
             connection.reject(client.Error("busy", "too many requests are waiting for one link"))
 

@@ -3,17 +3,20 @@
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, Protocol
 
-from msgspec import msgpack
+from msgspec import DecodeError, msgpack
 
 from entlink.hardware.device import ToDevice
-from entlink.hardware.driver import DeviceDriver, Instrument, StationDriver
+from entlink.hardware.driver import DeviceDriver, Instrument, Site, StationDriver
 from entlink.model.config import DeviceConfig, StationConfig
 from entlink.model.time import NEVER
 from entlink.runtime.errors import NetworkError
 from entlink.simulator.midpoint import Conditions
 from entlink.station.station import Station
+from entlink.station.trust import FirstStart
 from entlink.wire.channel import CHANNEL_ID, Channel, device_channel_name
 from entlink.wire.datagram import Datagram, Route
 
@@ -44,18 +47,20 @@ class _Driven(ABC):
 
     ahead_from = NEVER
 
-    def __init__(self, link: str, instrument: Instrument, channels: Sequence[Channel]) -> None:
+    def __init__(self, link: str, instrument: Instrument) -> None:
         name = instrument.clock_name
         if not isinstance(name, int) or not 0 < name < 1 << 63:
             raise NetworkError(
                 f"the driver of {link} has the clock_name {name!r}, not 1 to 2⁶³ − 1"
             )
-        for channel in channels:
-            channel.name_own_clock(name)
-        self.channel_ids = tuple(channel.id for channel in channels)
         self._link = link
         self._instrument = instrument
         self._now = self._wake_at = 0
+
+    def _connect(self, channels: Sequence[Channel]) -> None:
+        for channel in channels:
+            channel.name_own_clock(self._instrument.clock_name)
+        self.channel_ids = tuple(channel.id for channel in channels)
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
         self._receive(data, self._read_clock())
@@ -96,9 +101,14 @@ class _Driven(ABC):
 
 
 class DrivenStation(_Driven):
-    def __init__(self, config: StationConfig, driver: StationDriver) -> None:
-        self._station = Station(config, driver, os.urandom)
-        super().__init__(config.link, driver, self._station.channels)
+    def __init__(self, config: StationConfig, driver: StationDriver, site: Site) -> None:
+        super().__init__(config.link, driver)
+        start = FirstStart(config.calibration.fidelity, driver.clock_name, self._read_clock())
+        first = _keep(start, site.folder / f"{config.link}.first-start")
+        self._station = Station(
+            config, driver, os.urandom, first.seen_from(start, config.calibration)
+        )
+        self._connect(self._station.channels)
 
     def reconfigure(self, config: StationConfig) -> None:
         for end, channel in enumerate(self._station.channels):
@@ -115,6 +125,17 @@ class DrivenStation(_Driven):
         return min(self._station.transmit(now, out), self._station.serve_at)
 
 
+def _keep(start: FirstStart, file: Path) -> FirstStart:
+    """Both ends' disks have the same and more, so a station runs even if it cannot."""
+    with suppress(OSError, DecodeError):
+        if (first := start.unless(msgpack.decode(file.read_bytes(), type=FirstStart))) != start:
+            return first
+    with suppress(OSError):
+        file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        file.write_bytes(msgpack.encode(start))
+    return start
+
+
 class DrivenDevice(_Driven):
     def __init__(self, config: DeviceConfig, driver: DeviceDriver) -> None:
         self._driver = driver
@@ -127,7 +148,8 @@ class DrivenDevice(_Driven):
             random_bytes=os.urandom,
         )
         self._channel.name_own_calibration(config.calibration.name)
-        super().__init__(config.link, driver, [self._channel])
+        super().__init__(config.link, driver)
+        self._connect([self._channel])
 
     def reconfigure(self, config: DeviceConfig) -> None:
         self._channel.readdress(config.address, config.secrets)

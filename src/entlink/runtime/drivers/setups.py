@@ -31,7 +31,7 @@ class Setup(NamedTuple):
         if isinstance(config, DeviceConfig):
             return DrivenDevice(config, driver.open(kind, site.link, DeviceDriver, site))
         if kind == "station":
-            return DrivenStation(config, driver.open(kind, site.link, StationDriver, site))
+            return DrivenStation(config, driver.open(kind, site.link, StationDriver, site), site)
         rig: Rig = driver.open(kind, site.link, object, site, config, seed, now, write_truth)
         return rig
 

@@ -7,6 +7,7 @@ from contextlib import suppress
 from entlink import lifeline
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
+from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.node import Node
 from entlink.runtime.config import files
@@ -31,6 +32,7 @@ from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 
 _MAX_NAMED = 10
+_TESTED_WITHIN_NS = 30 * SECOND
 
 
 class NodeHost:
@@ -120,8 +122,15 @@ class NodeHost:
         self._disk.timeline = timeline
 
     def unready_links(self) -> list[str]:
-        name, states = self._settings.name, self._node.link_states(now_ns()).items()
-        return [link_name(name, peer) for peer, state in states if state in UNREADY_STATES]
+        """After a long stop, a link needs test pairs. A slow one is not waited for."""
+        now = now_ns()
+        states, is_early = self._node.link_states(now), now - self._started_at < _TESTED_WITHIN_NS
+        return [
+            link.end.link
+            for link in self._node.links
+            if (state := states[link.end.config.peer]) in UNREADY_STATES
+            or (is_early and state == "noisy" and link.lead and link.lead.is_untested)
+        ]
 
     def stop(self) -> None:
         self._node.stop()

@@ -1,0 +1,31 @@
+# A station and a lead that restarted together hid noise
+
+**Found by.** An expected failure, left by bug-station-restarts-hide-noise.md.
+
+**How it showed.** With both killed every 5 s, a link of 0.80 still served orders for 0.9 after 150 s. So did one whose
+ends were cut off from each other under a standing order, and one whose `km` had been changed.
+
+**Cause.** The evidence was in those two memories alone, and each start or recalibration counted as a test. The link
+stopped vouching only by opening an epoch, which needs the follower.
+
+**Fix.** The lead publishes the evidence, with its age, as the fact `Found`: before each epoch, and after each sample
+but at most once a second. It reads it back before it believes a station. A link counts as tested only at its first
+start with a calibrated fidelity, which the station's host keeps, so losing both disks renews nothing. A new loss or a
+lapse withdraws the open grants at once, whether or not an epoch can open.
+
+**Cost.** A record of up to 1.3 kB and a sync at each end for each sample, which is every 30 s at 200 pairs a second.
+A network that was stopped for longer than its evidence lasts refuses orders for about 100 pairs' time. `entlink up`
+waits for that. A driven station keeps a file `LINK.first-start`.
+
+**Test.** `test_evidence_outlives_the_station_and_the_lead_together` and the four after it, in
+tests/virtual/test_vouching.py.
+
+**What else was tried.** After a reboot of the station's machine with the lead down, no steady clock has timed the stop.
+Taking the link as untested then stood key orders still for 10 to 25 s on slow links, at every reboot (seeds 14 and 140,
+and `turmoil` 9 and 79). Now the wall clock times the stop, but the link vouches for 29 s at most, and is tested at once.
+What is left: the link is stopped for over 145 s, turns noisy, and its station's machine comes back with a wall clock
+that is behind by about as long. To the service that run is the same as a short reboot. Poor pairs then flow until the
+first tests show it. The audit's 150 s pause only across such a reboot or a recalibration.
+
+Saving every 2 s with no hurry lost the last sample at each kill, and a healthy link that restarted every 5 s lapsed.
+A second reminder used to add the same test pairs again.

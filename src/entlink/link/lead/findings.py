@@ -1,0 +1,146 @@
+"""What the lead knows of the link's rate and fidelity, and for how long that vouches for its pairs.
+
+The station finds it out. The lead keeps it on both disks, and gives it to each new run of the
+station. Once the test pairs are too old, the link vouches for nothing until it
+has more, which is served as the greatest loss.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from entlink.link.end import End
+from entlink.model.physics import MAX_LOSS, Calibration, Evidence, Measurements
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.wire.channel import Pace
+from entlink.wire.records import Found
+from entlink.wire.station_messages import Light, Remind
+
+_CLOCK_RETRY_NS = 10 * MS
+_SAVE_EVERY_NS = SECOND
+"""At most. A fast link has many samples in that time."""
+
+
+class Findings:
+    def __init__(self, end: End, changed: Callable[[int], None]) -> None:
+        self.light = Light()
+        """By which the link is served."""
+        self.generation = 0
+        """Grows when the station is first believed, and with each new loss. Each is `changed`."""
+        self._lapses_at = NEVER  # on this node's clock
+        self._end = end
+        self._changed = changed
+        self._known = Light()
+        """What the station last said, but with an earlier run's findings until it is reminded."""
+        self._known_on = 0  # the clock of its times
+        self._found_by = 0  # that run of the station
+        self._has_recalled = False
+        self._unanswered: Light | None = None  # until then
+        self._saved_at = -NEVER
+
+    def recall(self, now: int) -> None:
+        """Call when both disks are merged, and before an epoch. Only the first call counts."""
+        if self._has_recalled:
+            return
+        self._has_recalled, said, book = True, self._unanswered, self._end.book
+        if found := book.found:
+            self._known = Light(measurements=found.measurements, evidence=found.evidence)
+            self._known_on, self._found_by = found.clock, found.run
+            self.recalibrated(found.calibration)
+        elif (epoch := book.noisy) and epoch.calibrated == self._end.config.calibration.fidelity:
+            loss = Measurements(None, epoch.measured, 0, epoch.fidelity_loss * bool(epoch.measured))
+            self._known = Light(measurements=loss, evidence=Evidence(-NEVER))
+        self.light = self._known
+        if said:
+            self._hear(said, now)
+
+    def recalibrated(self, old: Calibration) -> None:
+        """Findings against the old values are void, but for a fidelity that still stands."""
+        known, new = self._known, self._end.config.calibration
+        if new == old:
+            return
+        self._known, self._unanswered = Light(known.lit, run=known.run), None
+        if new.fidelity != old.fidelity:
+            self._lapses_at, self._end.alarms[self._follow, None] = NEVER, NEVER
+            self.light = self._known
+        elif known.evidence:
+            found = known.measurements
+            kept = replace(found, pairs_per_s=None) if found.fidelity_loss else Measurements()
+            tested_at = known.evidence.tested_at + max(old.vouching_ns - new.vouching_ns, 0)
+            self._known = replace(self._known, measurements=kept, evidence=Evidence(tested_at))
+
+    def station_says(self, light: Light, now: int) -> None:
+        if not self._has_recalled:
+            self.light = self._unanswered = light
+        elif self._hear(light, now):
+            self._changed(now)
+
+    def vouches(self, now: int) -> bool:
+        """For pairs as good as `light` says."""
+        return now < self._lapses_at or self.light.measurements.fidelity_loss == MAX_LOSS
+
+    def save(self, now: int) -> None:
+        """Call before each epoch, so that no link serves whose disks lack its evidence's age."""
+        end, known, last = self._end, self._known, self._end.book.found
+        if not (self.generation and known.evidence):
+            return
+        where = end.config.calibration, self._known_on, self._found_by
+        found = Found(last.number if last else 0, *where, known.measurements, known.evidence)
+        if last is None or replace(found, measurements=last.measurements) != last:
+            self._saved_at = now
+            end.replica.publish(replace(found, number=found.number + 1), Pace.LATER)
+            end.host.log.hurry()
+
+    def _save_if_well(self, _: None, now: int) -> None:
+        if not self._end.disks.stop_orders(now):
+            self.save(now)
+
+    def _hear(self, light: Light, now: int) -> bool:
+        """Believe it, or remind it of what an earlier run found. Returns whether that is news."""
+        end, known = self._end, self._known
+        if known.evidence and light.run != self._found_by and not light.is_reminded:
+            end.hardware.station.send(Remind(self._on_this_clock(known, known.evidence, now)))
+            self._known = replace(known, lit=light.lit, run=light.run)
+            self.light = replace(self.light, lit=light.lit, run=light.run)
+            return False
+        self._known, self._found_by, self._known_on = light, light.run, end.clock.name
+        end.alarms[self._save_if_well, None] = max(self._saved_at + _SAVE_EVERY_NS, now)
+        return self._vouch(now)
+
+    def _follow(self, _: None, now: int) -> None:
+        if self._vouch(now):
+            self._changed(now)
+
+    def _vouch(self, now: int) -> bool:
+        end, known, loss = self._end, self._known, self.light.measurements.fidelity_loss
+        again_at = NEVER
+        if known.evidence and self._known_on == end.clock.name:
+            if end.clock.known:
+                vouched_until = known.evidence.tested_at + end.config.calibration.vouching_ns
+                self._lapses_at = end.clock.local_before(max(vouched_until, 0))
+            else:
+                again_at = now + _CLOCK_RETRY_NS
+        if now < self._lapses_at:
+            self.light, again_at = known, min(again_at, self._lapses_at)
+        else:
+            found = known.measurements
+            shown = found.fidelity if found.fidelity_loss else None
+            untested = replace(found, fidelity=shown, fidelity_loss=MAX_LOSS)
+            self.light = replace(known, measurements=untested)
+        end.alarms[self._follow, None] = again_at
+        is_news = not self.generation or self.light.measurements.fidelity_loss != loss
+        self.generation += is_news
+        return is_news
+
+    def _on_this_clock(self, known: Light, evidence: Evidence, now: int) -> Light:
+        """A lead that has kept running has timed the lapse on its own clock."""
+        clock, calibration = self._end.clock, self._end.config.calibration
+        if self._known_on == clock.name:
+            return known
+        if not clock.known:
+            tested_at = -NEVER
+        elif self._lapses_at == NEVER:
+            tested_at = calibration.tested_at(evidence.tested_at, clock.at_least(now))
+        else:
+            tested_at = clock.at_least(self._lapses_at) - calibration.vouching_ns
+        return replace(known, evidence=Evidence(tested_at, evidence.samples, is_dated=False))

@@ -1,0 +1,22 @@
+"""A link counts as tested when it first runs with a calibrated fidelity, and at no later start."""
+
+from typing import Self
+
+from msgspec import Struct
+
+from entlink.model.physics import Calibration
+
+
+class FirstStart(Struct, frozen=True, array_like=True):
+    """A station's host keeps it, for when both ends have lost their disks as well."""
+
+    fidelity: float
+    clock: int
+    at: int
+
+    def unless(self, earlier: Self | None) -> Self:
+        return earlier if earlier and earlier.fidelity == self.fidelity else self
+
+    def seen_from(self, start: Self, calibration: Calibration) -> int:
+        """On the clock of that later start."""
+        return self.at if start.clock == self.clock else calibration.tested_at(self.at, start.at)
