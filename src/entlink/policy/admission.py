@@ -174,7 +174,9 @@ class Admission(Schedule):
                 judgement = self._judge_queued(job, self.plan(job, narrower), flow, now)
         if judgement.cause is Cause.QUEUE and self.standing.bookings and self._is_light(flow):
             ruling = standing_admission.before_the_turns(self, job, now)
-            return Judgement(ruling[0], None, ruling[1], costs=ruling[2]) if ruling else judgement
+            if ruling:
+                chance, entry, changes, costs = ruling
+                return Judgement(chance, None, entry, changes, costs=costs)
         return judgement
 
     def _note(self, job: Job, now: int) -> Flow:
@@ -199,9 +201,10 @@ class Admission(Schedule):
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
         self._seat(job, flow)
         for booking, cost in judgement.costs.items():
-            booking.spent += cost
+            booking.pay(cost, job.deadline, now)
         if entry := judgement.entry:
-            self._shares.took(flow, entry.time[0], entry.expires + entry.plan.kept_ns, now)
+            until, shut_ns = entry.expires + entry.plan.kept_ns, self._shuts_out_ns(entry, flow, now)
+            self._shares.took(flow, entry.time[0], shut_ns, until, now)
             self.enter(entry, judgement.changes, now)
         elif judgement.line:
             self.queue.change(judgement.changes)
@@ -385,6 +388,19 @@ class Admission(Schedule):
                     return False
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
             return all(self._fits(flow, holds, now) for flow in examples)
+
+    def _shuts_out_ns(self, entry: Entry, flow: Flow, now: int) -> float:
+        """For how long another flow's order could neither pass this one, nor wait for it."""
+        if entry.time[0] < 2 * self._shares.shortest_ns or self._shares.is_modest(flow):
+            return 0.0
+        room = self._shares.room(flow)
+        with self.queue.supposing(entry, now):
+            spans = [
+                entry.time[0] - other.job.terms.deadline_ns / 2
+                for other in (room.examples if room else ())
+                if self._needs_room(other.job) and not self._fits(other, [], now)
+            ]
+        return max(spans, default=0.0)
 
     def _hoards(self, entry: Entry, now: int) -> bool:
         """Whether it takes the reserve of qubits, with the slow holds that come before it."""

@@ -207,6 +207,7 @@ class Schedule:
             booking = self.standing.bookings[job]
             self.count_gap(at)
             self.queue.held.hold(job, booking.kept_ns, halves, at, False)
+            booking.served(at)
             self.queue.interrupted(booking.cadence.turn(job.period - 1, at).wakes, at)
             return
         job.remaining -= len(halves)

@@ -31,6 +31,8 @@ _EASES_AFTER = 12
 """After so many in a row that it has not kept out, its blame fades twice as fast."""
 _SLOWING, _SLOWEST = 1.5, 8
 """Each further one slows it by this factor, down to one part in so many of the link."""
+_MOST_SHUT = 0.08
+"""Of the time, for orders that are sure to keep theirs out."""
 _MAX_FLOWS = 16_384
 
 
@@ -117,7 +119,7 @@ class Shares:
         self._in_the_way: tuple[Flow, float] | None = None  # the last over its share, until when
         self._blamed: list[Flow] = []
         self._kept_out: Flow | None = None
-        self._answered_at = self._unharmed = 0
+        self._answered_at = self._unharmed = self._blames_from = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
@@ -159,14 +161,18 @@ class Shares:
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
-    def took(self, flow: Flow, time_ns: float, until: float, now: int) -> None:
-        """Its order has been admitted. If it is to blame, it must then leave the link idle."""
+    def took(self, flow: Flow, time_ns: float, shut_ns: float, until: float, now: int) -> None:
+        """Its order has been admitted, and is sure to shut others out for `shut_ns`.
+
+        For that, or if it is to blame, it must then leave the link idle.
+        """
         flow.had += flow.grain
         if self.is_modest(flow):
             return
         self._in_the_way = flow, until
-        if flow.blame > _FORGIVEN and now < self._answered_at + 2 * MEMORY_NS:
-            flow.rests_until = now + int(time_ns * _SLOWING ** (flow.blame - _FORGIVEN))
+        if now < self._answered_at + 2 * MEMORY_NS:
+            slowing = _SLOWING ** (flow.blame - _FORGIVEN) if flow.blame > _FORGIVEN else 0
+            flow.rests_until = now + int(max(time_ns * slowing, shut_ns / _MOST_SHUT))
 
     def left(self, flow: Flow, now: int) -> None:
         """Its last order in the queue has ended, and is in the way only for its hold."""
@@ -183,10 +189,11 @@ class Shares:
         if is_crowded_out and self._in_the_way and self._needs_room(job):
             self._kept_out = self.flows.get(job.flow)
             flow, until = self._in_the_way
-            if job.deadline - job.terms.deadline_ns < until:
+            if self._blames_from <= (placed := job.deadline - job.terms.deadline_ns) < until:
                 flow.blame = min(flow.blame + 1, _FORGIVEN + math.log(_SLOWEST, _SLOWING))
                 self._blamed.append(flow)
-                self._in_the_way, self._unharmed = None, 0  # One order is blamed once.
+                # One that came sooner would have had to wait for this one anyway.
+                self._blames_from, self._unharmed = placed + job.terms.deadline_ns // 2, 0
         if self._blamed:
             self._blamed = [flow for flow in dict.fromkeys(self._blamed) if flow.blame]
 

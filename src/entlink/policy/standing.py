@@ -26,6 +26,8 @@ from entlink.policy.service import Holds
 
 _MOST_CREDIT = 1.0
 """The periods that others' holds may cost an order in one go."""
+_LENT, _MOST_EARNED = 0.9, 4.0
+"""Newcomers may have this part of the periods that it may miss, and so many at once."""
 
 
 @dataclass(slots=True, eq=False)
@@ -45,6 +47,12 @@ class Booking:
     spent: float = 0.0
     """The periods that holds may have cost it, and that its slack has yet to make up for."""
     spent_at: int = 0
+    earned: float = 0.0
+    """The periods by which it has really done better than its share."""
+    served_through: int | None = None
+    lent: float = 0.0
+    lent_until: int = 0
+    """Newcomers that go before its turns may yet cost it so many, until then."""
 
     @property
     def part(self) -> float:
@@ -88,6 +96,21 @@ class Booking:
         return min(
             self.shared.work(holds).time[0] - self.shared.work([]).time[0], self.shared.window_ns
         )
+
+    def served(self, at: int) -> None:
+        """A period has had its set."""
+        period, share = self.job.period, self.job.share
+        missed = max(period - 1 - (self.served_through or period), 0)
+        earns = max(1 - share - 2 * self.rhythm.plan.miss, 0) * (1 + missed) * _LENT
+        self.earned, self.served_through = min(self.earned + earns - missed, _MOST_EARNED), period
+        self.lent *= at < self.lent_until
+
+    def pay(self, cost: float, until: int, now: int) -> None:
+        """Out of what it has earned, or else out of its slack."""
+        if self.credit(0, 0, now) < cost <= self.earned - self.lent:
+            self.lent, self.lent_until = self.lent + cost, max(self.lent_until, until)
+        else:
+            self.spent += cost
 
     def credit(self, for_ns: float, keep: float, now: int) -> float:
         """What holds of this length may cost it, if they leave the part `keep` for others."""

@@ -116,20 +116,20 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
 
 def before_the_turns(
     schedule: Schedule, job: Job, now: int
-) -> tuple[float, Entry, dict[Booking, float]] | None:
+) -> tuple[float, Entry, list[Change], dict[Booking, float]] | None:
     """The reserve lies in gaps that can be too short for a set. So a newcomer's order may go first,
     if the standing orders can afford that. Returns its chance, and the periods that it costs each.
     """
     queue, terms, plan = schedule.queue, job.terms, schedule.plan(job, TIGHT)
-    if queue.entries or not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS:
+    if not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS or plan.kept_ns > BRIEF_HOLD_NS:
         return None
     entry = queue.forecast(job, plan, BEFORE_THE_TURNS, 0.0, now)
     chance = min((1 - entry.risk) * (1 - plan.miss), MOST_CONFIDENT)
-    if chance < terms.confidence or plan.kept_ns > BRIEF_HOLD_NS:
+    if chance < terms.confidence or (changes := queue.passing(entry, 0.0, True, now)) is None:
         return None
     holds, costs = queue.holds(now), {}
     for booking in schedule.standing.bookings.values():
-        busy_ns = entry.time[0] + math.sqrt(entry.time[1])
+        busy_ns = entry.start_ns + entry.time[0] + math.sqrt(entry.time[1])
         busy_ns += booking.shared.busy[0] / 2 * (not shares_halves(plan, booking.rhythm.plan))
         for_ns = busy_ns + plan.kept_ns
         taken = [
@@ -137,9 +137,9 @@ def before_the_turns(
             *((busy_ns + at, n) for at, n in entry.work.leaves),
         ]
         costs[booking] = booking.cost(holds, taken, for_ns, entry.expires + plan.kept_ns, now)
-        if costs[booking] > booking.credit(for_ns, 0, now):
+        if costs[booking] > max(booking.credit(for_ns, 0, now), booking.earned - booking.lent):
             return None
-    return chance, entry, costs
+    return chance, entry, changes, costs
 
 
 def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
