@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.policy.replay import USUAL
 from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import SENSING, link, recorded, run_to_end
+from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_workloads import LARGE, Request, Run, traffic
 
 HELD = replace(SENSING, hold_ms=50)
@@ -54,6 +55,35 @@ def test_a_set_that_fits_in_no_gap_may_go_before_a_standing_order_that_can_affor
     (standing,) = run.orders("standing")
     assert run.share_fulfilled("new") > 0.8
     assert run.pairs(standing) >= standing.chance * 8 * 600
+
+
+def test_newcomers_may_have_the_periods_that_a_standing_order_has_really_earned():
+    terms = Terms.standing(8, 0.9, 100, 300, use_within_ms=10, confidence=0.9)
+    requests = [Request(0, "standing", terms), *traffic(29, new=(SENSING, 2))]
+    run = Run(requests, 32, link(success_prob=1e-4, decay_ms=775), timing=USUAL)
+    (standing,) = run.orders("standing")
+    assert run.share_fulfilled("new") > 0.88
+    assert run.pairs(standing) >= standing.chance * 8 * 300
+
+
+@pytest.mark.parametrize(("flood", "per_s"), [(LARGE, 12), (key(160, 990), 5)])
+def test_a_flood_that_can_be_neither_passed_nor_waited_for_rests(flood, per_s):
+    requests = traffic(60, modest=(SENSING, 2), flood=(flood, per_s))
+    run = Run(requests, 61, link(success_prob=1e-4, decay_ms=600))
+    assert run.share_fulfilled("modest", after_s=6) > 0.9
+    refusals = [order.declined for order in run.orders("flood", after_s=6) if order.declined]
+    assert max(refusal.retry_after_ms for refusal in refusals) > 1000
+
+
+def test_a_flow_that_retries_is_still_offered_what_would_get_in():
+    orders = [Request(1 + n / 4, "stored", Terms("keep", 5000, 0.8, 100_000)) for n in range(8)]
+    run = Run([Request(0, "key", key(40_000, 400_000)), *orders], 4)
+    for order in run.orders("stored"):
+        (offer,) = order.declined.counter_offers
+        assert offer.terms.deadline_ms <= 250_000
+    later = run.cluster.app("a", "stored").order("b", offer.terms)
+    run.cluster.run(0.1)
+    assert later.chance
 
 
 def test_the_released_qubits_of_a_set_are_free_for_others():

@@ -7,6 +7,7 @@ from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.search.sweep import run_seed
+from entlink.wire import client_messages as wire
 from tests.support.virtual import delivered, link, run_to_end
 from tests.virtual.test_lines import LINK, keep
 from tests.virtual.test_vouching import loss
@@ -49,7 +50,6 @@ def test_a_reader_that_is_late_now_and_then_fails_nobody_else(late_at, is_queued
     assert is_queued or fulfilled(orders) > 50
 
 
-@pytest.mark.xfail(reason="a spell is noticed only at its third hand-over")
 def test_chances_allow_for_slow_spells_that_keep_coming():
     cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=260)]), []
     for number in range(8 * 60):
@@ -62,24 +62,28 @@ def test_chances_allow_for_slow_spells_that_keep_coming():
     assert fulfilled(orders) > 0.7 * len(orders)
 
 
-def run_until_noisy(cluster):
-    """The noise ends as soon as the link has found it."""
-    while not loss(cluster):
+def test_an_order_that_waits_for_a_noisy_link_keeps_its_place():
+    cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"])
+    first = cluster.app("a", "first").order("b", Terms("measure", 63_000, 0.9, 45_000))
+    while not 0 < loss(cluster) < 0.45:  # The noise ends once the link has measured it.
         assert cluster.now_s < 20
         cluster.inject("noisy", "a:b", for_s=0.5, value=0.17)
         cluster.run(0.5)
-
-
-@pytest.mark.parametrize(
-    "first", [Terms("measure", 63_000, 0.9, 45_000), Terms("keep", 30_000, 0.9, 45_000, False, 0)]
-)
-def test_an_order_that_waits_for_a_noisy_link_keeps_its_place(first):
-    cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"])
-    first = cluster.app("a", "first").order("b", first)
-    run_until_noisy(cluster)
     later = cluster.app("a", "later").order("b", Terms("measure", 30_000, 0.5, 25_000))
     run_to_end(cluster, first, later)
-    assert first.chance and (later.declined or later.outcome.fulfilled)
+    assert first.outcome.fulfilled and later.declined.cause == "queue"
+
+
+def test_a_hold_counts_though_its_order_ended_before_the_lead_had_its_herald():
+    cluster = Cluster([link(success_prob=1e-3)], ["holder", "other"])
+    cluster.inject("loss", "*", for_s=100, value=0.1)
+    for _ in range(40):
+        held = cluster.app("a", "holder").order("b", keep(1, 900, hold_ms=400))
+        if run_to_end(cluster, held) == ["fulfilled"]:
+            cluster.run(0.05)
+            question = {"peer": "b", "terms": Terms("keep", 20, 0.5, 200, True, 5)}
+            assert cluster.app("a", "other").ask(wire.GetQuote, **question).quote.cause == "qubits"
+        cluster.run(0.5)
 
 
 def test_a_noisy_link_s_chances_leave_out_its_test_pairs():

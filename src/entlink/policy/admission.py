@@ -40,6 +40,8 @@ LEAST_RISK = 1 - MOST_CONFIDENT
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
+OFFERS_EVERY_NS = 200 * MS
+"""For a flow over its share, which keeps the refusal of a flood cheap."""
 _DRY_ODDS = 10
 _SELDOM = 0.1
 
@@ -203,7 +205,10 @@ class Admission(Schedule):
         for booking, cost in judgement.costs.items():
             booking.pay(cost, job.deadline, now)
         if entry := judgement.entry:
-            until, shut_ns = entry.expires + entry.plan.kept_ns, self._shuts_out_ns(entry, flow, now)
+            until, shut_ns = (
+                entry.expires + entry.plan.kept_ns,
+                self._shuts_out_ns(entry, flow, now),
+            )
             self._shares.took(flow, entry.time[0], shut_ns, until, now)
             self.enter(entry, judgement.changes, now)
         elif judgement.line:
@@ -213,10 +218,14 @@ class Admission(Schedule):
     def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         if judgement.cause is None:
             return Quote(judgement.chance)
-        offers = self._shares.is_modest(flow)
+        rest_ns, offers = 0, self._shares.is_modest(flow)
+        if not offers:
+            rest_ns = max(flow.rests_until - now, 0)
+            if offers := not rest_ns and now >= flow.offers_at:
+                flow.offers_at = now + OFFERS_EVERY_NS
         return explanations.refusal(
             self, job, judgement.chance, judgement.cause, now,
-            (lambda other: self._chance_of(other, flow, now)) if offers else None,
+            (lambda other: self._chance_of(other, flow, now)) if offers else None, rest_ns,
         )  # fmt: skip
 
     def _chance_of(self, job: Job, flow: Flow, now: int) -> float | None:

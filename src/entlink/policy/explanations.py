@@ -92,9 +92,15 @@ def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterO
 
 
 def refusal(
-    schedule: Schedule, job: Job, chance: float, cause: Cause, now: int, trial: Trial | None
+    schedule: Schedule,
+    job: Job,
+    chance: float,
+    cause: Cause,
+    now: int,
+    trial: Trial | None,
+    rest_ns: int = 0,
 ) -> Quote:
-    """Without a `trial` it makes no offer, which keeps the refusal of a flood cheap."""
+    """Without a `trial` it makes no offer. For `rest_ns` the flow gets nothing in."""
     queue, terms = schedule.queue, job.terms
     backlog_ns = quantile(*queue.ahead(len(queue.entries), now), 0.1)
     if standing := schedule.standing.bookings.values():
@@ -121,7 +127,7 @@ def refusal(
         clear_ns += max(schedule.bookings.behind_ns(now), 0)
     if cause in (Cause.PLACES, Cause.RESERVE) or (is_crowded_out and not queue.entries):
         clear_ns = max(clear_ns, schedule.soonest_end_ns(now))
-    retry_ms: float | None = max(math.ceil(clear_ns / MS), 1.0)
+    retry_ms: float | None = max(math.ceil(max(clear_ns, rest_ns) / MS), 1.0)
     if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
     elif cause is Cause.NOISY:
@@ -132,7 +138,9 @@ def refusal(
     if is_too_large:
         retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
     elif trial and cause is not Cause.PLACES:
-        offers = _later(job, clear_ns, trial)
+        if cause is Cause.RESERVE and clear_ns > terms.deadline_ns:  # It may fit beside them.
+            offers = _later(job, 0, trial)
+        offers = offers or _later(job, clear_ns, trial)
         if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
             offers = _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     reason = {

@@ -297,7 +297,11 @@ def _plan(
         margin_ns = max(
             margin_ns, min(ample_ns, unneeded_ns, life_ns / (2 if worth == EASY else 8))
         )
-    margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), life_ns // 2, HANDOVER_LIMIT_NS)
+    # However wide the margin, the station must have time to gather the pairs and to see them.
+    seeing_ns = life_ns if delays.is_cpu_short else delays.herald.slow_ns
+    window_ns = link.herald_delay_ns + max(int(_filling(source, at_once)[0]), seeing_ns)
+    most_ns = min(max(life_ns // 2, life_ns - window_ns), HANDOVER_LIMIT_NS)
+    margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), most_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)

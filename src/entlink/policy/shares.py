@@ -77,6 +77,8 @@ class Flow:
     blame: float = 0.0
     """How many more orders of modest flows its own have kept out than is tolerated."""
     rests_until: int = 0
+    offers_at: int = 0
+    """When it may next have counter-offers, if it is over its share."""
 
     def interval_ns(self, now: int) -> int:
         """About how long it may be until its next order."""
@@ -190,7 +192,9 @@ class Shares:
             self._kept_out = self.flows.get(job.flow)
             flow, until = self._in_the_way
             if self._blames_from <= (placed := job.deadline - job.terms.deadline_ns) < until:
-                flow.blame = min(flow.blame + 1, _FORGIVEN + math.log(_SLOWEST, _SLOWING))
+                # It counts for more if no luck could have let this one wait for it.
+                blame = 1 + (flow.plan.alone.time[0] > job.terms.deadline_ns) / 2
+                flow.blame = min(flow.blame + blame, _FORGIVEN + math.log(_SLOWEST, _SLOWING))
                 self._blamed.append(flow)
                 # One that came sooner would have had to wait for this one anyway.
                 self._blames_from, self._unharmed = placed + job.terms.deadline_ns // 2, 0

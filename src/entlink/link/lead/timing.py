@@ -12,6 +12,8 @@ from entlink.wire.records import Ticket
 
 _QUICK = Lag()
 _GAP_HALVES_NS = 100 * MS
+_SPELL_NS = 20 * MS
+"""A lost message does not explain a later answer."""
 SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
 
@@ -57,6 +59,9 @@ class Timings:
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
+        # The station's answers show a slow spell before its heralds do.
+        if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
+            herald = Delay(*map(max, herald, [coarse(trip_ns / 2)] * 2))
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
