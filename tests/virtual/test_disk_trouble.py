@@ -3,6 +3,8 @@
 import pytest
 
 from entlink.model.time import MS
+from entlink.monitor.overview import assess
+from entlink.runtime.setup import plan_network
 from entlink.storage.interface import DiskError
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
@@ -179,3 +181,16 @@ def test_an_archive_that_nobody_can_make_up_for_expires(node, monkeypatch):
     cluster.run(250)
     assert look_ups(cluster, order.name) == {"unknown"}
     assert answers(cluster, 1) == {"fulfilled"}
+
+
+@pytest.mark.parametrize(
+    ("action", "value", "state", "why"),
+    [("disk_slow", 2000, "down", "b's disk is"), ("drain", 0, "draining", "b refuses")],
+)
+def test_the_lead_alone_can_say_what_stops_its_follower(action, value, state, why):
+    cluster = Cluster([link()])
+    cluster.inject(action, "b", for_s=60, value=value)
+    answers(cluster)
+    network = plan_network({("a", "b"): link().calibration}, {})
+    (seen,) = assess(network, {"a": cluster.inspect("a")}).links
+    assert seen.state == state and seen.why.startswith(why)

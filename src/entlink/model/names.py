@@ -28,6 +28,11 @@ def order_name(node: str, app: str, order_id: str) -> str:
     return f"{node}/{app}/{order_id}"
 
 
+def is_quote(name: str) -> bool:
+    """A request for a quote is named like an order, with an ID that no order can have."""
+    return "/?" in name
+
+
 def origin_of(order: str) -> str:
     """The node at which an order was placed."""
     return order.partition("/")[0]

@@ -7,6 +7,7 @@ from typing import Literal, TypeVar
 from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
+from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
 from entlink.monitor.probe import (
     NoAnswer,
@@ -168,6 +169,9 @@ def _link_state(
     for node in ends:
         if isinstance(reading := readings[node], Report) and reading.draining:
             return "draining", f"{node} refuses new orders"
+    for report in ends.values():
+        if report and report.trouble is Reason.DRAINING:
+            return "draining", f"{report.peer} refuses new orders"
     decisive = next(iter(states.values()))
     measured = next(report.measured for report in ends.values() if report)
     if decisive == "noisy" and measured and measured.fidelity is None:
@@ -176,6 +180,9 @@ def _link_state(
 
 
 def _why_down(ends: Mapping[str, LinkReport]) -> str:
+    for report in ends.values():
+        if report.trouble is Reason.DISK_TROUBLE:
+            return f"{report.peer}'s disk is full, failing or too slow"
     parts = {"station": "the station", "device": "its device", "peer": "the other end"}
     for part, words in parts.items():
         if nodes := [node for node, report in ends.items() if part in report.unreached]:

@@ -11,6 +11,7 @@ from entlink.link.lead.lead import Lead
 from entlink.link.order import Order
 from entlink.link.removal import Removal
 from entlink.model.config import LinkEnd
+from entlink.model.names import is_quote
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
@@ -66,7 +67,8 @@ class Link:
     # What its end tells it
 
     def answered(self, name: str, quote: Quote, now: int) -> None:
-        self.tally.answered(quote, now)
+        if not is_quote(name):
+            self.tally.answered(quote, now)
         self.placing.answered(name, quote, now)
 
     def admitted(self, order: Order, now: int) -> None:

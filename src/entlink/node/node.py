@@ -268,13 +268,13 @@ class Node:
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         retention_ns = int(self._clients.config.retention_s * SECOND)
+        self._log.keep_house(now)  # first, as what it can read again makes links catch up
         for link in self._links:
             try:
                 if link.keep_house(retention_ns, now) or link.end.book.lacking:
                     self._links.stirred[link] = None
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)
-        self._log.keep_house(now)
 
     def _note_deafness(self, now: int) -> None:
         """Clients may have verdicts that this node could not hear, so none counts as lost yet."""

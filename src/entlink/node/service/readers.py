@@ -315,9 +315,10 @@ class Readers:
                     return False
                 reader.connection.send(pairs)
                 if type(pairs) is client.MeasuredPairs:
+                    new_from = max(pairs.position, order.sent[-1].end if order.sent else 0)
+                    self._count(order, max(commit.end - new_from, 0))
                     order.note_sent(pairs.position, commit.end)
                 reader.sent = commit.end
-                self._count(order, len(pairs.seqs))
         return True
 
     def _count(self, order: Order, pairs: int) -> None:
