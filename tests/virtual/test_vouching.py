@@ -11,6 +11,7 @@ from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
 from entlink.virtual.cluster import Cluster
 from tests.station.test_sampler import samples
+from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 from tests.virtual.test_off_calibration import at_lead
 
@@ -195,6 +196,35 @@ def test_a_grant_stops_with_the_vouching_though_the_ends_cannot_open_an_epoch():
     delivered = len(recorded(cluster, records.Stored))
     cluster.run(100)
     assert len(recorded(cluster, records.Stored)) == delivered > 0
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_station_binds_no_pair_past_the_vouching_though_its_lead_is_away(fault):
+    cluster = metro_link(1)
+    cluster.app("a").order("b", Terms.standing(1, 0.9, 20_000, 15))
+    cluster.run(1)
+    cluster.inject("noisy", "a:b", 1000, 0.17)
+    cluster.inject(fault, "a", 1000)
+    cluster.run(NOTICE_S)
+    delivered = len(recorded(cluster, records.Stored, "b"))
+    cluster.run(100)
+    assert len(recorded(cluster, records.Stored, "b")) == delivered > 1
+
+
+def test_measured_pairs_keep_the_fidelity_of_the_time_when_they_were_made():
+    cluster = Cluster([link(success_prob=1e-3)], ("app", "raw"), seed=1)
+    cluster.inject("noisy", "a:b", 20, 0.17)
+    cluster.run(19)
+    receiver = RawClient(cluster, "b", "raw")
+    receiver.answer_to(receiver.line("accept", ref=1, senders=["*"]))
+    order = cluster.app("a").order("b", Terms("measure", 20, 0.5, 60_000), receiver="raw")
+    cluster.run(15)
+    assert not loss(cluster)
+    heir = RawClient(cluster, "b", "raw")
+    heir.send("resume", order=order.name, peer="a", through=0)
+    cluster.run(1)
+    first, again = (each.of_type("measured_pairs")[0]["fidelity"] for each in (receiver, heir))
+    assert first == again < 0.81
 
 
 @pytest.mark.parametrize("seed", range(6))

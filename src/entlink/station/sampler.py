@@ -14,9 +14,9 @@ from zlib import crc32
 
 from entlink.hardware.device import MAX_TEST_PAIRS, Sample, Sampled
 from entlink.hardware.optics import Optics, SampledPairs
-from entlink.model.physics import OVERDUE, STALE_DECAYS, Calibration, Measurements
+from entlink.model.physics import MAX_LOSS, OVERDUE, STALE_DECAYS, Calibration, Measurements
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.station.fidelity_meter import YARDSTICK_LOSS, FidelityMeter, Tests
+from entlink.station.fidelity_meter import STEP, YARDSTICK_LOSS, FidelityMeter, Tests
 from entlink.station.rate_meter import FEWEST_SHOWN, TICK_NS
 from entlink.wire.station_messages import Light
 
@@ -65,7 +65,8 @@ class Sampler:
         self._period_ns = self._look_ns * LOOKS_A_PERIOD
         self._oldest_ns = int(calibration.decay_ms * MS * STALE_DECAYS)  # would drown the rest
         self._phase_ns = crc32(link.encode()) * TICK_NS
-        self._overdue_ns = int(OVERDUE * calibration.vouching_ns)
+        self._vouching_ns = calibration.vouching_ns
+        self._overdue_ns = int(OVERDUE * self._vouching_ns)
         alarm = math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5
         self.meter = FidelityMeter(alarm, calibration.fidelity)
         self.meter.trusted_at = since
@@ -134,6 +135,11 @@ class Sampler:
             )
         return True
 
+    def vouches(self, fidelity_loss: float, now: int) -> bool:
+        """That new pairs lack no more than this."""
+        is_tested = now < self.meter.tested_at + self._vouching_ns
+        return fidelity_loss >= (self.meter.loss - STEP / 2 if is_tested else MAX_LOSS)
+
     def is_overdue(self, now: int) -> bool:
         return now >= self.meter.tested_at + self._overdue_ns
 
@@ -154,7 +160,7 @@ class Sampler:
         worth, within_ns = (
             (URGENT_WORTH, length_ns) if is_urgent else (USUAL_WORTH, self._period_ns)
         )
-        time_left = 1 - (now - self.meter.tested_at) / self._calibration.vouching_ns
+        time_left = 1 - (now - self.meter.tested_at) / self._vouching_ns
         factor = FREE_FACTOR if time_left > 0 else 1  # If not, orders are waiting for it.
         expiring = max(factor * worth / self._free_worth, _FEWEST_EXPIRING)
         if self._free_rate == math.inf and is_busy and is_urgent:

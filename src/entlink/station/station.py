@@ -283,7 +283,8 @@ class Station:
                     until = min(until, expires, turn.wakes if asleep < len(queue) else turn.opens)
                     continue
                 expires = turn.opens if now < turn.opens else turn.closes
-            if grant.nonce != optics.nonce or (turn and now < turn.opens):
+            is_vouched = self._sampler.vouches(first.arm.fidelity_loss, now)
+            if grant.nonce != optics.nonce or (turn and now < turn.opens) or not is_vouched:
                 optics.trigger = None
                 return min(until, expires)
             trigger = Trigger(

@@ -61,6 +61,8 @@ class Commit(Struct, frozen=True, array_like=True):
     _unused: int = 0
     in_doubt: bool = False
     """Nobody knows whether these pairs were made."""
+    fidelity: float = 0.0
+    """Of measured pairs, as the link was served at the time. An old record has none."""
 
     @property
     def end(self) -> int:
@@ -219,7 +221,6 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """With a loss: the fidelity that it was found against."""
     measured: float | None = None
     """With a loss: the fidelity that test pairs showed."""
-    found_by: int = 0
 
 
 class Found(Struct, frozen=True, array_like=True, tag=15):

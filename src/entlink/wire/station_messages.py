@@ -5,7 +5,7 @@ from msgspec import Struct
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
 from entlink.model.orders import Reason
-from entlink.model.physics import Evidence, Measurements
+from entlink.model.physics import MAX_LOSS, Evidence, Measurements
 from entlink.model.slot import Slot
 from entlink.wire.records import Grant
 
@@ -15,6 +15,8 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
 
     grant: Grant
     slot: Slot
+    fidelity_loss: float = MAX_LOSS
+    """That its plan and its bounds allow for. It waits while the link may have lost more."""
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):

@@ -62,6 +62,7 @@ class Grants:
         self._takes_turns = False  # and whether its turns change the rule
         self._table = _NO_TABLE
         self._rule = Rule()
+        self._fidelity_loss = 0.0
         self._warmth = Warmth()  # for while the queue is empty
 
     def __contains__(self, order: Order) -> bool:
@@ -73,7 +74,7 @@ class Grants:
 
     def begin(self, epoch: Epoch, held: list[int]) -> None:
         """Both ends have fenced all earlier grants, so their T is at most the limit away."""
-        self.generation = self._hardware.generation
+        self.generation, self._fidelity_loss = self._hardware.generation, epoch.fidelity_loss
         self._table, self._rule, self._warmth = _NO_TABLE, Rule(), Warmth()
         self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
         self._retune()
@@ -102,7 +103,7 @@ class Grants:
         if (queued := self.queue.get(stamp)) is None:
             return None
         queued.armed = True
-        self._hardware.station.send(Arm(queued.grant, queued.slot), _TWICE)
+        self._hardware.station.send(Arm(queued.grant, queued.slot, self._fidelity_loss), _TWICE)
         return queued.slot
 
     def heralded(self, herald: Herald) -> tuple[Order, Grant] | None:

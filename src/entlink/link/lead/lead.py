@@ -379,7 +379,9 @@ class Lead:
             bells, stamp = batch.bells[:missing], self._epochs.stamp()
             seqs = list(range(batch.seq, batch.seq + len(bells)))
             place = stamp, order.record.committed, epoch.number, measuring_nonce(epoch.nonce)
-            commit = records.Commit(*place, seqs, bells, [batch.first_at])
+            link = self._end.calibration
+            fidelity = link.fresh(link.highest_setting(order.record.ticket.terms.min_fidelity))
+            commit = records.Commit(*place, seqs, bells, [batch.first_at], fidelity=fidelity)
             self._decide(records.Committed(order.name, commit))
             self._end.readout.committed(order, commit)
         if order:

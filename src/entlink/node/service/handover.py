@@ -72,9 +72,7 @@ def measured_pairs(
         return LostPairs(*pairs)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
-        link, fidelity = end.calibration, order.record.ticket.terms.min_fidelity
-        if not (end.config.is_removed or order.record.notes.removed):  # whose calibration is gone
-            fidelity = link.fresh(link.highest_setting(fidelity))
+        fidelity = commit.fidelity or order.record.ticket.terms.min_fidelity
         return MeasuredPairs(
             *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
         )
