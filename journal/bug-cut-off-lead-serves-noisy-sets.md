@@ -13,5 +13,6 @@ its own evidence is too old. The lead also withdraws its grants without waiting 
 
 **Cost.** A comparison for each look at the queue.
 
-**Test.** `test_a_grant_stops_with_the_vouching_though_the_ends_cannot_open_an_epoch` and the next, in
+**Test.** `test_a_grant_stops_with_the_vouching_though_the_ends_cannot_open_an_epoch` and
+`test_a_station_binds_no_pair_past_the_vouching_though_its_lead_does_nothing`, in
 tests/virtual/test_vouching.py.

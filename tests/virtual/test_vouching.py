@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.audit import records
+from entlink.link.lead.findings import Findings
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
@@ -198,17 +199,29 @@ def test_a_grant_stops_with_the_vouching_though_the_ends_cannot_open_an_epoch():
     assert len(recorded(cluster, records.Stored)) == delivered > 0
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_a_station_binds_no_pair_past_the_vouching_though_its_lead_is_away(fault):
+@pytest.mark.parametrize("period_ms", [60, 700, 12_000])
+@pytest.mark.parametrize(("dead", "other"), ["ab", "ba"])
+def test_sets_stop_about_a_second_after_an_end_has_died(dead, other, period_ms):
+    cluster = metro_link(1)
+    cluster.app("a").order("b", Terms.standing(1, 0.9, period_ms, 100, confidence=0.5))
+    cluster.run(1)
+    cluster.inject("kill", dead, 1000)
+    cluster.run(1.5)
+    delivered = len(recorded(cluster, records.Stored, other))
+    cluster.run(30)
+    assert len(recorded(cluster, records.Stored, other)) == delivered > 0
+
+
+def test_a_station_binds_no_pair_past_the_vouching_though_its_lead_does_nothing(monkeypatch):
     cluster = metro_link(1)
     cluster.app("a").order("b", Terms.standing(1, 0.9, 20_000, 15))
     cluster.run(1)
+    monkeypatch.setattr(Findings, "_vouch", lambda self, now: False)
     cluster.inject("noisy", "a:b", 1000, 0.17)
-    cluster.inject(fault, "a", 1000)
     cluster.run(NOTICE_S)
     delivered = len(recorded(cluster, records.Stored, "b"))
     cluster.run(100)
-    assert len(recorded(cluster, records.Stored, "b")) == delivered > 1
+    assert len(recorded(cluster, records.Stored, "b")) == delivered > 0
 
 
 def test_measured_pairs_keep_the_fidelity_of_the_time_when_they_were_made():

@@ -15,7 +15,7 @@ from entlink.model.failed_orders import FailedOrders
 from entlink.model.names import pair_prefix
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 from entlink.station.rate_meter import RateMeter
 from entlink.station.sampler import Sampler
 from entlink.wire.channel import Channel, Pace, station_channel_name
@@ -38,6 +38,8 @@ from entlink.wire.station_messages import (
 LEAD = 0
 REMEMBERED_GRANTS = 256
 """Twice a link's queue. An end that has restarted asks how far its grants got."""
+_GONE_NS = 300 * MS
+"""An end that has been silent for so long gets no more sets, and nor does its peer."""
 
 _DECODER = msgspec.msgpack.Decoder(ToStation)
 
@@ -278,11 +280,15 @@ class Station:
             expires = slot.expires
             if slot.cadence:
                 turn, wanted = slot.cadence.turn(first.period, now), recipe.batch
+                until = min(until, self._sound_out(turn, now))
                 if now < turn.wakes:
                     asleep += 1
                     until = min(until, expires, turn.wakes if asleep < len(queue) else turn.opens)
                     continue
                 expires = turn.opens if now < turn.opens else turn.closes
+                if any(channel.is_silent(now - _GONE_NS) for channel in self.channels):
+                    optics.trigger = None
+                    return min(until, expires, now + _GONE_NS // 10)
             is_vouched = self._sampler.vouches(first.arm.fidelity_loss, now)
             if grant.nonce != optics.nonce or (turn and now < turn.opens) or not is_vouched:
                 optics.trigger = None
@@ -305,6 +311,15 @@ class Station:
             return min(until, expires)
         optics.trigger = None
         return until
+
+    def _sound_out(self, turn: Turn, now: int) -> int:
+        """No set is bound for an end that has died since the last. Returns when to call again."""
+        if now < (asks_at := turn.opens - 2 * _GONE_NS):
+            return asks_at
+        for channel in self.channels:
+            if channel.heard_at < asks_at - _GONE_NS:
+                channel.probe()
+        return NEVER
 
     def _bind(
         self, first: _Open, pairs: list[tuple[int, int]], spare: int, turn: Turn | None, now: int
