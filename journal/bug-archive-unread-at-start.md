@@ -19,3 +19,4 @@ that seed.
 **What else was considered.** Refusing to start would bring back
 [unreadable-archive-stops-node](bug-unreadable-archive-stops-node.md).
 A first mend tried every 2 s, and wanted a peer with every filing. Seed 3053 then recovered too slowly.
+Seed 8432 did so for single entries that a catch-up could not read, which are now tried as often.

@@ -109,6 +109,19 @@ def test_a_lead_that_lacks_unreadable_orders_admits_no_repeat_of_them():
     assert answers(cluster, 1) == {"fulfilled"}
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_an_order_that_a_peer_lacks_is_sent_soon_after_it_can_be_read(seed):
+    cluster = Cluster([link()], seed=seed)
+    run_to_end(cluster, cluster.app("a").order("b", key(1)))
+    cluster.run(70)
+    cluster.nodes["b"].disk.failing_reads = range(10**9)
+    restart(cluster, {"a": None})
+    cluster.run(2)
+    cluster.nodes["b"].disk.failing_reads = range(0)
+    cluster.run(0.7)
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
 def start_with_an_unreadable_archive(cluster, node, monkeypatch):
     """Returns an order that is in it."""
     order = cluster.app("a").order("b", key(1))

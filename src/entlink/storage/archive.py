@@ -73,6 +73,10 @@ class Archive:
             highest[link] = max(highest[link], self._highest[link])
         return Extent(self._secret, *span, forgotten, self.lacking, self._holes, highest)
 
+    @property
+    def has_unreadable_entries(self) -> bool:
+        return bool(self.unread_links) or any(self._left_out.values())
+
     def namesakes(self, name: str) -> dict[str, Filed | None]:
         """Asking again at once reads nothing, so all that one request is told agrees."""
         if self._last_found and self._last_found[0] == name:

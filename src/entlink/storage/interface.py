@@ -69,6 +69,10 @@ class Ledger(Protocol):
     def has_expired_entries(self) -> bool:
         """Whether a checkpoint would forget any."""
 
+    @property
+    def has_unreadable_entries(self) -> bool:
+        """Whether a catch-up is waiting for any that `keep_house` may yet read."""
+
     def keep_house(self, now: int) -> None:
         """Count the time, and try again what could not be read."""
 

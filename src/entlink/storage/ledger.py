@@ -134,6 +134,10 @@ class DiskLedger:
     def has_expired_entries(self) -> bool:
         return self._archive.has_entries_before(self._running_ns - self._retention_ns)
 
+    @property
+    def has_unreadable_entries(self) -> bool:
+        return self._archive.has_unreadable_entries
+
     def keep_house(self, now: int) -> None:
         self._count_time(now)
         self._archive.recheck()

@@ -162,7 +162,7 @@ class Log:
             _logger.warning("the disk works again")
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
             _logger.error("refusing orders: %s", self.complaint)
-        has_read_more = bool(self.ledger.unread_links) and self._read_again(now)
+        has_read_more = self.ledger.has_unreadable_entries and self._read_again(now)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
             return has_read_more or self.disk != was
@@ -193,12 +193,12 @@ class Log:
         self.retry_at = now + DISK_RETRY_NS
 
     def _read_again(self, now: int) -> bool:
-        """Sooner than housekeeping would, as links wait for it. Returns whether it could."""
+        """Sooner than housekeeping, as links wait for it. Returns whether any can catch up."""
         if now >= self._read_again_at:
             self._read_again_at = now + _RETIME_WITHIN_NS
             self.ledger.keep_house(self._running_ns(now))
         self._sync_at = min(self._sync_at, self._read_again_at)
-        return not self.ledger.unread_links
+        return bool(self.ledger.lacking)
 
     def _running_ns(self, now: int) -> int:
         self._paused_ns += max(0, now - self._counted_at - 2 * HOUSEKEEPING_NS)
