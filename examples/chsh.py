@@ -36,7 +36,10 @@ async def measure_all(
         if block.lost:
             continue
         settings = random.choices((0, 1), k=len(block))
-        bits = await client.measure(block, [bases[s] for s in settings], phi_plus=True)
+        try:
+            bits = await client.measure(block, [bases[s] for s in settings], phi_plus=True)
+        except entlink.NodeUnreachable:  # the earlier trials still count
+            continue
         for pair, setting, bit in zip(block, settings, bits, strict=True):
             if bit is not None:
                 trials[pair.id] = Trial(setting, bit, pair.fidelity)

@@ -26,9 +26,12 @@ async def sense(client: entlink.AsyncClient, order: Order, phase: float) -> Read
     async for block in order:
         if block.lost:  # a missed period, or pairs that came too late
             continue
-        await client.correct(block)
-        await client.rotate(block, "z", phase)
-        bits = await client.measure(block, entlink.X, after_ms=SENSE_MS)
+        try:
+            await client.correct(block)
+            await client.rotate(block, "z", phase)
+            bits = await client.measure(block, entlink.X, after_ms=SENSE_MS)
+        except entlink.NodeUnreachable:  # the order carries on when the node is back
+            continue
         for pair, bit in zip(block, bits, strict=True):
             if bit is not None:
                 readings[pair.id] = bit, pair.fidelity_at()

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import runpy
 import select
 import signal
 import subprocess
@@ -11,12 +12,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from random import Random
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 import qlink_interface as qlink
 
-from entlink import AsyncClient, AsyncOrder, Client, Lost, Terms
+from entlink import AsyncClient, AsyncOrder, Client, Lost, NodeUnreachable, Terms
 from entlink.cli.printer import Printer
 from entlink.client.qlink import QlinkAdapter, _bases, _Voids
 from entlink.client.session import Session
@@ -167,6 +168,19 @@ def test_an_example_runs_again_after_it_was_interrupted(cluster, name, long, sho
     with example(cluster, name, short) as second:
         second.wait(2 * PATIENCE_S)
         assert "=" in output_of(second)
+
+
+@pytest.mark.parametrize(
+    ("name", "loop", "setting"), [("sensing.py", "sense", 0.3), ("chsh.py", "measure_all", "ZX")]
+)
+def test_an_example_outlasts_a_node_that_is_down_for_a_measurement(name, loop, setting):
+    client, order, block = AsyncMock(), MagicMock(), MagicMock(lost=False)
+    block.__iter__.return_value = [Mock(id="a:b/1")]
+    order.__aiter__.return_value = [block, block]
+    block.__len__.return_value = 1
+    client.measure.side_effect = [NodeUnreachable("no answer"), [1]]
+    read = runpy.run_path(str(EXAMPLES / name))[loop]
+    assert [*asyncio.run(read(client, order, setting))] == ["a:b/1"]
 
 
 @pytest.mark.parametrize(("purpose", "code"), [(70, "REJECTED"), (-7, "REJECTED"), (-3, None)])

@@ -143,6 +143,31 @@ def test_closing_a_client_that_is_connecting_ends_that_call(node):
     assert isinstance(error(), entlink.ClientClosed)
 
 
+def test_a_cursor_is_not_read_while_the_client_s_thread_is_moving_it(cluster, monkeypatch):
+    with (
+        Client(cluster.credential("a", "alice")) as alice,
+        Client(cluster.credential("b", "bob")) as bob,
+    ):
+        bob.accept("a/alice")
+        order = alice.create_measure("b", "bob", pairs=9, min_fidelity=0.8, deadline_ms=1e6)
+        monkeypatch.setattr(
+            type(order._reader), "cursor", property(lambda _: alice._lock._is_owned())
+        )
+        assert order.cursor is True
+
+
+def test_a_client_whose_connecting_is_interrupted_does_not_live_on(node, monkeypatch):
+    def interrupt(_):
+        eventually(lambda: client._session)
+        raise KeyboardInterrupt
+
+    client = Client(node.credential(), timeout_s=10 * PATIENCE_S)
+    monkeypatch.setattr("entlink.client.blocking.Future.result", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.connect()
+    eventually(lambda: client.session.closed)
+
+
 def test_a_client_outlives_the_cancelling_of_every_task(cluster):
     async def cancel_all():
         others = asyncio.all_tasks() - {asyncio.current_task()}
@@ -322,6 +347,39 @@ def test_the_end_of_an_earlier_socket_leaves_the_present_one_alone(node):
 
     with asyncio.Runner(loop_factory=Loop) as runner:
         runner.run(main())
+
+
+@pytest.mark.parametrize("then", ["waits", "closes"])
+def test_a_client_whose_tasks_were_cancelled_redials_with_no_call_to_prompt_it(node, then):
+    async def main():
+        loop = asyncio.get_running_loop()
+        client = await AsyncClient(node.credential()).connect()
+        for task in asyncio.all_tasks() - {asyncio.current_task()}:
+            task.cancel()
+        await asyncio.sleep(connection.REDIAL_S / 2)
+        client.session.release(["a:b/1"], now_ns())
+        await (asyncio.sleep(1) if then == "waits" else client.close())
+        assert len(loop.transports) == 2
+        await client.close()
+
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(main())
+
+
+def test_a_crowd_redials_a_dead_node_in_turn(node, monkeypatch):
+    async def refuse(_):
+        dials.append(asyncio.get_running_loop().time())
+        raise ConnectionRefusedError
+
+    async def main():
+        crowd = [AsyncClient(node.credential(), timeout_s=3).connect() for _ in range(300)]
+        return await asyncio.gather(*crowd, return_exceptions=True)
+
+    dials = []
+    monkeypatch.setattr(dialling, "connect", refuse)
+    with asyncio.Runner(loop_factory=SkippingLoop) as runner:
+        assert {type(error) for error in runner.run(main())} == {entlink.NodeUnreachable}
+    assert 450 <= sum(1 <= at < 2 for at in dials) <= 550
 
 
 def test_closing_has_one_time_limit(node):

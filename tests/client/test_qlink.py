@@ -111,3 +111,25 @@ def test_a_measured_pairs_goodness_is_an_estimate_and_not_the_minimum(cluster):
     request = qlink.ReqMeasureDirectly(remote_node_id=2, purpose_id=7, number=3)
     ours, theirs = with_adapters(cluster, lambda *ends: exchange(*ends, request))
     assert [response.goodness for response in ours + theirs] == [FAST.fidelity] * 6
+
+
+def test_any_max_time_has_a_response(cluster):
+    async def scenario(creator, receiver):
+        short = qlink.ReqCreateAndKeep(**COMMON | {"time_unit": 0}, max_time=900)
+        (error,) = await flatten(creator.create(short))
+        assert error.error_code is qlink.ErrorCode.NOTIME
+        return await exchange(creator, receiver, qlink.ReqMeasureDirectly(**COMMON, max_time=10**6))
+
+    ours, theirs = with_adapters(cluster, scenario)
+    assert [type(response) for response in ours + theirs] == [qlink.ResMeasureDirectly] * 2
+
+
+def test_an_error_names_the_request_s_creator_at_both_ends(cluster):
+    async def scenario(creator, receiver):
+        ours = creator.create(qlink.ReqMeasureDirectly(**COMMON, number=500_000))
+        first, *_ = await anext(ours)
+        await creator._client.cancel(f"qlink:7:{first.create_id}")
+        return await asyncio.gather(flatten(ours), flatten(receiver.receive()))
+
+    for responses in with_adapters(cluster, scenario):
+        assert {r.origin_node_id for r in responses if isinstance(r, qlink.ResError)} == {1}

@@ -41,6 +41,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if args.bases != DEFAULT_BASES and not args.measure:
         raise CommandError("--bases applies only with --measure")
+    if args.take_over and args.id is None:
+        raise CommandError("--take-over applies only with --id")
     terms = _terms(args)
     with pairs.connected(args) as client:
         try:
@@ -96,7 +98,8 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
         printer.quote(refusal.quote, terms, refusal.order)
         return 1
     except HeldElsewhere as known:
-        hint = ". Here that is --take-over" * (terms.is_resumable and not known.status.attended)
+        could_take_over = terms.is_resumable and not (known.status.attended or args.take_over)
+        hint = ". Here that is --take-over" * could_take_over
         printer.say("known", f"{known}{hint}", order=known.status.order, state=known.status.state)
         return int(known.status.state != "fulfilled")
     except Unanswered as failure:

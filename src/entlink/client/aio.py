@@ -142,7 +142,6 @@ class AsyncClient(BaseClient):
         try:
             while True:
                 subject, until = next(steps)
-                self._connection.keep_dialling()
                 waiter: asyncio.Future[None] = asyncio.Future()
                 wake = functools.partial(_finish, waiter)
                 self._waiters.setdefault(subject, []).append(wake)

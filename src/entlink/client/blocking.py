@@ -2,6 +2,7 @@
 
 A background thread keeps the connection, so that pings are answered and deadlines kept while the
 application computes. Calls run in the caller's thread, under a lock, and any thread may make them.
+The application's code never runs under that lock.
 """
 
 import asyncio
@@ -21,12 +22,14 @@ from entlink.client.connection import LINGER_S, Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
+from entlink.client.order import Order
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.session import logger
-from entlink.client.threads import ClientThread, assign_thread, here
+from entlink.client.stream import Cursor
+from entlink.client.threads import ClientThread, assign_thread
 from entlink.client.timer import sleep_s
 from entlink.clock import now_ns
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 
 P = ParamSpec("P")
 CLOSE_WITHIN_S = 2 * LINGER_S
@@ -38,6 +41,13 @@ class BlockingOrder(BaseOrder[B]):
     def __init__(self, reader: Reader[B], client: "Client") -> None:
         super().__init__(reader, client._act)
         self._run = client._run
+        self._client = client
+
+    @property
+    def cursor(self) -> Cursor:
+        """The place after the last block. Save it with that block, to `resume` from there."""
+        with self._client._lock:
+            return self._reader.cursor
 
     def __iter__(self) -> Iterator[B]:
         return self
@@ -118,6 +128,8 @@ class Client(BaseClient):
         self._has_ended = threading.Event()
         self._detaches: bool | None = None
         """Set by the first call to `close`."""
+        self._is_telling = False
+        """Whether `on_event` is running."""
 
     def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -130,15 +142,15 @@ class Client(BaseClient):
         self._in_loop(lambda: self._start(thread, connected))
         try:
             connected.result()
-        except Exception:
-            self._await_end(thread)
+        except BaseException:
+            self.close()
             raise
         atexit.register(self._close_at_exit)  # or the last verdicts would die with the thread
         return self
 
     def close(self, *, detach: bool = False) -> None:
         """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
-        if self._thread and self._session:
+        if self._thread:
             if self._detaches is None:
                 self._detaches = detach
             self._in_loop(self._closing.set)
@@ -206,14 +218,17 @@ class Client(BaseClient):
             with self._lock:
                 self._wake_all()
 
-    def _dispatch(self, event: Event) -> None:
+    def _tell(self, on_event: Callable[[Event], object], event: Event) -> None:
+        assert self._thread
+        self._is_telling = True
         try:
-            super()._dispatch(event)
-        except (SystemExit, KeyboardInterrupt):  # from `on_event`, which cannot end the program
-            if not self._is_in_own_thread():
-                raise
+            with self._thread.unlocked():
+                on_event(event)
+        except (SystemExit, KeyboardInterrupt):  # which cannot end the program from this thread
             logger.warning("`on_event` called for an exit, so the client closes")
             self.close(detach=True)
+        finally:
+            self._is_telling = False
 
     def _disown(self) -> None:
         """In a forked child, which has neither the client's thread nor its socket."""
@@ -221,12 +236,9 @@ class Client(BaseClient):
             self._session.closed, self._session.closed_at = True, 0  # no cancel is on its way
         self._lock, self._thread, self._session = threading.RLock(), None, None
         self._closing, self._has_ended = asyncio.Event(), threading.Event()
+        self._is_telling = False
 
     def _act(self, action: Callable[[], object]) -> None:
-        if here.thread and self._has_other_lock(here.thread):
-            with here.thread.unlocked():
-                self._act(action)
-            return
         with self._lock:
             action()
             self._flush()
@@ -237,15 +249,12 @@ class Client(BaseClient):
             return
         while session.events and not self._on_event:
             self._dispatch(session.events.popleft())
-        if not session.events:  # `on_event` hears of a delivery before the node does
+        if not (session.events or self._is_telling):  # `on_event` has a delivery before the node
             self._connection.write_from_thread()
         if self._connection.needs_flush:
             self._in_loop(self._connection.flush)
 
     def _run(self, steps: Steps[T]) -> T:
-        if here.thread and self._has_other_lock(here.thread):
-            with here.thread.unlocked():
-                return self._run(steps)
         subject: object = None
         waiter = threading.Lock()
         wake = waiter.release
@@ -254,7 +263,11 @@ class Client(BaseClient):
                 with self._lock:
                     if subject in self._waiters:
                         self._stop_waiting(subject, wake)
+                    if self._is_telling and now_ns() >= _due_at(subject):
+                        self.session.advance(now_ns())  # `on_event` may be waiting for this caller
                     subject, until = next(steps)
+                    if self._on_event:
+                        until = min(until, max(_due_at(subject), now_ns() + MS))
                     if self._is_in_own_thread():
                         raise InvalidRequest("`on_event` must not make a call that waits")
                     waiter.acquire(blocking=False)
@@ -271,9 +284,6 @@ class Client(BaseClient):
                 steps.close()
                 self._flush()
 
-    def _has_other_lock(self, thread: ClientThread) -> bool:
-        return thread is not self._thread and thread.lock._is_owned()  # type: ignore[attr-defined]
-
     def _is_in_own_thread(self) -> bool:
         return self._thread is not None and self._thread.is_current
 
@@ -281,6 +291,10 @@ class Client(BaseClient):
         if self._thread and not self._has_ended.is_set():
             with suppress(RuntimeError):  # the client has just closed, and its loop with it
                 self._thread.loop.call_soon_threadsafe(callback)
+
+
+def _due_at(subject: object) -> int:
+    return subject.fail_at if isinstance(subject, Order) else NEVER
 
 
 _connected: WeakSet[Client] = WeakSet()

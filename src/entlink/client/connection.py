@@ -114,8 +114,8 @@ class Connection:
         self._credential_trouble = ""
         self._dial_queue = _dial_queues.setdefault(self._loop, asyncio.Semaphore(DIALS_PER_TURN))
         self._has_dialled = asyncio.Event()
-        self._dialler = self._loop.create_task(self._keep_connected())
         self._is_shut = False
+        self._start_dialler()
 
     async def ready(self, timeout_s: float = 5) -> None:
         """Wait until the node has accepted the credential. The time runs from the first dial."""
@@ -134,7 +134,7 @@ class Connection:
         give_up_s = self._loop.time() + LINGER_S
         try:
             if not session.settled:
-                self.keep_dialling()
+                self._revive_dialler()
             self.flush()
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
             if transport := self._transport:
@@ -147,11 +147,6 @@ class Connection:
             self._has_dialled.set()
         await asyncio.wait([self._dialler])
         self._timer.set(NEVER)
-
-    def keep_dialling(self) -> None:
-        """A program that cancels all of its tasks cancels this connection's too."""
-        if self._dialler.cancelling() and not self._is_shut:
-            self._dialler = self._loop.create_task(self._keep_connected())
 
     @property
     def needs_flush(self) -> bool:
@@ -231,7 +226,7 @@ class Connection:
         self.flush()
 
     def _received(self, data: bytes) -> None:
-        with self._lock:  # throughout, so that no other thread comes upon these events
+        with self._lock:  # until they are flushed, so that no call dispatches these events
             try:
                 self.session.data_received(data, now_ns())
             except ProtocolError as error:
@@ -249,6 +244,19 @@ class Connection:
             self.session.connection_lost(now_ns())
         self.flush()
 
+    def _start_dialler(self) -> None:
+        def ended(_: object) -> None:
+            if not self._is_shut:  # Not at once: the loop may be about to close.
+                self._loop.call_later(REDIAL_S, self._revive_dialler)
+
+        self._dialler = self._loop.create_task(self._keep_connected())
+        self._dialler.add_done_callback(ended)
+
+    def _revive_dialler(self) -> None:
+        """A program that cancels all of its tasks cancels this connection's too."""
+        if self._dialler.cancelling() and not self._is_shut:
+            self._start_dialler()
+
     async def _keep_connected(self) -> None:
         while not self.session.rejection:
             async with self._dial_queue:  # not held while dialling: a silent node delays no other
@@ -261,7 +269,8 @@ class Connection:
                         break
             except Exception as error:
                 self._trouble = str(error)
-            await asyncio.sleep(next_dial - self._loop.time())
+            now = self._loop.time()
+            await asyncio.sleep(self._resolver.redials.book(max(next_dial, now)) - now)
             self._reload_credential()
 
     async def _stay_connected(self, address: dialling.Address) -> bool:

@@ -9,11 +9,13 @@ import ssl
 import threading
 from contextlib import suppress
 from typing import Any, NamedTuple
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 from entlink.client.errors import CredentialError
 
 LOOK_UP_EVERY_S = 1.0
+REDIAL_GAP_S = 0.002
+"""Between any two redials of one node from this process."""
 SILENT_HOST_S = 5
 """After this long the kernel probes a remote node, whose machine may be gone."""
 
@@ -23,11 +25,27 @@ class Address(NamedTuple):
     place: tuple[Any, ...]
 
 
+class Redials:
+    """Takes a crowd of clients in turn, or redialling would leave none the time for a deadline."""
+
+    def __init__(self) -> None:
+        self._free_at = 0.0  # Threads that race for it only share a turn.
+
+    def book(self, earliest_s: float) -> float:
+        turn_s = max(earliest_s, self._free_at)
+        self._free_at = turn_s + REDIAL_GAP_S
+        return turn_s
+
+
+_redials = WeakValueDictionary[tuple[str, int], Redials]()
+
+
 class Resolver:
     """Looks a name up in a thread of its own, which neither a dial nor an exit has to wait for."""
 
     def __init__(self, host: str, port: int) -> None:
         self.host, self.port = host, port
+        self.redials = _redials.setdefault((host, port), Redials())
         self.last_reached: Address | None = None
         self._loop = asyncio.get_running_loop()
         self._found: list[Address] = []

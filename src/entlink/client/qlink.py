@@ -3,6 +3,7 @@
 Packages in this field number Bell states and bases differently, so both are mapped by name.
 """
 
+import functools
 import itertools
 import math
 import re
@@ -17,7 +18,8 @@ from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import MeasuredBlock, StoredBlock, StoredPair
 from entlink.client.errors import InvalidRequest, Refused, Unanswered
 from entlink.model.limits import WINDOW
-from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
+from entlink.model.names import origin_of
+from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
 
@@ -91,18 +93,22 @@ class QlinkAdapter:
     async def create(self, request: Any) -> Responses:
         """The responses to a create request. It has succeeded if they end with no `ResError`."""
         create_id, peer = secrets.randbits(63), self._node_name(request.remote_node_id)
+        origin = self._numbers[self._client.credential.node]
         if not self._supports(request):
-            yield [self._error(create_id, "UNSUPP")]
+            yield [_error(create_id, origin, "UNSUPP")]
+            return
+        if 0 < (terms := self._terms(request)).deadline_ms < MIN_DEADLINE_MS:
+            yield [_error(create_id, origin, "NOTIME")]
             return
         measures = isinstance(request, qlink.ReqMeasureDirectly)
         bases = _local_bases(request) if measures else _bases("NONE")
         order_id = f"qlink:{request.purpose_id}:{create_id}"
         try:
             order = await self._client.create(
-                peer, self._remote_app, self._terms(request), bases=[*bases.values()], id=order_id
+                peer, self._remote_app, terms, bases=[*bases.values()], id=order_id
             )
         except (Refused, Unanswered) as error:
-            yield [self._error(create_id, _ERROR_CODES.get(error.reason, "OTHER"))]
+            yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
             return
         async for responses in self._responses(order, request.purpose_id, create_id, [*bases]):
             yield responses
@@ -158,7 +164,7 @@ class QlinkAdapter:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
         deadline_ms = request.max_time * _MS_PER_TIME_UNIT[request.time_unit] or MAX_DEADLINE_MS
-        asked = request.number, request.minimum_fidelity, deadline_ms
+        asked = request.number, request.minimum_fidelity, min(deadline_ms, MAX_DEADLINE_MS)
         if isinstance(request, qlink.ReqMeasureDirectly):
             return Terms("measure", *asked)
         return Terms("keep", *asked, together=bool(request.atomic), hold_ms=self._hold_ms)
@@ -172,8 +178,11 @@ class QlinkAdapter:
             "remote_node_id": self._numbers[order.peer],
         }
 
+        origin = self._numbers[origin_of(order.name)]
+        expiry = functools.partial(_expiry, create_id, origin)
+
         def expiries(spans: list[range]) -> list[Any]:
-            return [self._expiry(create_id, span[0], span[-1]) for span in spans]
+            return [expiry(span[0], span[-1]) for span in spans]
 
         voids = _Voids()
         recent: deque[StoredBlock | MeasuredBlock] = (
@@ -189,7 +198,7 @@ class QlinkAdapter:
                     recent.popleft()
                 if block.lost:
                     ids = block.ids
-                    responses = [self._expiry(create_id, _number(ids[0]), _number(ids[-1]))]
+                    responses = [expiry(_number(ids[0]), _number(ids[-1]))]
                 elif isinstance(block, StoredBlock):
                     responses = self._kept(block, common)
                 else:
@@ -203,12 +212,12 @@ class QlinkAdapter:
         responses = expiries(voids.due(order.take_void()))
         outcome = await order.outcome()
         if not outcome.fulfilled:
-            yield [*responses, self._error(create_id, _ERROR_CODES.get(outcome.reason, "OTHER"))]
+            yield [*responses, _error(create_id, origin, _ERROR_CODES.get(outcome.reason, "OTHER"))]
             unconfirmed = await self._client.await_voids(order)
             responses = expiries(voids.due(order.take_void()))
             blocks = (block for block in recent if block.end > unconfirmed.start)
             if ids := [pair.id for b in blocks for pair in b if pair.position in unconfirmed]:
-                responses.append(self._expiry(create_id, _number(ids[0]), _number(ids[-1])))
+                responses.append(expiry(_number(ids[0]), _number(ids[-1])))
         if responses:
             yield responses
 
@@ -230,16 +239,6 @@ class QlinkAdapter:
             )
             responses.append(response)
         return responses
-
-    def _expiry(self, create_id: int, first: int, last: int) -> Any:
-        error = self._error(create_id, "EXPIRE")
-        error.use_sequence_number_range = True
-        error.sequence_number_low, error.sequence_number_high = first, last + 1
-        return error
-
-    def _error(self, create_id: int, code: str) -> Any:
-        origin = self._numbers[self._client.credential.node]
-        return qlink.ResError(create_id, qlink.ErrorCode[code], origin_node_id=origin)
 
     def _node_name(self, number: int) -> str:
         if number not in self._nodes:
@@ -269,6 +268,17 @@ class _Voids:
             if cut == untold.stop and position != last:  # only the last can grow
                 del self._untold[position]
         return spans
+
+
+def _error(create_id: int, origin: int, code: str) -> Any:
+    return qlink.ResError(create_id, qlink.ErrorCode[code], origin_node_id=origin)
+
+
+def _expiry(create_id: int, origin: int, first: int, last: int) -> Any:
+    error = _error(create_id, origin, "EXPIRE")
+    error.use_sequence_number_range = True
+    error.sequence_number_low, error.sequence_number_high = first, last + 1
+    return error
 
 
 def _number(pair_id: str) -> int:

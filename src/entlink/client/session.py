@@ -186,8 +186,9 @@ class Session:
 
     @property
     def settled(self) -> bool:
-        """Whether the nodes have recorded every verdict so far, and closing awaits no outcome."""
-        return not (self._orders.unrecorded or (self.closed and self._orders.open))
+        """Whether the nodes have recorded every verdict so far, and closing has no more to do."""
+        is_closing = self.closed and (self._orders.open or self._releases)
+        return not (self._orders.unrecorded or is_closing)
 
     # The application's side
 

@@ -48,7 +48,7 @@ class ClientThread:
 
     @contextmanager
     def unlocked(self) -> Iterator[None]:
-        """From `on_event`, while it uses another thread's client, whose own may be using this."""
+        """For the application's code, which may wait for a thread that is making a call."""
         state = self.lock._release_save()  # type: ignore[attr-defined]
         try:
             yield
@@ -56,17 +56,9 @@ class ClientThread:
             self.lock._acquire_restore(state)  # type: ignore[attr-defined]
 
     def _run(self) -> None:
-        here.thread = self
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             asyncio.set_event_loop(self.loop)
             runner.run(self._is_empty.wait())
-
-
-class _Here(threading.local):
-    thread: ClientThread | None = None
-
-
-here = _Here()
 
 
 class _Pool:

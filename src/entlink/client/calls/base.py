@@ -99,7 +99,10 @@ class BaseClient(ABC):
         elif type(event) is events.Rejected:
             self._wake_all()
         if self._on_event:
-            self._on_event(event)
+            self._tell(self._on_event, event)
+
+    def _tell(self, on_event: Callable[[events.Event], object], event: events.Event) -> None:
+        on_event(event)
 
 
 def as_list(pairs: Pairs) -> list[StoredPair]:
