@@ -174,3 +174,18 @@ def test_what_is_kept_is_bounded_and_the_rest_is_said_to_be_forgotten(monkeypatc
     ]
     answers = [(said["state"], said.get("reason")) for said in map(late.answer_to, lines)]
     assert answers == [("unknown", "forgotten")] * 2 + [("fulfilled", None)] * 3
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_nor_does_the_requesters_leaving_the_network_take_the_outcome(restarts):
+    cluster = Cluster([link(), link("b", "c")], seed=1, retention_s=10)
+    order = acknowledged(cluster, "a", "b", key(1000, 5000))
+    cluster.inject("disconnect", "b", for_s=0.001)
+    cluster.inject("pause_app", "b", for_s=FORGOTTEN_S)
+    cluster.inject("kill", "a", for_s=10_000)
+    cluster.reload("b", without=["a:b"])
+    if restarts:
+        cluster.run(FORGOTTEN_S / 2)
+        cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(FORGOTTEN_S + 5)
+    assert [told.state for told in recorded(cluster, records.Outcome, "b", order)] == ["failed"]

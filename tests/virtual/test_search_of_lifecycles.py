@@ -40,6 +40,7 @@ def test_no_lifecycle_breaks_a_promise(share):
         ("forgetful", 51),
         ("closing", 3082),
         ("closing", 3493),
+        ("turmoil", 7696),
     ],
 )
 def test_a_seed_that_found_a_bug(draw, seed):

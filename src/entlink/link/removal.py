@@ -19,7 +19,7 @@ from entlink.model.limits import ANSWER_PATIENCE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, Decided, Forgotten, Known, Noted, Notes, Verdict
+from entlink.wire.records import RECEIVER, Decided, Forgotten, Known, Noted, Notes, Untold, Verdict
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
@@ -153,6 +153,8 @@ class Removal:
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))
+        if order.record.verdict:
+            end.replica.save(Untold(order.record))
         end.replica.save(Forgotten(order.name))
         end.changed(order, now)
 

@@ -19,7 +19,7 @@ def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
     if statements.is_whole(record) or not end.replica.is_safe(order):
         return
     if start < order.witnessed_from:  # A restart may have lost their acknowledgement.
-        if (order.stored and (record.doubted or record.notes.removed)) or not is_last_chance:
+        if record.doubted or record.notes.removed or not is_last_chance:
             return
     elif any(run.end > start for run in order.sent) and not (
         is_last_chance or _is_gone(end, order)
