@@ -146,7 +146,9 @@ def unconfirmed(record, order):
         lasting = [x for x in order.last if x["state"] not in FINAL and not x["refused"]]
         record.expect("D1", not lasting, order, "its verdict was `recorded`, and is gone")
     for line in doubts:
-        if line["kind"] == "look_up":
+        # A successor that has every pair of a doubted order is told as soon as that fails.
+        has_heir = any(order.successors[client]["t"] < line["t"] for client in order.successors)
+        if line["kind"] == "look_up" and not (has_heir and line["reason"] == "history_lost"):
             early = (order.earliest_deadline + S - line["t"]) / S
             record.expect("G8", early < 0.1, order, f"`unconfirmed` came {early:.1f} s early")
 

@@ -247,8 +247,10 @@ def test_a_short_retention_time_does_not_hasten_the_news_of_a_failure(requester,
 def test_an_order_that_only_its_holder_can_end_outlasts_the_retention_time(requester, receiver):
     cluster = Cluster([link()], retention_s=1, checkpoint_bytes=200)
     order = acknowledged(cluster, requester, receiver, key(100_000, deadline_ms=86_400_000))
-    cluster.app(requester).habits = Habits(resumes=False)
-    cluster.inject("kill_app", requester, for_s=0.1)
+    for node in "ab":  # The receiver or the station could tell that it had too few pairs.
+        cluster.app(node).habits = Habits(resumes=False)
+        cluster.inject("kill_app", node, for_s=0.1)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
     restart(cluster, copy_disks(cluster))
     cluster.run(1)
     cluster.app(receiver).ask(wire.Cancel, order=order.name)

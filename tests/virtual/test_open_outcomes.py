@@ -2,12 +2,15 @@
 
 import pytest
 
+from entlink.client import book
 from entlink.client.stream import Cursor
+from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
+from tests.support.scripted_node import OWN, Script, lost, measured
 from tests.support.virtual import key, link, run_to_end
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -28,6 +31,12 @@ def restart_applications(cluster):
         cluster.inject("kill_app", node, for_s=0.1)
 
 
+def cut_off(cluster, node, for_s):
+    """The node cannot test the application's lifeline."""
+    cluster.inject("disconnect", node, for_s=0.001)
+    cluster.inject("pause_app", node, for_s=for_s)
+
+
 def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
     cluster.run(0.1)
@@ -43,9 +52,17 @@ def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     assert run_to_end(cluster, heir) != ["fulfilled"]
 
 
-def test_a_cancel_ends_an_order_that_has_no_holder_after_both_nodes_restart(cluster):
-    order = acknowledged(cluster, "a", "b", key(3000))
+@pytest.mark.parametrize(
+    ("ordered", "station_too"),
+    [(key(3000), True), (Terms("keep", 3000, 0.9, 60_000, hold_ms=0), False)],
+)
+def test_a_cancel_ends_an_order_with_no_holder_that_may_have_been_fulfilled(
+    cluster, ordered, station_too
+):
+    order = acknowledged(cluster, "a", "b", ordered)
     restart_applications(cluster)
+    if station_too:
+        cluster.inject("kill_station", "a:b", for_s=0.1)
     cluster.inject("kill", "*", for_s=0.1)
     cluster.run(1)
     cluster.operator("a").ask(wire.Cancel, order=order.name)
@@ -62,3 +79,88 @@ def test_an_id_is_in_use_although_its_link_has_yet_to_catch_up(cluster):
     asked = {"terms": terms(), "submitted": cluster.loop.now}
     line = other.line("order", id="o1", peer="c", receiver="app", **asked)
     assert other.answer_to(line)["type"] == "refused"
+
+
+def test_a_holder_that_is_cut_off_on_another_machine_is_not_taken_for_lost(cluster):
+    order = acknowledged(cluster, "a", "b", Terms("keep", 1, 0.9, 1000))
+    cut_off(cluster, "a", for_s=100)
+    cluster.run(70)
+    assert look_up(cluster, "b", order).state != "unconfirmed"
+
+
+def test_a_holder_that_is_cut_off_until_its_deadline_gives_the_reason_that_others_heard(cluster):
+    order = acknowledged(cluster, "a", "b", key(1000, 5000))
+    cut_off(cluster, "a", for_s=10)
+    cluster.app("b").ask(wire.Cancel, order=order.name)
+    run_to_end(cluster, order)
+    assert order.outcome.reason == look_up(cluster, "b", order).reason
+
+
+def test_a_client_that_is_cut_off_on_another_machine_keeps_its_pairs_past_the_retention_time():
+    cluster = Cluster([link()], seed=1, retention_s=10)
+    order = acknowledged(cluster, "a", "b", key(400, 3000))
+    cluster.inject("pause_app", "b", for_s=100)
+    cluster.run(5)
+    cluster.inject("disconnect", "b", for_s=0.001)
+    cluster.run(100)
+    assert not order.void
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_living_holder_that_is_replaced_has_the_outcome_of_its_heir(cluster, is_cut_off):
+    order = acknowledged(cluster, "a", "b", key(400, 3000))
+    if is_cut_off:
+        cut_off(cluster, "a", for_s=10)
+    second = cluster.app("a").second_client(lambda _: None)
+    heir = second.session.resume(Cursor(order.name, "b"), second.now())
+    second.nudge()
+    assert run_to_end(cluster, order, heir) == ["fulfilled"] * 2
+
+
+def test_a_running_holder_recalls_a_verdict_for_two_old_disks_after_any_number(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(book, "MAX_FINISHED", 1)
+    cluster.app("a").session._orders.past._limit = 1
+    order = acknowledged(cluster, "a", "b", key(20, 5000))
+    disks = copy_disks(cluster)
+    run_to_end(cluster, order)
+    for _ in range(3):
+        run_to_end(cluster, cluster.app("a").order("c", key(1)))
+    restart(cluster, {node: disks[node] for node in "ab"})
+    cluster.run(70)
+    assert look_up(cluster, "a", order).state == "fulfilled"
+
+
+def test_no_pair_of_a_fulfilled_order_is_reported_lost_after_a_crash_of_all(cluster):
+    order = cluster.app("a").order("b", Terms("keep", 1, 0.9, 60_000))
+    cluster.run_until(lambda: order.outcome)
+    cluster.inject("kill_app", "a", for_s=100)
+    cluster.inject("power_cut", "*", for_s=0.1)
+    cluster.run(1)
+    heir = RawClient(cluster, "a", "app")
+    cluster.run(125)
+    heir.send("resume", order=order.name, peer="b", through=0, claim=1)
+    cluster.run(1)
+    assert not (order.outcome.fulfilled and heir.of_type("lost_pairs"))
+
+
+def test_no_good_pair_is_given_up_however_many_runs_are_unsettled():
+    script = Script()
+    order = script.acknowledged(Terms("measure", 1000, 0.9, 60_000))
+    for position in range(0, 400, 2):
+        script.say(lost(OWN, position, 1), measured(OWN, position + 1, 1))
+        while script.take(order) is not None:
+            pass
+    assert sum(count for _, count, is_lost in script.reports() if not is_lost) == 200
+
+
+def test_pairs_that_a_dead_application_never_saved_are_void_after_both_nodes_restart():
+    cluster = Cluster([link()], seed=1, retention_s=10)
+    order = acknowledged(cluster, "a", "b", key(400, 3000))
+    cluster.inject("pause_app", "b", for_s=1000)
+    cluster.run(2)
+    cluster.inject("kill_app", "b", for_s=1000)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(200)
+    assert order.void

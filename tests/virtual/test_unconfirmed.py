@@ -3,7 +3,9 @@
 import pytest
 
 from entlink.audit import records
+from entlink.model.orders import Terms
 from entlink.model.time import MS
+from entlink.station.stream_counts import REMEMBERED_STREAMS
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
@@ -98,8 +100,8 @@ def test_a_doubted_order_that_fails_early_is_not_unconfirmed_before_its_deadline
     cluster, requester, receiver
 ):
     order = acknowledged(cluster, requester, receiver, key(20_000, deadline_ms=100_000))
-    cluster.app(requester).habits = Habits(resumes=False)
-    cluster.inject("kill_app", requester, for_s=0.1)
+    abandon(cluster)  # The receiver or the station could tell that it had too few pairs.
+    cluster.inject("kill_station", "a:b", for_s=0.1)
     restart_both(cluster)
     cluster.app(receiver).ask(wire.Cancel, order=order.name)
     cluster.run(98)
@@ -139,3 +141,44 @@ def test_a_holder_is_asked_again_for_a_verdict_that_both_disks_lost(cluster, req
     restart(cluster, disks)
     cluster.run(70)
     assert states(cluster, order) == {"fulfilled"}
+
+
+def abandon(cluster):
+    for node in "ab":
+        cluster.app(node).habits = Habits(resumes=False)
+        cluster.inject("kill_app", node, for_s=0.1)
+
+
+@ENDS
+@pytest.mark.parametrize("ordered", [key(3000), Terms.standing(1, 0.9, 100, 600)])
+def test_a_cancel_ends_an_order_that_has_no_holder_after_both_nodes_restart(
+    cluster, requester, receiver, ordered
+):
+    order = acknowledged(cluster, requester, receiver, ordered)
+    cluster.run(1)
+    abandon(cluster)
+    restart_both(cluster)
+    cluster.operator(requester).ask(wire.Cancel, order=order.name)
+    cluster.run(10)
+    for node in "ab":
+        found = cluster.operator(node).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.reason) == ("failed", "cancelled")
+
+
+@ENDS
+@pytest.mark.parametrize("station", ["runs", "restarts", "forgets"])
+def test_but_not_one_that_was_fulfilled_before_two_old_disks(cluster, requester, receiver, station):
+    order = acknowledged(cluster, requester, receiver, key(400))
+    disks = copy_disks(cluster)
+    if station == "restarts":
+        cluster.run(0.7)
+        cluster.inject("kill_station", "a:b", for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    for _ in range(REMEMBERED_STREAMS * (station == "forgets")):
+        run_to_end(cluster, cluster.app("a").order("b", key(1)))
+    abandon(cluster)
+    restart(cluster, disks)
+    cluster.run(1)
+    cluster.operator(requester).ask(wire.Cancel, order=order.name)
+    cluster.run(10)
+    assert "failed" not in states(cluster, order)

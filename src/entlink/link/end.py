@@ -106,7 +106,7 @@ class End:
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.replica = Replica(self.book, self.peer, host.log)
         self.disks = Disks(host.log, self.peer)
-        self._old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
+        self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
@@ -164,7 +164,8 @@ class End:
             peer.Synced: self._on_synced,
             peer.Disk: self.disks.peer_says,
             peer.Held: self.far_holds.peer_says,
-            station.Failures: self._old_disks.station_says,
+            station.Failures: self.old_disks.station_says,
+            station.Totals: self.old_disks.station_counted,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
             **dict.fromkeys((records.Accepted, records.Filed, records.Noted), self._on_news),
@@ -273,7 +274,7 @@ class End:
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
-            self._old_disks.remind_station()
+            self.old_disks.remind_station()
         self._commands.follow_session()
         if old_device != to_device.agreed:
             for order in self.readout.begin(None):
@@ -286,9 +287,9 @@ class End:
         if self.replica.caught_up:  # Every open order is gone through once it has.
             record = order.record
             if record.failure and self.leads:
-                self._old_disks.bear_witness(order)
+                self.old_disks.bear_witness(order)
             elif record.doubted:
-                self._old_disks.review(order, now)
+                self.old_disks.review(order, now)
             if record.notes.cancelled and not record.ended:  # which a restart may have undone
                 self.cancel(order, Reason.CANCELLED, now)
             self.applications.report(order, now)

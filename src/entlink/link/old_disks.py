@@ -1,7 +1,7 @@
 """Keeps two old disks from reviving an order that had ended, where anything else still knows.
 
 The station is a third witness of the failures of resumable orders, which no client may be left to
-recall. And a catch-up marks the orders that only backups have.
+recall, and of how many pairs they have had. And a catch-up marks the orders that only backups have.
 """
 
 from collections.abc import Callable
@@ -10,9 +10,10 @@ from entlink.link.history.replica import Replica
 from entlink.link.order import Order
 from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
+from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.records import BOTH_SIDES, Record
-from entlink.wire.station_messages import Failures
+from entlink.wire.station_messages import Failures, Totals
 
 
 def is_from_backups(record: Record) -> bool:
@@ -28,6 +29,7 @@ class OldDisks:
         self._station = station
         self._cancel = cancel
         self._failed = FailedOrders()
+        self._totals: Totals | None = None
 
     def bear_witness(self, order: Order) -> None:
         """At the lead, of an order that has failed, once applications may be told so."""
@@ -47,6 +49,16 @@ class OldDisks:
         self._failed.add(failures.reasons)
         for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
             self.review(order, now)
+
+    def station_counted(self, totals: Totals, _: int) -> None:
+        self._totals = totals
+
+    def had_too_few(self, record: Record) -> bool:
+        """Whether the station shows that it was not fulfilled before this process started."""
+        if (totals := self._totals) is None or totals.run != record.run:
+            return False
+        unlisted = 0 if record.opened > totals.forgotten_through else NEVER
+        return totals.counts.get(record.opened, unlisted) < record.ticket.terms.pairs
 
     def review(self, order: Order, now: int) -> None:
         record = order.record

@@ -1,5 +1,6 @@
 """A table that is bounded by age as well as by size."""
 
+from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 K = TypeVar("K")
@@ -25,6 +26,9 @@ class Recent(Generic[K, V]):
     def get(self, key: K) -> V | None:
         entry = self._entries.get(key)
         return entry[1] if entry else None
+
+    def items(self) -> Iterator[tuple[K, V]]:
+        return ((key, value) for key, (_, value) in self._entries.items())
 
     def put(self, key: K, value: V, at: int) -> K | None:
         """Returns the key that this crowds out, if any."""

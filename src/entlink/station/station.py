@@ -18,6 +18,7 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
 from entlink.station.rate_meter import RateMeter
 from entlink.station.sampler import Sampler
+from entlink.station.stream_counts import StreamCounts
 from entlink.wire.channel import Channel, Pace, station_channel_name
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import (
@@ -103,6 +104,7 @@ class Station:
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._failed = FailedOrders()
+        self._measured = StreamCounts()
         self._forgotten_through = 0
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
@@ -146,6 +148,7 @@ class Station:
             self._is_news = False
             lead.send(Waiting(), Pace.TWICE)
         while batch := optics.next_batch(self._number, now):
+            self._measured.add(batch.stream, len(batch.bells))
             lead.send(Measured(*batch))
         if is_due := now >= self._read_meter_at:
             meter.read(optics.attempts(now))
@@ -177,10 +180,10 @@ class Station:
         for stamp in list(self._open):
             self._finish(stamp, now)
         self._light, self.serve_at = None, now
-        if (
-            end == LEAD and self._failed.reasons
-        ):  # Both its nodes may have come back with old disks.
-            self.channels[LEAD].send(Failures(self._failed.reasons))
+        if end == LEAD:  # Both its nodes may have come back with old disks.
+            self.channels[LEAD].send(self._measured.totals(self._run))
+            if self._failed.reasons:
+                self.channels[LEAD].send(Failures(self._failed.reasons))
 
     def _send_light(self, pace: Pace) -> None:
         meter = self._meter

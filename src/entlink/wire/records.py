@@ -172,6 +172,8 @@ class Record(Struct, array_like=True):
     """Until it ends: the position, epoch, nonce and number of the pair just before `commits`."""
     taken_over: int = 0
     """The stamp at which the holder last changed."""
+    run: int = 0
+    """Of a measured order: the station's, when it was admitted. No earlier run has served it."""
 
     @property
     def granted(self) -> int:

@@ -111,8 +111,17 @@ class Failures(Struct, frozen=True, array_like=True, tag=13):
     reasons: dict[int, Reason]
 
 
+class Totals(Struct, frozen=True, array_like=True, tag=20):
+    """To the lead, when a session starts: the pairs that this run has measured, by stream."""
+
+    run: int
+    counts: dict[int, int]
+    forgotten_through: int
+    """A later stream that is not listed has had none."""
+
+
 ToStation = Arm | Withdraw | Remind | Sampled | Failures
 FromStation = (
-    Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample | Failures
+    Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample | Failures | Totals
 )
 """Each end passes a `Sample` on to its device, and `Sampled` back."""

@@ -346,6 +346,7 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
         record.clock = request.clock
+        record.run = 0 if is_stored else self._epochs.findings.light.run
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span = record.deadline - job.starts

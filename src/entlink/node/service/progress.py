@@ -325,7 +325,7 @@ def _is_short(order: Order, connection: Connection, request: client.Resume, now:
     if not record.doubted:
         return False
     if order.standing:
-        return _has_periods_left(order, now)
+        return statements.has_periods_left(order, now)
     is_new = request.take_over or request.watching or record.notes.reader != (0, connection.client)
     if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
         return False  # Another client may have had the rest.
@@ -372,15 +372,8 @@ def _may_have_been_fulfilled(order: Order, acked: Acked | None, seen: int, now: 
     if not record.doubted:
         return False
     if order.standing:
-        return not _has_periods_left(order, now)
+        return not statements.has_periods_left(order, now)
     if acked:
         rules.apply(record := replace(record), acked)
     has_all = max(record.cursors[order.side].through, seen) >= record.committed
     return has_all and rules.missing(record) <= 0
-
-
-def _has_periods_left(order: Order, now: int) -> bool:
-    """Whether a standing order's last period has yet to start, as far as this end can tell."""
-    record, terms = order.record, order.record.ticket.terms
-    last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
-    return order.expires is not None and now < order.expires - last_starts_ns

@@ -64,9 +64,16 @@ def is_complete(order: Order) -> bool:
 
 def note_short(end: End, order: Order) -> None:
     """A client has come back without all its pairs, so no lost disk had the order fulfilled."""
-    if order.record.doubted and order.name in end.book.open and not _was_short(end, order):
+    if order.record.doubted and order.name in end.book.open and not was_short(end, order):
         short = end.book.epoch, end.book.marks.lineage
         end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
+
+
+def has_periods_left(order: Order, now: int) -> bool:
+    """Whether a standing order's last period has yet to start, as far as this end can tell."""
+    record, terms = order.record, order.record.ticket.terms
+    last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
+    return order.expires is not None and now < order.expires - last_starts_ns
 
 
 def progress(
@@ -128,7 +135,7 @@ def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
             yield positions.start
 
 
-def _was_short(end: End, order: Order) -> bool:
+def was_short(end: End, order: Order) -> bool:
     """Since both ends last restarted. What was seen before that may itself be from old disks."""
     epoch, lineage = order.record.notes.short
     return epoch > 0 and lineage == end.book.marks.lineage
@@ -136,7 +143,7 @@ def _was_short(end: End, order: Order) -> bool:
 
 def _can_be_fulfilled(end: End, order: Order) -> bool:
     record = order.record
-    if record.doubted and not _was_short(end, order):
+    if record.doubted and not was_short(end, order):
         return True
     unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
     return is_complete(order) and not unsent and not order.is_spoilt

@@ -112,7 +112,19 @@ class Verdicts:
 
     def note_missing(self, now: int) -> None:
         for order in list(self._end.book.open.values()):
+            if order.record.doubted and order.record.failure:
+                self._review_doubt(order, now)
             self.await_verdict(order, now)
+
+    def _review_doubt(self, order: Order, now: int) -> None:
+        """With no holder, the station or the time may show that it cannot have been fulfilled."""
+        end = self._end
+        is_timed = order.standing and not order.uncertainty_ns
+        if end.old_disks.had_too_few(order.record) or (
+            is_timed and statements.has_periods_left(order, now)
+        ):
+            statements.note_short(end, order)
+        order.seen_unfulfilled |= statements.was_short(end, order)
 
     def await_verdict(self, order: Order, now: int) -> None:
         """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
