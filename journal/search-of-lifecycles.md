@@ -18,7 +18,7 @@ open orders as `no_such_link`, and cost both ends their held qubits, as a restar
   found by seeds 2, 11 and 35. A test keeps that so.
 - Closing fails every held order, as in [closed-then-fulfilled](bug-closed-then-fulfilled.md): **not found** in 397
   seeds. That bug needs a close while the node is down and then a repeat of the ID, and the player takes a closed order
-  as done.
+  as done. The draw `closing` was added for that, and finds it within 40 seeds. A test keeps that so.
 
 A second client repeats only orders that have ended, within the retention time. Two live clients of one order, and
 namesakes, are still not drawn.

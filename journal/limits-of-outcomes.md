@@ -1,0 +1,36 @@
+# What is left of the bugs about outcomes, and why
+
+Each has an expected failure in tests/virtual/test_open_outcomes.py, but for the last of the first table, which is in
+test_every_clock_lost.py.
+
+## No protocol avoids these
+
+Each row gives two runs that the party which must act cannot tell apart, and in which the promises ask for different acts.
+
+| Bug | One run | The other |
+|---|---|---|
+| A failed order is fulfilled | Both disks are copied. The order is cancelled. Then every process restarts, the nodes from those copies. It must not be fulfilled. | The site loses power at the moment of the copy. Every disk and process is the same afterwards, and a measured order must survive that. |
+| A cancelled order with no holder is not `failed` | The order is fulfilled and its holder exits. Every process restarts, the nodes from old disks. A cancel must not make it `failed`. | The same power cut, and then a cancel, which should. |
+| A holder on another machine is taken for lost | Its connection breaks as its machine dies. Look-ups must come to say `unconfirmed`. | The connection breaks, and stays broken for longer than the node waited in the first run. They must not. |
+| The pairs of a client on another machine are voided | It dies before it has saved them. The other end must be told. | It has saved them, and is cut off for longer than the node waited in the first run. |
+| A holder that is cut off says `deadline` | Nothing happens, and it must say `deadline` by then. | The receiver cancels, and the order must fail as `cancelled`. Both say `failed`. |
+| A replaced holder that is cut off says `failed` | Nobody takes the order over, and it must say `failed` by its deadline. | Its application has called `resume`, which says that this client is gone. |
+| A new client is told that a fulfilled order's stored pairs are lost, and in doubt | The holder takes them and says `fulfilled`. It and both nodes crash before any disk has that. | They crash a moment sooner, and the pairs must be reported lost. |
+| After both nodes restart, a dead application's unsaved pairs are not voided | It dies before it has saved them. | It saves them and exits, and two old disks lose its acknowledgement. A void would be false. |
+| An ID is used on a second link | A node comes back with an old or empty disk while one neighbour is down. The ID was used with that neighbour. | It was not, and a fault must stay on its own links. |
+| An order runs for its whole deadline again | Every clock reboots, and the outage outlasts the deadline. | It is short, and a wall clock jumps ahead. |
+
+A disk at the station would narrow the first two, but the station may lose that too.
+
+For the ID, we tried refusing orders while any link of an emptied node has yet to catch up. With one neighbour down, a healthy link then
+refused 60 of 60 orders that it otherwise fulfils. It would also stop a new network until its last node starts, and does nothing for
+an old disk. The two orders stay apart, each with its own outcome, and a true retry names the same peer.
+
+## These have no fix yet
+
+| Bug | Why |
+|---|---|
+| After both nodes restart, a cancelled order for stored pairs that has no holder runs to its deadline | The station counts stored pairs by grant, and old disks could lack a later grant. Counting by order would add to every `Arm`. It was not built. |
+| A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. |
+| Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. |
+| With 150 unsettled runs, good pairs are reported lost | A request is bounded. [Waiting for room can deadlock](outcomes.md#any-number-of-lost-runs). |
