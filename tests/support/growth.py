@@ -26,7 +26,7 @@ SURVIVORS = ("node b", "station b:c", "client b/steady", "client b/sloppy")
 """They are never restarted, which would hide a leak. Node b both leads and follows."""
 CAPPED = {
     "OrderBook.finished": "a client's last 256 orders",
-    "OrderBook.voidable": "a client's orders that failed with pairs: 256, or up to 16,384 recent ones",
+    "OrderBook.voidable": "a client's last 256 failures with pairs, or 16,384 recent ones",
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "UntoldOrders.by_client": "1,024 outcomes of an application whose clients may yet be back",
     "Device._operations": "a simulated device's last 256 results",
