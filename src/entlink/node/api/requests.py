@@ -69,6 +69,9 @@ class Requests:
                 order.holder_left, order.left_at = not connection.rejected, now
         for link, order in read:
             link.readers.detach(order, now)
+        for link in [link for link in self._links if link.progress.claims]:
+            self._links.stirred[link] = None
+            link.progress.hung_up(connection, now)
 
     def _release(self, connection: Connection, request: client.Release, now: int) -> None:
         for name in _links_of(request.pairs):

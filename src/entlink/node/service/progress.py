@@ -251,6 +251,12 @@ class Progress:
                     continue  # It is not lacking.
                 self._start_over(name, now)
 
+    def hung_up(self, connection: Connection, now: int) -> None:
+        """Those in line behind its claims need wait no longer."""
+        for name in list(self._in_line):
+            if (claim := self.claims.get(name)) and claim.connection is connection:
+                self._take_up(self._in_line.pop(name).values(), now)
+
     def _start_over(self, name: str, now: int) -> None:
         self._take_up([self.claims.pop(name), *self._in_line.pop(name, {}).values()], now)
 
