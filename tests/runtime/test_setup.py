@@ -312,3 +312,29 @@ def test_edits_during_a_rotation_survive_it(layout):
     changes.remove_link(layout, "a:b")
     rotate(layout, Phase.RETIRE)
     assert_consistent(layout)
+
+
+def test_an_export_does_not_replace_another_networks_first_folder(layout, tmp_path):
+    other = create_network(tmp_path / "other", CHAIN)
+    before = other.network_file.read_bytes(), other.secrets("a").read_bytes()
+    with pytest.raises(NetworkError, match="holds another network"):
+        export_host(layout, "127.0.0.1", other.directory)
+    assert (other.network_file.read_bytes(), other.secrets("a").read_bytes()) == before
+    for source in (other, layout):
+        export_host(source, "127.0.0.1", tmp_path / "out")
+
+
+def test_a_key_that_appears_twice_is_refused(layout):
+    layout.network_file.write_text(layout.network_file.read_text().replace('"b:c"', '"a:b"'))
+    with pytest.raises(NetworkError, match="'a:b' appears twice"):
+        load_network(layout)
+
+
+def test_an_earlier_releases_file_gets_the_same_id_each_time_that_it_is_put_back(layout):
+    earlier, ids = json.loads(layout.network_file.read_text()), set()
+    del earlier["id"]
+    for _ in range(2):
+        layout.network_file.write_text(json.dumps(earlier))
+        changes.remove_application(layout, "bob")
+        ids.add(load_network(layout).id)
+    assert len(ids) == 1 and "" not in ids

@@ -73,7 +73,7 @@ def create_network(
             raise NetworkError(f"{directory} already holds a network")
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
-        files.remove([layout.rotation_file])  # a former network's
+        files.remove([layout.rotation_file, layout.given_id])  # a former network's
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
         save_network(layout, network)

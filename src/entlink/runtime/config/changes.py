@@ -232,9 +232,16 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     save_credentials(layout, network, vault)
     changed = left.changed + save_keyrings(layout, both, old)
     if network != before:
-        network.id = network.id or setup.new_id()
+        network.id = network.id or _given_id(layout)
         save_network(layout, network)
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
+
+
+def _given_id(layout: Layout) -> str:
+    """Always the same, as the disks refuse any other once they have one."""
+    if not layout.given_id.exists():
+        files.write(layout.given_id, setup.new_id().encode(), files.PRIVATE)
+    return files.read_bytes(layout.given_id).decode().strip()
 
 
 def _joined(old: Keyring, new: Keyring) -> Keyring:

@@ -1,11 +1,13 @@
 """Picks out the files that one machine needs."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import NetworkError
 
 
 def export_host(layout: Layout, host: str, directory: Path) -> Layout:
@@ -16,8 +18,10 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
 
 def _export(layout: Layout, network: Network, host: str, directory: Path) -> Layout:
     parts = network.placed_on(host)
-    upkeep.follow_addresses(layout, network)
     target = Layout(directory)
+    if _is_anothers_first_folder(target, host, network):
+        raise NetworkError(f"{directory} holds another network, whose files this would replace")
+    upkeep.follow_addresses(layout, network)
     private = [layout.secrets(part) for part in parts]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
@@ -30,3 +34,11 @@ def _export(layout: Layout, network: Network, host: str, directory: Path) -> Lay
     files.write_all(copies, files.PRIVATE)
     files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
     return target
+
+
+def _is_anothers_first_folder(target: Layout, host: str, network: Network) -> bool:
+    """An exported one can be made again."""
+    with suppress(NetworkError):
+        is_exported = target.host_mark(host).parent.exists()
+        return not is_exported and load_network(target).id not in ("", network.id)
+    return False

@@ -15,6 +15,11 @@ class Layout:
     def network_file(self) -> Path:
         return self.directory / "network.json"
 
+    @property
+    def given_id(self) -> Path:
+        """That of a network from before 0.3.0, in case its earlier file is put back."""
+        return self.directory / "network.id"
+
     def host_mark(self, host: str) -> Path:
         """It exists in a folder that was exported for that host."""
         return self.directory / "hosts" / host

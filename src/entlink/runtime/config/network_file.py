@@ -1,6 +1,9 @@
 """Reads and writes network.json."""
 
+import json
+from collections import Counter
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -41,6 +44,7 @@ class _StrictLink(Struct):
 
 def load_network(layout: Layout) -> Network:
     whole = files.read(layout.network_file, _Unparsed)
+    _refuse_repeated_keys(layout)
     return _checked(layout, whole, whole.nodes, _parse(layout, whole.links, whole.links, LinkEntry))
 
 
@@ -61,6 +65,18 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         *(end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)),
     ]
     return _checked(layout, whole, (name for name in near if name in whole.nodes), links)
+
+
+def _refuse_repeated_keys(layout: Layout) -> None:
+    """Only the last would count, so an entry that was copied by hand could hide another."""
+
+    def check(pairs: list[tuple[str, object]]) -> None:
+        if len(dict(pairs)) < len(pairs):
+            ((key, _),) = Counter(key for key, _ in pairs).most_common(1)
+            raise NetworkError(f"{layout.network_file}: {key!r} appears twice in one object")
+
+    with suppress(ValueError):  # It has just been replaced.
+        json.loads(files.read_bytes(layout.network_file), object_pairs_hook=check)
 
 
 def _parse(
