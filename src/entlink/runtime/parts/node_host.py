@@ -127,7 +127,7 @@ class NodeHost:
         states, is_early = self._node.link_states(now), now - self._started_at < _TESTED_WITHIN_NS
         return [
             link.end.link
-            for link in self._node.links
+            for link in self._node.links.present
             if (state := states[link.end.config.peer]) in UNREADY_STATES
             or (is_early and state == "noisy" and link.lead and link.lead.is_untested)
         ]
