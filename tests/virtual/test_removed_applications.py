@@ -1,9 +1,12 @@
-"""A node keeps nothing by the name of an application that it no longer has."""
+"""A node keeps nothing for an application that it no longer has."""
+
+import pytest
 
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
 from tests.support.growth import census
-from tests.support.virtual import ONE_PAIR, link
+from tests.support.virtual import ONE_PAIR, key, link
 
 BY_APPLICATION = (
     "Clients._wildcards",
@@ -29,3 +32,27 @@ def test_removed_applications_leave_no_rows_behind():
     cluster.run(15)
     objects, _ = census(cluster.nodes["a"].node)
     assert {table: objects[table] for table in BY_APPLICATION if objects[table] >= 20} == {}
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize(
+    "terms",
+    [
+        Terms("keep", 8, 0.85, 3_100_000, together=True, hold_ms=5, period_ms=100, periods=30_000),
+        key(700_000, 3_000_000),
+    ],
+    ids=["standing", "measured"],
+)
+def test_their_orders_give_up_their_part_of_the_link(node, terms):
+    cluster = Cluster([link()], ["app", "old"], seed=1)
+
+    def refusal():
+        return cluster.app("a").ask(wire.GetQuote, peer="b", terms=terms).quote.reason
+
+    orders = [cluster.app("a", "old").order("b", terms) for _ in range(3)]
+    cluster.run(2)
+    assert refusal() is not None
+    cluster.reload(node, without=["old"])
+    cluster.run(6)
+    found = cluster.operator("b").ask(wire.LookUp, order=orders[0].name)
+    assert (refusal(), found.state, found.reason) == (None, "failed", "cancelled")

@@ -24,6 +24,12 @@ def test_no_lifecycle_breaks_a_promise(share):
         assert any(result.tally.get(step) for result in results)
 
 
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_removal_breaks_a_promise(share):
+    results = sweep(range(share, 120, SHARES), jobs=1, draw="removal")
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+
+
 @pytest.mark.parametrize(
     ("draw", "seed"),
     [

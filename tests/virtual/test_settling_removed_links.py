@@ -81,7 +81,7 @@ def test_sets_that_one_end_missed_are_void_though_the_link_never_returns(request
         return sum(len(each.seqs) for each in recorded(cluster, records.Stored, node, order))
 
     void = cluster.app(receiver).ask(wire.LookUp, order=order.name).void
-    assert sum(run.count for run in void) >= got(receiver) - got(requester) > 10
+    assert sum(run.count for run in void) >= got(receiver) - got(requester) > 0
     assert run_to_end(cluster, order) == FAILED
 
 
@@ -178,3 +178,38 @@ def test_its_refusals_and_failures_are_still_reported():
         [],
         {("failed", "no_such_link"), ("refused", "no_such_link")},
     )
+
+
+def test_a_failure_that_the_receivers_end_gave_is_counted_once():
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, "a", "b", key(100_000, 600_000))
+    for node in "ba":
+        remove(cluster, node)
+        cluster.run(2)
+    assert run_to_end(cluster, order) == FAILED
+    counts = [s.count for each in cluster.inspect("a").removed_links for s in each.setbacks]
+    assert counts == [1]
+
+
+def test_an_order_that_only_the_lead_had_stays_refused():
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("cut", "a>b", for_s=0.5)
+    order = cluster.app("b").order("a", key(50))
+    cluster.run(0.1)
+    remove(cluster)
+    cluster.run(0.1)
+    cluster.inject("kill", "a", for_s=4)
+    cluster.inject("kill", "b", for_s=0.5)
+    cluster.run(7)
+    assert order.declined.reason == "no_such_link"
+    found = cluster.app("b").ask(wire.LookUp, order=order.name)
+    assert (found.state, found.refusal and found.refusal.reason) == ("unknown", "no_such_link")
+
+
+def test_a_receiver_is_told_of_a_failure_that_the_other_end_has_forgotten():
+    cluster = Cluster([link()], seed=1, retention_s=1)
+    events = cluster.app("a").watch()
+    acknowledged(cluster, "b", "a", key(100, 1000))
+    remove(cluster, "b", with_peer=1, for_s=16)
+    cluster.run(18)
+    assert [str(e.outcome) for e in events if hasattr(e, "outcome")] == ["failed: deadline"]

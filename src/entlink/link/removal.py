@@ -19,7 +19,17 @@ from entlink.model.limits import ANSWER_PATIENCE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, Decided, Forgotten, Known, Noted, Notes, Untold, Verdict
+from entlink.wire.records import (
+    RECEIVER,
+    REQUESTER,
+    Decided,
+    Forgotten,
+    Known,
+    Noted,
+    Notes,
+    Untold,
+    Verdict,
+)
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
@@ -30,6 +40,8 @@ class Removal:
         self._end = end
         self._removed_at = NEVER
         self._alone_at = NEVER
+        self._had: set[int] | None = None
+        """The stamps of its open orders at the removal, if this end was sure to have them all."""
 
     def follow(self, now: int) -> None:
         """Call once the disk has been read, and after each change of the configuration."""
@@ -56,6 +68,9 @@ class Removal:
         if end.config.is_removed:
             self._note_removal()
         for order in [order for order in end.book.open.values() if order.record.notes.removed]:
+            if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
+                verdict = Verdict("failed", Reason.NO_SUCH_LINK, refused=True)
+                end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
             self.review(order, now)
 
     def review(self, order: Order, now: int) -> None:
@@ -79,8 +94,11 @@ class Removal:
             return
         for order in list(end.book.open.values()) if end.config.is_peer_gone else ():
             is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
-            if now - max(order.quiet_since or now, self._alone_at) >= retention_ns and not is_held:
+            kept_ns, notes = now - max(order.quiet_since or now, self._alone_at), order.record.notes
+            if notes.waived >> order.side & 1:  # Its client has had its last chance.
                 self._forget(order, now)
+            elif kept_ns >= retention_ns and not (is_held or notes.expired):
+                end.replica.publish(Noted(order.name, Notes(expired=True)), Pace.URGENT)
 
     def _end_orders(self, now: int) -> None:
         end, orders = self._end, list(self._end.book.open.values())
@@ -88,10 +106,18 @@ class Removal:
             if not order.record.notes.removed:
                 end.replica.publish(Noted(order.name, Notes(removed=True)), Pace.URGENT)
         self._note_removal()
+        self._had = {o.record.opened for o in orders} if end.book.removed.is_whole else None
         end.operations.fail_all()
         end.qubits.stop_handing_over(now)
         for order in orders:
             end.changed(order, now)
+
+    def _was_never_acknowledged(self, order: Order) -> bool:
+        """Only the lead had it, when the link was removed."""
+        record = order.record
+        is_new = self._had is not None and record.opened not in self._had
+        is_unheard = order.side == REQUESTER and not (record.verdict or record.committed)
+        return is_new and is_unheard and record.doubted
 
     def _note_removal(self, *, is_whole: bool = False) -> None:
         end, was, count = self._end, self._end.book.removed, self._end.config.removals

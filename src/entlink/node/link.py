@@ -86,6 +86,7 @@ class Link:
         fences = self.end.fences
         if order.record.notes.removed or self.end.config.is_removed:
             self.removal.review(order, now)
+            self.verdicts.count_if_peers(order, now)
         if fences.inherited and fences.has_just_closed(
             order, is_open=order.name in self.end.book.open
         ):
@@ -152,6 +153,7 @@ class Link:
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)
         self.receiving.adopt_orphans(now)
+        self.holders.cancel_for_removed_applications(now)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)
         if self.lead:

@@ -5,6 +5,7 @@ from msgspec import Struct
 from entlink.link.end import End
 from entlink.link.order import Order
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
+from entlink.model.orders import Reason
 from entlink.model.time import MS
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
@@ -75,6 +76,12 @@ class Holders:
         if order.holder and order.name in self._end.book.open and not order.record.verdict:
             order.left_at, notes = now, Notes(released=order.record.revision)
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+
+    def cancel_for_removed_applications(self, now: int) -> None:
+        """No client can come back for their orders, which would keep their part of the link."""
+        for order in list(self._end.book.open.values()):
+            if not (order.record.ended or order.app in self._clients.config.applications):
+                self._end.cancel(order, Reason.CANCELLED, now)
 
     def keep_house(self) -> None:
         is_open = self._end.book.open.__contains__

@@ -169,6 +169,8 @@ class Readers:
         if not is_open:
             if not (record.verdict or record.failure):  # the peer has forgotten how it ended
                 reader.connection.send(client.Status(order.name, "unknown"))
+            elif reader.announced and not reader.concluded and record.failure:
+                self._conclude(order, reader)  # It has forgotten it before that was safe.
             self._unlink(order.name)
 
     def tell_of_expiry(self, order: Order) -> None:

@@ -32,6 +32,7 @@ class Verdicts:
         self._clients = clients
         self.unrecorded: dict[str, Connection] = {}
         """By order, the holder that is waiting for `recorded`."""
+        self._undecided: set[Order] = set()  # of a removed link
 
     def decide(
         self, order: Order, connection: Connection, request: client.Verdict, now: int
@@ -63,6 +64,7 @@ class Verdicts:
             if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
                 wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
             self._tally.decided(record, verdict, wait_ns, now)
+            self._undecided.discard(order)
         elif not record.verdict.refused:
             verdict = record.verdict
         self.unrecorded[order.name] = connection
@@ -70,6 +72,16 @@ class Verdicts:
         if verdict != record.verdict:
             order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
         end.changed(order, now)
+
+    def count_if_peers(self, order: Order, now: int) -> None:
+        """The other end of a removed link may give the verdict, which is counted here too."""
+        verdict, was_undecided = order.record.verdict, order in self._undecided
+        self._undecided.discard(order)
+        if verdict and verdict.state != "unconfirmed":
+            if was_undecided:
+                self._tally.decided(order.record, verdict, None, now)
+        elif order.side == REQUESTER and order.name in self._end.book.open:
+            self._undecided.add(order)
 
     def confirm(self, order: Order) -> None:
         """Say `recorded` once it is safe. A closing client first hears of its last stored pairs."""
@@ -152,6 +164,7 @@ class Verdicts:
     def _speak(self, order: Order, verdict: Verdict, now: int) -> None:
         if verdict.state != "unconfirmed":
             self._tally.decided(order.record, verdict, None, now)
+            self._undecided.discard(order)
         self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
         self._end.changed(order, now)
 
