@@ -24,3 +24,7 @@ the order. A requester's end now abandons such an order too. Dropping held qubit
 hold. Forgetting every order of the peer's that an end lacked made a client take its own new order for another's; now
 only those that it has let expire are forgotten. Reporting the rest of an open grant as lost was rejected: its
 acknowledgement would close the grant differently at the two ends.
+
+**What cannot be fixed.** A node is removed, and never speaks again, just after a herald. In one run its application
+took the pair and the acknowledgement was lost. In another it was too late. The other end sees the same in both, so a
+void would be false in the first, and silence misses one in the second. It stays silent.
