@@ -13,7 +13,7 @@ from entlink.station.fidelity_meter import FidelityMeter
 from entlink.virtual.cluster import Cluster
 from tests.station.test_sampler import samples
 from tests.support.raw_client import RawClient
-from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
+from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end, tunable
 from tests.virtual.test_off_calibration import at_lead
 
 NOTICE_S = 150
@@ -267,6 +267,18 @@ def test_a_long_lived_warm_memory_leaves_attempts_enough_to_show_half_the_rate(s
     cluster.inject("dim", "a:b", 100, 0.5)
     cluster.run(4)
     order = cluster.app("a").order("b", Terms("measure", 600, 0.8, 4000))
+    run_to_end(cluster, order)
+    assert order.declined and order.declined.cause is Cause.DIM
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_idle_tunable_link_attempts_enough_to_show_half_the_rate(seed):
+    cluster = Cluster([tunable(decay_ms=60_000)], seed=seed)
+    assert answer(cluster, Terms("keep", 1, 0.9995, 20_000)) == "fulfilled"
+    cluster.run(1)
+    cluster.inject("dim", "a:b", 100, 0.5)
+    cluster.run(2)
+    order = cluster.app("a").order("b", Terms("measure", 600, 0.98, 4000))
     run_to_end(cluster, order)
     assert order.declined and order.declined.cause is Cause.DIM
 

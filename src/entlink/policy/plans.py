@@ -54,6 +54,7 @@ NEWCOMER_WAITS_NS = SECOND
 BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
 """How often either end is slow, when each is one time in ten."""
+_LOW_SETTING = 0.7
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -213,7 +214,11 @@ def plan_for(
             ramp = Ramp(setting, setting * (1 + rise * rise_ns), rise_ns, terms.pairs)
             fresh_ns = recipe.life_ns
         handicap = Handicap.on(link, setting)
-        plan.recipe = replace(recipe, fresh_ns=fresh_ns, ramp=ramp, handicap=handicap)
+        # An idle link at a low setting makes too few pairs to show a fall in its rate in time.
+        is_warm = recipe.keeps_warm and (setting > _LOW_SETTING or worth != EASY)
+        plan.recipe = replace(
+            recipe, fresh_ns=fresh_ns, keeps_warm=is_warm, ramp=ramp, handicap=handicap
+        )
     return plan
 
 
