@@ -13,6 +13,7 @@ from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
 from entlink.wire.client_messages import Setbacks
 from tests.monitor.test_story import known
 from tests.support.cluster import CHAIN
@@ -73,3 +74,13 @@ def test_refusals_lists_those_of_a_removed_link():
     reading.removed_links = [gone := link_report("b", "down")]
     gone.setbacks = [Setbacks("alice", "refused", None, 3, [])]
     assert [(group.link, group.count) for group in groups_in({"a": reading})] == [("a:b", 3)]
+
+
+@pytest.mark.parametrize(
+    ("remove", "what"), [(changes.remove_link, "a:b"), (changes.remove_node, "a")]
+)
+def test_a_network_starts_after_a_removal(layout, remove, what):
+    remove(layout, what)
+    with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
+        assert [str(death) for death in supervisor.deaths()] == []
