@@ -12,3 +12,4 @@ agreed, in `status`, `refusals`, `/metrics` and the page.
 **Cost.** None.
 
 **Test.** `test_pairs_that_are_sent_again_are_counted_once` in tests/virtual/test_counters.py.
+Pairs that are sent after their client has given up still count.
