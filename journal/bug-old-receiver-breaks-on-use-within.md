@@ -14,3 +14,6 @@ node/first_release.py leaves later terms out of all that it is sent. The librari
 refusal takes about 1% more bytecodes.
 
 **Test.** tests/node/test_small_print.py.
+
+**Afterwards.** The independent check's own client left `steady` out, so `run --tunable` broke check 1.8. Nothing in the protocol can tell it
+from a client of 0.1.0. It now says `"steady":false`, as the upgrade steps ask.

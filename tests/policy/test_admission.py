@@ -188,3 +188,30 @@ def test_any_orders_on_any_link_get_sound_answers_which_a_quote_does_not_change(
         if quote and quote.reason is None:
             assert quote.chance >= terms.confidence
             admitted.append(jobs)
+
+
+@pytest.mark.parametrize("reserve", [0.25, 0.5, 0.9])
+@pytest.mark.parametrize("flows", [4, 40])
+def test_flows_that_fill_the_queue_leave_the_next_a_place(flows, reserve):
+    policy, terms, places = policy_for(reserve=reserve), key(1, 24 * HOUR_MS), 0
+    for number in range(flows):
+        while not policy.admit(job(terms, f"a/app{number}"), NOW).reason:
+            places += 1
+    assert places < 3 * PLACES
+    assert policy.admit(job(SENSING, "a/sensor"), NOW).reason is None
+    assert policy.admit(job(terms, "a/newcomer"), NOW).reason is None
+
+
+def test_flows_that_take_all_places_for_standing_orders_leave_the_next_one():
+    policy = policy_for(link(qubits=128, decay_ms=1e5))
+
+    def admit(flow, number):
+        terms = Terms.standing(1, 0.8, 100_000 + 1000 * number, 100, confidence=0.5)
+        return policy.admit(job(terms, flow), NOW)
+
+    for flow in "wxy":
+        number = 0
+        while not (quote := admit(f"a/{flow}", number)).reason:
+            number += 1
+        assert quote.cause is Cause.PLACES
+    assert admit("a/z", 0).reason is None

@@ -2,6 +2,9 @@
 
 from random import Random
 
+import pytest
+from msgspec.structs import replace
+
 from entlink.model.orders import Terms
 from entlink.model.time import US
 from entlink.scenario.blocks import arrivals
@@ -72,3 +75,19 @@ def test_a_slow_link_closes_none_of_its_nodes_others():
     offer(cluster, 20, for_s=1, links=[slow])
     orders = offer(cluster, 20, for_s=1, links=[slow, quick])
     assert share_fulfilled([order for order in orders if "c" in (order.name[0], order.peer)]) == 1
+
+
+@pytest.mark.parametrize("weight", [1e-320, 1e308])
+def test_an_extreme_weight_on_a_full_machine_harms_no_other_application(weight):
+    cluster, random = Cluster(LINKS[:1], ("odd", "app")), Random(0)
+    for node in cluster.nodes.values():
+        apps = node.config.applications
+        changed = apps | {"odd": replace(apps["odd"], weight=weight)}
+        node.reload(replace(node.config, applications=changed))
+    cpus = cluster.confine(1, turn_ns=600 * US)
+    for at_s in arrivals(random, 2, 200):
+        cluster.at(at_s, cluster.app("n0", "odd").order, "n1", FOUR_PAIRS)
+    cluster.run(2)
+    cpus.turn_ns = 20 * US
+    cluster.run(3)
+    assert share_fulfilled(offer(cluster, 20, for_s=1, links=LINKS[:1])) == 1

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.audit import records
-from entlink.model.orders import Cause, Reason
+from entlink.model.orders import Cause, Reason, Terms
 from entlink.virtual.cluster import Cluster
 from tests.support.virtual import (
     ONE_PAIR,
@@ -263,3 +263,11 @@ def test_a_link_whose_last_orders_took_stale_pairs_is_tested_too(qubits):
     cluster.inject("noisy", "a:b", 1000, 0.17)
     cluster.run(150)
     assert at_lead(cluster).state == "noisy"
+
+
+def test_a_noisy_link_gives_no_final_reason_but_the_calibrated_links():
+    cluster = noisy_cluster(link(success_prob=1e-4))
+    too_many = key(100_000, 1000), Terms.standing(20, 0.9, 10, 100)
+    refused = [cluster.app("a").order("b", terms) for terms in too_many]
+    run_to_end(cluster, *refused)
+    assert {(o.declined.reason, o.declined.chance) for o in refused} == {(Reason.HOPELESS, 0)}

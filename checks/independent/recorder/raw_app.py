@@ -125,7 +125,8 @@ class RawApplication(Application):
                 reader, self._writer = await asyncio.open_connection(
                     me["host"], me["port"], ssl=tls, limit=LINE_LIMIT
                 )
-                self._send("hello", version=1, app=self.app, token=me["token"], client=client)
+                hello = {"app": self.app, "token": me["token"], "client": client, "steady": False}
+                self._send("hello", version=1, **hello)
                 self._carry_on()
                 self._send("accept", ref=next(self._refs), senders=[f"*/{self.app}"], bases=bases)
                 while (line := await reader.readline()).endswith(b"\n"):

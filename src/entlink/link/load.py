@@ -63,7 +63,7 @@ class Load:
         credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)
         self._credits.put(flow, (credit - (credit >= 1), now), now)
         if credit < 1 and not is_spared:
-            return min(math.ceil((1 - credit) * gap_ns), _LONGEST_PAUSE_NS)
+            return math.ceil(min((1 - credit) * gap_ns, _LONGEST_PAUSE_NS))
         self._spared_until = min(spared_until + spared_ns, now + 2 * SECOND)
         return 0
 

@@ -62,6 +62,11 @@ class Application(Struct, frozen=True):
     weight: float = 1.0
     operator: bool = False
 
+    @property
+    def usable_weight(self) -> float:
+        """Beyond these bounds no share would differ, and sums of weights would lose the others."""
+        return min(max(self.weight, 1e-7), 1e7)
+
 
 class NodeConfig(Struct, frozen=True):
     name: str

@@ -31,7 +31,7 @@ from entlink.policy.plans import (
 )
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
-from entlink.policy.shares import Flow, Room, Shares, allowed, holds_too_many
+from entlink.policy.shares import Flow, Room, Shares, has_place, holds_too_many
 from entlink.policy.standing import Booking
 
 PLACES = 128
@@ -161,7 +161,7 @@ class Admission(Schedule):
         self.count_gap(now)
         if now < self.queue.held.late_until:
             self.queue.held.settle(now)
-        if self._has_no_place(flow.queued):
+        if self._has_no_place(job):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
             self.follow_holds(now)
@@ -197,8 +197,9 @@ class Admission(Schedule):
         self._flows[job] = flow
         flow.queued += 1
 
-    def _has_no_place(self, queued: int) -> bool:
-        return queued + 1 > allowed(PLACES, len(self._flows) - queued, self.reserve)
+    def _has_no_place(self, job: Job) -> bool:
+        is_crowded = len(self._flows) + 1 > PLACES * (1 - self.reserve)
+        return is_crowded and not has_place(PLACES, job.flow, self._flows, self.reserve)
 
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
         self._seat(job, flow)
@@ -450,9 +451,8 @@ class Admission(Schedule):
     # Standing orders
 
     def _judge_standing(self, job: Job, now: int) -> standing_admission.Ruling:
-        flow = self._shares.flows.get(job.flow)
         refusal = standing_admission.beyond_the_hardware(self, self.reserve, job)
-        if not refusal and self._has_no_place(flow.queued if flow else 0):
+        if not refusal and self._has_no_place(job):
             refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)
         if refusal:
             return standing_admission.Ruling(refusal)

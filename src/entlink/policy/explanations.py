@@ -80,9 +80,15 @@ def is_too_noisy(calibrated: Calibration, link: Calibration, terms: Terms) -> bo
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
     if (quote := objection(link := schedule.link, job.terms)) is None:
         return None
-    if link is not schedule.calibrated and is_too_noisy(schedule.calibrated, link, job.terms):
-        quote = Quote(quote.chance, Reason.LINK_NOISY, RETRY_WHEN_NOISY_MS)
+    if link is not schedule.calibrated:
+        quote = for_good(objection(schedule.calibrated, job.terms), quote.chance)
     return replace(quote, counter_offers=_final_offers(link, reserve, job))
+
+
+def for_good(if_calibrated: Quote | None, chance: float) -> Quote:
+    """Noise passes, so a final reason must be the calibrated link's. The `chance` is today's."""
+    quote = if_calibrated or Quote(chance, Reason.LINK_NOISY, RETRY_WHEN_NOISY_MS)
+    return replace(quote, chance=chance)
 
 
 def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterOffer, ...]:

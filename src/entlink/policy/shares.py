@@ -6,7 +6,8 @@ in proportion to their weights.
 """
 
 import math
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
@@ -44,6 +45,19 @@ def allowed(total: float, others: float, reserve: float) -> float:
     """
     kept = total * reserve
     return max(total - kept - others, (1 - reserve) * min(kept, total - others))
+
+
+def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) -> bool:
+    """Places cannot be divided, so what is `allowed` runs out after a few flows.
+
+    Whatever others have, a flow gets an equal part of the reserve, and there are as many flows as
+    places. So the orders stay below three times the `places`.
+    """
+    taken = Counter([job.flow for job in holders])
+    own = taken.pop(flow, 0)
+    if own + 1 <= allowed(places, taken.total(), reserve):
+        return True
+    return len(taken) < places and own < places * reserve * (1 - reserve) / (len(taken) + 1)
 
 
 def ration(qubits: int, held: int, reserve: float) -> int:

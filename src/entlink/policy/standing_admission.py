@@ -41,7 +41,7 @@ from entlink.policy.plans import (
 )
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
-from entlink.policy.shares import allowed
+from entlink.policy.shares import has_place
 from entlink.policy.standing import Booking, place
 
 PLACES = 32
@@ -64,16 +64,13 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
     """The refusal, if no state of the link's queue could change it."""
     if (quote := objection(link := schedule.link, reserve, job.terms)) is None:
         return None
-    if not objection(schedule.calibrated, reserve, job.terms):
-        quote = Quote(quote.chance, Reason.LINK_NOISY, explanations.RETRY_WHEN_NOISY_MS)
+    quote = explanations.for_good(objection(schedule.calibrated, reserve, job.terms), quote.chance)
     return replace(quote, counter_offers=_offers(job, link, 1.0, 1 - reserve))
 
 
 def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
     terms, queue, standing = job.terms, schedule.queue, schedule.standing
-    own = sum([other.flow == job.flow for other in standing.bookings])
-    room = allowed(PLACES, len(standing.bookings) - own, schedule.reserve)
-    if own >= room or len(standing.bookings) >= PLACES:
+    if not has_place(PLACES, job.flow, standing.bookings, schedule.reserve):
         ends_in = min([each.cadence.ends - now for each in standing.bookings.values()], default=0)
         retry_ms = float(math.ceil(max(ends_in / MS, _RETRY_MS)))
         return Ruling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))

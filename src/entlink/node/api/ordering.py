@@ -74,7 +74,7 @@ class Ordering:
         receiver: str,
         bases: tuple[Basis, ...],
     ) -> Ticket:
-        weight = self._clients.config.applications[connection.app].weight
+        weight = self._clients.config.applications[connection.app].usable_weight
         return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
 
 

@@ -1,0 +1,17 @@
+# Four flows took every place in the queue
+
+**Found by.** Model-run testing of admission.
+
+**How it showed.** Four flows placed day-long key orders until they were refused, and got 96, 24, 6 and 1 places. They had
+booked 4% of the link. A newcomer's order for one pair was refused as `too_many_orders`. Three flows did the same with
+standing orders.
+
+**Cause.** Each flow may take three quarters of what is left of the reserve. That leaves some time for ever, but places are whole.
+
+**Fix.** `shares.has_place` serves both kinds of place. Whatever others hold, a flow gets an equal part of three quarters of the
+reserve, rounded up. The bound is now on flows: 128 can have places at once.
+
+**Cost.** A link can have 288 orders with the default reserve, where it had 128. In the virtual cluster, so many key orders were all
+fulfilled across a restart of the lead.
+
+**Test.** tests/policy/test_admission.py.
