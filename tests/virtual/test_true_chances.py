@@ -76,7 +76,7 @@ def test_an_order_that_waits_for_a_noisy_link_keeps_its_place():
 
 def test_a_hold_counts_though_its_order_ended_before_the_lead_had_its_herald():
     cluster = Cluster([link(success_prob=1e-3)], ["holder", "other"])
-    cluster.inject("loss", "*", for_s=100, value=0.1)
+    cluster.inject("device_loss", "a", for_s=100, value=0.3)
     for _ in range(40):
         held = cluster.app("a", "holder").order("b", keep(1, 900, hold_ms=400))
         if run_to_end(cluster, held) == ["fulfilled"]:
@@ -84,6 +84,26 @@ def test_a_hold_counts_though_its_order_ended_before_the_lead_had_its_herald():
             question = {"peer": "b", "terms": Terms("keep", 20, 0.5, 200, True, 5)}
             assert cluster.app("a", "other").ask(wire.GetQuote, **question).quote.cause == "qubits"
         cluster.run(0.5)
+
+
+@pytest.mark.parametrize("cancels_at", "ab")
+def test_a_cancel_that_crosses_a_herald_neither_hides_a_hold_nor_invents_one(cancels_at):
+    """Whatever the other end was handed, its application keeps for the whole hold."""
+    cluster, causes = Cluster([link(success_prob=1e-3)], ["holder", "other"]), set()
+    cluster.inject("delay", "a:b", for_s=100, value=1)
+    peer, holder = "ab"[cancels_at == "a"], cluster.app(cancels_at, "holder")
+    for number in range(60):
+        held = holder.order(peer, keep(1, 900, hold_ms=400))
+        cluster.run(0.003 + number / 10_000)
+        holder.cancel(held)
+        cluster.run(0.05)
+        question = {"peer": "b", "terms": Terms("keep", 20, 0.5, 200, True, 5)}
+        cause = cluster.app("a", "other").ask(wire.GetQuote, **question).quote.cause
+        is_held = any(delivered(cluster, node, held) for node in "ab")
+        assert (cause == "qubits") == is_held
+        causes.add(cause)
+        cluster.run(0.5)
+    assert causes == {None, "qubits"}
 
 
 def test_a_noisy_link_s_chances_leave_out_its_test_pairs():

@@ -369,7 +369,7 @@ class End:
                 self.qubits.reclaim(hold, now)
             self.unnoted = hold
         elif withdrawn := self.grants.withdrawn.get(herald.stamp):
-            self.qubits.spare(withdrawn, herald, now)
+            self.role.heralded(withdrawn.order, self.qubits.spare(withdrawn, herald, now), now)
 
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):
@@ -378,7 +378,7 @@ class End:
     def _on_freed(self, hold: Hold, now: int) -> None:
         if not hold.halves:
             self.applications.freed(hold, now)
-        if hold.overstays or now < hold.since + hold.hold_ns - _EARLY_NS:
+        if hold.overstays or hold.is_spare or now < hold.since + hold.hold_ns - _EARLY_NS:
             self.role.tell(peer.Freed(hold.herald.halves[0], len(hold.halves)), now)
 
     def _on_overstay(self, hold: Hold, for_ns: int, now: int) -> None:

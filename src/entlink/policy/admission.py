@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
-from entlink.model.time import MS
+from entlink.model.slot import Slot
+from entlink.model.time import MS, NEVER
 from entlink.policy import booking_admission, explanations, standing_admission
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS, Line
@@ -42,6 +43,7 @@ PUT_OFF_NS = 80 * MS
 SHORT_QUEUE = 3
 OFFERS_EVERY_NS = 200 * MS
 """For a flow over its share, which keeps the refusal of a flood cheap."""
+_RETURNS_EVERY_NS = 250 * MS
 _DRY_ODDS = 10
 _SELDOM = 0.1
 
@@ -105,6 +107,10 @@ class Admission(Schedule):
         judgement = self.judge(job, flow, now)
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
+            if judgement.line:
+                job.allotted = judgement.line.booked
+            elif judgement.entry and judgement.entry.plan.kept_ns > BRIEF_HOLD_NS:
+                job.allotted = 1 - self.reserve
         elif self._puts_off(job, flow, judgement, now):
             return None
         if judgement.entry and self._shares.level < math.inf and self._shares.is_modest(flow):
@@ -117,7 +123,10 @@ class Admission(Schedule):
         return self._answer(job, flow, judgement, now)
 
     def restore(self, job: Job, now: int) -> None:
-        """It goes where it harms nobody, and gets what the reserve allows."""
+        """It goes where it harms nobody, and gets what the reserve allows.
+
+        If its qubits have been promised to others meanwhile, it has no place until they are spare.
+        """
         self.count_gap(now)
         flow = self._shares.flow_of(job, self.plan(job, TIGHT), now)
         if job.terms.periods:
@@ -128,9 +137,25 @@ class Admission(Schedule):
             judgement = Judgement(0, line=booking_admission.restored(self, job, now))
         else:
             entry, changes = self._place(job, self.plan(job, TIGHT), flow, self.reserve**2, now)
-            entry.allowance = 1 - job.terms.confidence
-            judgement = Judgement(0, None, entry, changes)
+            entry.allowance, costs = 1 - job.terms.confidence, None
+            if job.has_lapsed:
+                self.follow_holds(now)
+                if (
+                    self._takes_qubits(entry, now)
+                    or (costs := self._costs(entry, flow, now)) is None
+                ):
+                    return  # It tries again when it asks for a grant.
+            judgement = Judgement(0, None, entry, changes, costs=costs or {})
         self._take(job, flow, judgement, now)
+
+    def grant(self, job: Job, now: int) -> tuple[int, Slot]:
+        if job not in self._flows:
+            self.restore(job, now)
+        if job in self._flows:
+            return super().grant(job, now)
+        recipe, job.grant_at = self.plan(job, TIGHT).recipe, now + _RETURNS_EVERY_NS
+        assert recipe is not None
+        return 0, Slot(NEVER, now, recipe)
 
     def remove(self, job: Job, now: int) -> None:
         super().remove(job, now)
@@ -297,13 +322,17 @@ class Admission(Schedule):
         is_behind |= now < flow.rests_until and not shares.is_modest(flow)
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
-        if self.bookings.active and entry.work.leaves and self._holds_up_bookings(entry, now):
-            return Judgement(chance, Cause.QUBITS, entry)
-        if not (self.standing.bookings and entry.work.leaves):
-            return Judgement(chance, None, entry, changes)
-        if (costs := self._costs_of_holding(entry, flow, now)) is None:
+        if (costs := self._costs(entry, flow, now)) is None:
             return Judgement(chance, Cause.QUBITS, entry)
         return Judgement(chance, None, entry, changes, costs=costs)
+
+    def _costs(self, entry: Entry, flow: Flow, now: int) -> dict[Booking, float] | None:
+        """Of its holds, to each standing order. None if one, or a booking, cannot afford them."""
+        if not entry.work.leaves:
+            return {}
+        if self.bookings.active and self._holds_up_bookings(entry, now):
+            return None
+        return self._costs_of_holding(entry, flow, now) if self.standing.bookings else {}
 
     def _holds_up_bookings(self, entry: Entry, now: int) -> bool:
         """No instalment can bring held qubits back, so they must be able to wait for them."""
@@ -354,20 +383,25 @@ class Admission(Schedule):
 
     def _takes_the_reserve(self, entry: Entry, now: int) -> bool:
         """Its chance allows for the reserve, but may be low. So its mean time must as well."""
-        plan, queue, limit = entry.plan, self.queue, entry.expires - now
+        limit = entry.expires - now
         if limit > NEWCOMER_WAITS_NS:
             busy_ns = (entry.start_ns + entry.time[0]) / self.standing.free
             busy_ns += self.bookings.claim(entry.rank, 0.0, now)[0]
             if busy_ns > limit - entry.kept_ns:
                 return True
+        return entry.plan.kept_ns > BRIEF_HOLD_NS and self._takes_qubits(entry, now)
+
+    def _takes_qubits(self, entry: Entry, now: int) -> bool:
+        """Of the reserve."""
+        plan, queue, reserve = entry.plan, self.queue, self.reserve_for(entry.job)
         is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
         if is_slow and (held := queue.beside_ration(entry, now)):
-            return holds_too_many(self.link.qubits, *held, self.reserve)
+            return holds_too_many(self.link.qubits, *held, reserve)
         if plan.kept_ns <= NEWCOMER_WAITS_NS:
             return False
         own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
         own += sum([count for _, count in entry.fullest])
-        return holds_too_many(self.link.qubits, own, others, self.reserve)
+        return holds_too_many(self.link.qubits, own, others, reserve)
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
         """Whether the others' orders would fit in as well after this one as before, or well enough.

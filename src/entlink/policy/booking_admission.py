@@ -67,8 +67,9 @@ def judge(schedule: Schedule, job: Job, share: float, is_light: bool, now: int) 
 def restored(schedule: Schedule, job: Job, now: int) -> Line:
     """It has the part that it was admitted with, or what is left if the link has less."""
     plan, terms = schedule.plan(job, TIGHT), job.terms
-    whole_ns = _limit(job, plan, job.deadline - terms.deadline_ns)
-    first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
+    if (first := job.allotted) is None:
+        whole_ns = _limit(job, plan, job.deadline - terms.deadline_ns)
+        first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
     line.booked = min(line.booked, first)
     if line.booked > 1 - sum(schedule.booked(job.flow)):

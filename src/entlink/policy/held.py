@@ -19,6 +19,8 @@ _MEMORY_NS = 60 * SECOND
 _PUNCTUAL_PAIRS = 16
 """A flow is credited with these, so that its first overstay is not taken for its habit."""
 _REMEMBERED_FLOWS = 1024
+_REMEMBERED_RELEASES = 256
+"""A release can overtake the news of its herald."""
 
 
 @dataclass(slots=True)
@@ -59,12 +61,16 @@ class HeldQubits:
         self.late_until = 0
         """After this, no flow has overstayed lately."""
         self._habits = Recent[str, _Habit](_REMEMBERED_FLOWS)
+        self._early = Recent[int, tuple[int, int]](_REMEMBERED_RELEASES)  # by half, as `Held.left`
 
     def hold(self, job: Job, kept_ns: float, halves: list[int], at: int, is_rationed: bool) -> None:
         flow, free_at = job.flow, at + int(kept_ns)
         sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
         self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
-        self.by_half[halves[0]] = Held(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
+        held = Held(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
+        held.left = self._early.get(halves[0]) or held.left
+        if max(held.left):
+            self.by_half[halves[0]] = held
         if free_at > sure_at:
             self.late_until = max(self.late_until, free_at)
         habit = self._habits.get(flow)
@@ -87,6 +93,10 @@ class HeldQubits:
             else:
                 held.free_at = min(held.free_at, now)
                 self._learn(held, qubits, now)
+        else:
+            lead, follower = self._early.get(first_half) or (NEVER, NEVER)
+            self._early.put(first_half, (lead, left) if end else (left, follower), now)
+            self._early.forget_before(now - SECOND)
 
     def overstays(
         self, flow: str, first_half: int, end: int, count: int, until: int, now: int

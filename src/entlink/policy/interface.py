@@ -49,7 +49,12 @@ class Job(Struct, eq=False):
     made: int = 0
     """The pairs that a measured order has had, the lost ones included."""
 
+    has_lapsed: bool = False
+    """Whether orders have been admitted since it lost its place."""
+
     # Set by the policy
+    allotted: float | None = None
+    """As in its record. The lead sets it if it restores the order."""
     is_suspended: bool = False
     rank: int = 0
     """Its place in the queue."""

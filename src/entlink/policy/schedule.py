@@ -102,7 +102,11 @@ class Schedule:
         if not may_hoard(plan):
             return plan
         held = sum(self.queue.long_held("", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
-        return rationed(plan, ration(self.link.qubits, held, self.reserve), held)
+        return rationed(plan, ration(self.link.qubits, held, self.reserve_for(job)), held)
+
+    def reserve_for(self, job: Job) -> float:
+        """Of qubits. It may have been raised since a stored job was admitted."""
+        return self.reserve if job.allotted is None else min(self.reserve, 1 - job.allotted)
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow's bookings of both kinds have, and the others'."""

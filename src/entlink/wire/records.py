@@ -174,6 +174,8 @@ class Record(Struct, array_like=True):
     """The stamp at which the holder last changed."""
     run: int = 0
     """Of a measured order: the station's, when it was admitted. No earlier run has served it."""
+    allotted: float | None = None
+    """The part of the link that it was admitted with: of a booking's time, or a hold's qubits."""
 
     @property
     def granted(self) -> int:

@@ -57,6 +57,8 @@ class Hold:
     """When this end first found that the other application has them."""
     is_orphaned: bool = False
     """The peer has restarted, which resets the other halves."""
+    is_spare: bool = False
+    """Only the other end may hand them over."""
     overstays: bool = False
     """It has lasted so long that the lead has been told."""
     forgotten_refs: dict[str, range] = field(default_factory=dict)
@@ -111,13 +113,14 @@ class Qubits:
         self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
         return hold
 
-    def spare(self, withdrawn: Withdrawn, herald: Herald, now: int) -> None:
+    def spare(self, withdrawn: Withdrawn, herald: Herald, now: int) -> Hold:
         """This end has fenced the grant, but the other may yet hand these pairs over."""
         withdrawn.heralded += len(herald.halves)
         hold = self.hold(withdrawn.order, withdrawn.grant, withdrawn.heralded, herald, now)
-        hold.hold_ns, hold.waived_here = 0, True
+        hold.hold_ns, hold.waived_here, hold.is_spare = 0, True, True
         hold.waived_there = hold.position >= withdrawn.ceiling
         self.reclaim(hold, now)
+        return hold
 
     def closed(self, withdrawn: Withdrawn, ceiling: int, now: int) -> None:
         withdrawn.ceiling = ceiling

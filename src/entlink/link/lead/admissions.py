@@ -17,6 +17,7 @@ from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.recent import Recent
 from entlink.model.refusals import refusal, too_busy
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
@@ -31,6 +32,7 @@ _SLOW_NS = 20 * MS
 _ACK_WITHIN_NS = 250 * MS
 """And four round trips. An order that waits longer for its readers loses its place."""
 _UNUSED_NS = 5 * SECOND
+_REMEMBERED_ABSENCES = 256
 _log = logging.getLogger("entlink.policy")
 _Step = Callable[[Order, int], None]
 _Result = TypeVar("_Result")
@@ -50,6 +52,8 @@ class Admissions:
         self._advance = advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._held_back: dict[Order, Job] = {}  # until the orders in front need no more grants
+        self._admitted = self._admitted_before_epoch = 0
+        self._left = Recent[str, int | None](_REMEMBERED_ABSENCES)  # `_admitted` when each did
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
 
     def restart(self) -> None:
@@ -61,6 +65,7 @@ class Admissions:
     def follow_calibration(self) -> Policy:
         """Call as an epoch starts. A new calibration gets a new policy, with the same holds."""
         end, old = self._end, self.policy
+        self._admitted_before_epoch = self._admitted
         if self._calibration != end.config.calibration:
             self._calibration = end.config.calibration
             self.policy = policies.create(end.host.policy, self._calibration, end.host.reserve)
@@ -155,6 +160,10 @@ class Admissions:
             job.first_delays = order.first_delays
         else:
             job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        left = self._left.get(order.name)
+        self._left.put(order.name, None, now)
+        job.has_lapsed = self._admitted > (self._admitted_before_epoch if left is None else left)
+        job.allotted = record.allotted
         self.guarded(order, now, take_on, job, self._end.clock.at_least(now))
         self._watch_the_lines()
         return job
@@ -195,12 +204,14 @@ class Admissions:
             self._end.alarms[self.remove, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
 
     def bound_late(self, order: Order, herald: Herald, now: int) -> None:
-        """The follower's acknowledgement has overtaken the herald, and ended the order's job."""
+        """This end has fenced the grant, or an acknowledgement has overtaken the herald."""
         job = self._job(order.record.ticket, order.due, now)
         self.policy.holds(job, herald.halves, herald.bound_at)
 
     def remove(self, order: Order, now: int) -> None:
         if job := self.jobs.pop(order.name, None):
+            if job.remaining and not (order.failing or order.record.ended):
+                self._left.put(order.name, -1 if job.has_lapsed else self._admitted, now)
             self.guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
             self._watch_the_lines()
             if self._waiting:
@@ -345,8 +356,9 @@ class Admissions:
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
-        record.clock = request.clock
         record.run = 0 if is_stored else self._epochs.findings.light.run
+        record.clock, record.allotted = request.clock, job.allotted
+        self._admitted += 1
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span = record.deadline - job.starts

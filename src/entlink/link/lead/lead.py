@@ -94,7 +94,7 @@ class Lead:
                 self._file(order, now)
 
     def heralded(self, order: Order, hold: Hold, now: int) -> None:
-        if job := self._jobs.get(order.name):
+        if (job := self._jobs.get(order.name)) and not hold.is_spare:
             herald = hold.herald
             if herald.turn:
                 self._standing.heralded(order, job, now)
