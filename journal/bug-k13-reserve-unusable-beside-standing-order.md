@@ -14,3 +14,10 @@ of a fix: on real processes that standing order has less to spare, and the newco
 can get has little to pay with.
 
 **Test.** tests/virtual/test_room_for_others.py.
+
+## A second fix
+
+The standing order was told 0.905 and really got 0.985, but newcomers could spend only the slack that was forecast. They
+may now also have nine tenths of the periods by which it has really done better than its share, four at a time. They may
+go first when the queue is not empty, too. On the virtual cluster with usual delays the newcomer's share rose from 86%
+to 95%, over four seeds.

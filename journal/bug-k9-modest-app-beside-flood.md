@@ -21,3 +21,19 @@ deadlines the floods would fill the link. In the crowd of test_workloads.py the 
 seeds, up from 82%.
 
 **Test.** tests/virtual/test_room_for_others.py.
+
+## A second fix
+
+The flood was blamed once for an order that kept out several, and rested only after it had done harm. It is now blamed
+for each, and for more if its order is longer than the other's deadline. If the forecast shows that a modest order could
+neither pass its order nor wait for it, it rests at once, so that it shuts the link for at most 8% of the time. Over
+four seeds the modest application gets 92% beside the large orders, up from 88%. Beside the measured flood it gets 89%,
+up from 77%. Much of the rest is lost in the 3 s before the flood is known to be one.
+
+The two promises cannot both be kept here. An order of 0.8 s within 0.99 s falls below its confidence if one sensing
+order passes it, and a sensing order cannot wait 0.8 s. So each second that the flood gets is one in which the other is
+shut out. The measured flood now gets 13 orders a minute, down from 27, and the large one 110, down from 137.
+
+In the crowd of test_workloads.py the modest application gets 86% on average, and 78 to 90% by seed. It gets 95% alone,
+and 88.5% with the crowd but no flood. Most of its refusals are behind its own orders, or those of other flows within
+their shares. Tolerances of 3% and a quicker slowing changed nothing that eight seeds could show.
