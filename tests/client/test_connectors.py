@@ -18,10 +18,12 @@ import pytest
 import qlink_interface as qlink
 
 from entlink import AsyncClient, AsyncOrder, Client, Lost, NodeUnreachable, Terms
+from entlink.cli import order as order_module
 from entlink.cli.printer import Printer
 from entlink.client.qlink import QlinkAdapter, _bases, _Voids
 from entlink.client.session import Session
 from entlink.model.runs import union
+from entlink.wire.client_messages import DEFAULT_BASES
 from tests.client.test_examples import ENTLINK, EXAMPLES, example, output_of, started
 from tests.client.test_qlink import NODES, flatten, with_adapters
 from tests.support.cluster import PATIENCE_S, eventually
@@ -281,3 +283,18 @@ def test_the_adapter_reads_on_past_pairs_that_another_client_had(cluster):
     with started(*receive) as far, patch.object(AsyncOrder, "__aiter__", gap_first):
         far.stdout.readline()
         assert [type(each) for each in asyncio.run(main())] == [qlink.ResMeasureDirectly] * 5
+
+
+def test_the_command_gives_up_the_pairs_of_an_order_that_nobody_could_find_again(cluster, bob):
+    def read_one_block(_printer, _client, order):
+        next(order)
+        raise BrokenPipeError
+
+    arguments = Mock(to="b/bob", quote=False, id=None, json=False, bases=DEFAULT_BASES)
+    with Client(cluster.credential("a", "alice")) as alice:
+        with patch.object(Printer, "follow", read_one_block), pytest.raises(BrokenPipeError):
+            order_module._order(alice, Terms("measure", 500_000, 0.8, 3_600_000), arguments)
+        theirs = bob.receive()
+        eventually(lambda: not alice.open_orders())
+        count = sum(map(len, theirs))
+        eventually(lambda: sum(run.count for run in theirs.void) == count > 0)

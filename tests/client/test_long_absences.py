@@ -90,3 +90,15 @@ def test_it_reads_on_through_a_long_backlog():
         script.wait(MS)
     script.say(wire.Ended(OWN, "failed", Reason.CANCELLED))
     assert script.outcomes() == ["failed: cancelled"]
+
+
+def test_an_order_that_is_forfeited_leaves_no_pair_unacknowledged():
+    script = Script()
+    order = script.acknowledged(MEASURE)
+    script.say(measured(OWN, 0, 1), measured(OWN, 1, 1), measured(OWN, 2, 1))
+    script.take(order), script.take(order)
+    order.acknowledge(1, script.now)
+    order.forfeit(script.now)
+    script.say(measured(OWN, 3, 2))
+    ack = [line for line in script.sent() if isinstance(line, wire.Ack)][-1]
+    assert (ack.through, [(run.position, run.end) for run in ack.lost]) == (5, [(1, 5)])

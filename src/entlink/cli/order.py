@@ -111,4 +111,8 @@ def _order(client: Client, terms: Terms, args: argparse.Namespace) -> int:
         text = f"{order.name} acknowledged, with a chance of {order.chance:.4g}"
         text += " for each period" * bool(terms.periods)
         printer.say("acknowledged", text, order=order.name, chance=order.chance)
-    return int(not printer.follow(client, order).fulfilled)
+    try:
+        return int(not printer.follow(client, order).fulfilled)
+    finally:
+        if args.id is None:
+            order._abandon()

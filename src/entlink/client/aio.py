@@ -120,7 +120,9 @@ class AsyncClient(BaseClient):
         if self._session:
             try:
                 while self._never_detached:
-                    self._never_detached.pop().cancel()
+                    order = self._never_detached.pop()
+                    order.acknowledge()
+                    order._abandon()
                 await self._connection.close(detach=detach)
             finally:
                 self._wake_all()

@@ -192,6 +192,14 @@ class Order(OrderState, eq=False):
     def lose_waiting_pairs(self, now: int) -> None:
         self._report_losses(now, barred=True)
 
+    def forfeit(self, now: int) -> None:
+        """Unsaved pairs would use up the application's room at its node for the retention time."""
+        if not (self._keeps or self.detached):
+            acknowledged, self.is_forfeited = self.stream.acknowledged, True
+            self.stream.disown_unsaved()
+            self._send_ack(acknowledged, now)
+            self._report_losses(now)
+
     # What the clock does
 
     def expire(self, now: int) -> None:
@@ -389,7 +397,8 @@ class Order(OrderState, eq=False):
             self._out.events.append(events.PairsReady(now, self))
 
     def _announce_pairs(self, now: int) -> None:
-        if now >= self.stream.expires_at or self.outcome or now >= self._overdue_since:
+        is_ending = self.outcome or self.is_forfeited or now >= self._overdue_since
+        if now >= self.stream.expires_at or is_ending:
             self._report_losses(now)
         if self.stream.waiting and not self._request:
             self._out.events.append(events.PairsReady(now, self))
@@ -400,6 +409,7 @@ class Order(OrderState, eq=False):
         if not stream.waiting or (self._request and not self.outcome):
             return
         has_failed = self.outcome is not None or now >= self._overdue_since
+        barred |= self.is_forfeited
         barred |= has_failed and (self._keeps or self._request is not None)
         reported, acknowledged = stream.reported, stream.acknowledged
         while stream.waiting and (barred or now >= stream.expires_at):

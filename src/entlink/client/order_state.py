@@ -55,6 +55,8 @@ class OrderState(Struct, eq=False):
     """Whether an earlier client placed it, or this one resumed it."""
     cancelling: bool = False
     detached: bool = False
+    is_forfeited: bool = False
+    """Whether no client will ever save its measured pairs."""
     unrecorded: bool = False
     """Whether the nodes have yet to record this client's verdict."""
     is_asking: bool = False

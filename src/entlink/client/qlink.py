@@ -208,7 +208,8 @@ class QlinkAdapter:
                 yield responses
         finally:
             self._client._never_detached.discard(order)
-            order.cancel()  # in case the caller stopped reading
+            order.acknowledge()
+            order._abandon()  # in case the caller stopped reading
         responses = expiries(voids.due(order.take_void()))
         outcome = await order.outcome()
         if not outcome.fulfilled:

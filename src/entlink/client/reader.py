@@ -162,6 +162,11 @@ class BaseOrder(Generic[B]):
         """The outcome follows as usual: `cancelled`, unless it was too late for that."""
         self._act(lambda: self._reader.session.cancel(self._order, now_ns()))
 
+    def _abandon(self) -> None:
+        """Cancel an order that no later client could find, and give up its unacknowledged pairs."""
+        self.cancel()
+        self._act(lambda: self._order.forfeit(now_ns()))
+
     def detach(self) -> None:
         """Let a measured or standing order outlive this client, whose closing would cancel it."""
         self._act(lambda: self._reader.session.detach(self._order, now_ns()))

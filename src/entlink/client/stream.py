@@ -192,6 +192,13 @@ class PairStream(Struct, eq=False, gc=False):
                 through = run.end
         self.acknowledged = min(through, limit)
 
+    def disown_unsaved(self) -> None:
+        """Those that were handed over, and never will be saved, count as lost."""
+        if count := self.reported - self.acknowledged:
+            self.lost = union(self.lost, [Lost(self.acknowledged, count, "", "")])
+            self._before_given_up.clear()
+            self.acknowledged = self.reported
+
     def _must_give_up(self) -> bool:
         return isinstance(self.waiting[0], wire.MeasuredPairs) and self.has_no_room
 
