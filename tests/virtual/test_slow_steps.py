@@ -41,12 +41,18 @@ def test_a_link_has_places_for_standing_orders_and_ends_them_cheaply(monkeypatch
     def place(app, number):
         wanted = Terms.standing(1, 0.8, 100_000 + 1000 * number, 100, confidence=0.5)
         order = cluster.app("a", app).order("b", wanted)
-        cluster.run(0.1)
+        cluster.run(0.05)
         return order
 
-    *admitted, last = [place("app", number) for number in range(25)]
+    steps = count_by_turn(monkeypatch, standing, "follow")
+    *admitted, last = [place("app", number) for number in range(97)]
     assert not any(order.declined for order in [*admitted, place("other", 0)])
     assert (last.declined.reason, last.declined.cause) == (Reason.TOO_MANY_ORDERS, Cause.PLACES)
+    assert max(steps) <= 2 * 9
+    restored = count_by_turn(monkeypatch, standing.Standing, "add")
+    cluster.inject("kill_station", "a:b", 0.1)
+    cluster.run(1)
+    assert max(restored) <= 16 and sum(restored) >= 97
     reviews = count_by_turn(monkeypatch, standing, "place")
     canceller = RawClient(cluster, "a", "app")
     for ref, order in enumerate(admitted):

@@ -1,6 +1,7 @@
 """Refusals that need no look at the schedule."""
 
-from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.time import MS
 
 _RETRY_AFTER_MS = {
@@ -17,6 +18,10 @@ _RETRY_AFTER_MS = {
 
 def refusal(reason: Reason) -> Quote:
     return Quote(0.0, reason, _RETRY_AFTER_MS.get(reason))
+
+
+def kept_waiting(terms: Terms) -> Quote:
+    return too_busy(min(terms.deadline_ns // 2, ANSWER_PATIENCE_NS))
 
 
 def too_busy(wait_ns: int) -> Quote:

@@ -82,7 +82,7 @@ class Admission(Schedule):
         self.waiting.clear()
 
     def quote(self, job: Job, now: int) -> Quote:
-        if self.standing.is_stale:
+        if self.standing.is_stale and not job.terms.periods:
             self.standing.review()
         if job.terms.periods:
             return self._judge_standing(job, now).quote
@@ -94,7 +94,7 @@ class Admission(Schedule):
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
-        if self.standing.is_stale:
+        if self.standing.is_stale and not job.terms.periods:
             self.standing.review()
         if job in self.waiting:
             flow = self.waiting.pop(job)
@@ -493,12 +493,13 @@ class Admission(Schedule):
         return standing_admission.judge(self, job, now)
 
     def _admit_standing(self, job: Job, now: int) -> Quote:
-        quote, booking, changes = self._judge_standing(job, now)
-        if booking:
+        quote, booking, changes, trial = self._judge_standing(job, now)
+        if booking and trial:
             self.count_gap(now)
             self._seat(job, self._note(job, now))
             job.share = quote.chance
             self.queue.change(changes)
             self.standing.add(booking)
-            self.standing.review()
+            self.standing.adopt(trial)
+            job.trial = None
         return quote

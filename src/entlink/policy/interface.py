@@ -84,6 +84,10 @@ class Job(Struct, eq=False):
     """Whether a refusal may come without its counter-offers, and leave them to `search`."""
     search: Iterator[CounterOffer | None] | None = None
     """Each step tries one."""
+    steps: Iterator[object] | None = None
+    """With `leaves_search`, a refusal may only mean: take these steps, and then ask again."""
+    trial: object = None
+    """What they work out."""
 
 
 class Policy(Protocol):

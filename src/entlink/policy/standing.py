@@ -5,7 +5,10 @@ hold. It pays for that out of the difference between its stated risk and its own
 """
 
 import math
+from collections.abc import Container, Iterator
+from copy import copy
 from dataclasses import dataclass, field
+from itertools import islice
 
 from entlink.model.cadence import Cadence
 from entlink.model.slot import Slot
@@ -26,6 +29,8 @@ from entlink.policy.service import Holds
 
 _MOST_CREDIT = 1.0
 """The periods that others' holds may cost an order in one go."""
+_REVIEWED_AT_ONCE = 32
+"""Each takes a millisecond or two. Any others keep their figures until the next order."""
 _LENT, _MOST_EARNED = 0.9, 4.0
 """Newcomers may have this part of the periods that it may miss, and so many at once."""
 
@@ -72,6 +77,10 @@ class Booking:
     def promised(self) -> float:
         """The most that its risk may be."""
         return (1 - self.job.share) / (1 + LEEWAY)
+
+    def take_figures(self, placed: "Booking") -> None:
+        self.shared, self.others_hold = placed.shared, placed.others_hold
+        self.before, self.risk = placed.before, placed.risk
 
     def late(self, holds: Holds) -> float:
         """Of one period, whose turn starts beside these."""
@@ -131,9 +140,12 @@ class Standing:
         """What they leave. It is never 0."""
         self.is_stale = False
         """Whether they have changed since `review`, which is slow, and so waits for an order."""
+        self.additions = 0
+        self._unreviewed: dict[Job, None] = {}  # in turn
 
     def clear(self) -> None:
         self.bookings, self.part, self.free = {}, 0.0, 1.0
+        self._unreviewed, self.additions = {}, self.additions + 1
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow has, and that the others have."""
@@ -152,11 +164,23 @@ class Standing:
     def add(self, booking: Booking) -> None:
         self.bookings[booking.job], booking.job.starts = booking, booking.cadence.starts
         booking.shared, booking.risk = booking.rhythm, booking.rhythm.risk
-        self._count(is_stale=True)
+        self.additions += 1
+        self._changed()
+
+    def adopt(self, trial: "Trial") -> None:
+        """Call after adding its order. What has changed meanwhile is still to be reviewed."""
+        for placed in (trial.new, *trial.others):
+            booking = self.bookings.get(placed.job)
+            if booking and booking.rhythm == placed.rhythm:
+                booking.take_figures(placed)
+                if len(trial.others) < len(self.bookings):
+                    del self._unreviewed[placed.job]
+        self._count()
 
     def remove(self, job: Job) -> None:
         del self.bookings[job]
-        self._count(is_stale=True)
+        self._unreviewed.pop(job, None)
+        self._changed()
 
     def grant(self, job: Job, rhythm: Rhythm, now: int) -> tuple[int, Slot]:
         """No pairs if its last period is over."""
@@ -165,7 +189,8 @@ class Standing:
         booking.cadence = cadence
         if booking.rhythm != rhythm:
             booking.rhythm = booking.shared = rhythm
-            self._count(is_stale=True)
+            self._unreviewed = {job: None} | self._unreviewed
+            self._changed()
         sets = min(rhythm.sets, cadence.periods - cadence.turn(0, now).period)
         slot = Slot(booking.rank, cadence.ends, rhythm.plan.recipe, cadence=cadence)
         return sets * job.terms.pairs, slot
@@ -179,20 +204,43 @@ class Standing:
         return _interruptions(plans, {b: each for b, each in coming.items() if each[1]})
 
     def review(self) -> None:
-        place(list(self.bookings.values()))
-        self._count(is_stale=False)
+        due = dict.fromkeys(islice(self._unreviewed, _REVIEWED_AT_ONCE))
+        for booking in place(list(self.bookings.values()), due):
+            del self._unreviewed[booking.job]
+        self._count()
 
-    def _count(self, *, is_stale: bool) -> None:
-        self.is_stale = is_stale
+    def _changed(self) -> None:
+        self._unreviewed |= dict.fromkeys(self.bookings)
+        self._count()
+
+    def _count(self) -> None:
+        self.is_stale = bool(self._unreviewed)
         self.part = sum([booking.part for booking in self.bookings.values()])
         self.free = max(1 - self.part, 0.01)
 
 
-def place(bookings: list[Booking]) -> None:
+class Trial:
+    """How the standing orders would fare with a new one, once its `steps` are taken."""
+
+    def __init__(self, standing: Standing, new: Booking) -> None:
+        self.new = new
+        self.others = {copy(b): max(b.risk, b.promised) + 1e-6 for b in standing.bookings.values()}
+        """Each with the most that its risk may be."""
+        self.steps = place([new, *self.others])
+        self._additions = standing.additions
+
+    def holds_for(self, standing: Standing, new: Booking) -> bool:
+        """An order that has ended meanwhile only makes it err on the safe side."""
+        return self._additions == standing.additions and self.new.rhythm == new.rhythm
+
+
+def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterator[Booking]:
     """Work out how each fares among the others. At worst, all their turns start together."""
     bookings = sorted(bookings, key=lambda booking: booking.rank)
     held = sum([booking.held for booking in bookings])
     for index, booking in enumerate(bookings):
+        if only is not None and booking.job not in only:
+            continue
         rhythm, others = booking.rhythm, [other for other in bookings if other is not booking]
         if others:
             sets = max([b.kept_ns for b in others]), sum([b.rhythm.plan.pairs for b in others])
@@ -204,6 +252,7 @@ def place(bookings: list[Booking]) -> None:
             booking.before = _interruptions([rhythm.plan], before).within(rhythm.window_ns)
             later = follow(rhythm._replace(switch_ns=rhythm.switch_ns + int(booking.before[0])))
             booking.risk = min(max(later.risk, rhythm.risk + booking.late([]) - alone), 1)
+        yield booking
 
 
 def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) -> Interruptions:

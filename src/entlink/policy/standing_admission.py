@@ -8,8 +8,8 @@
 """
 
 import math
+from collections import deque
 from collections.abc import Generator, Iterator
-from copy import copy
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -25,6 +25,7 @@ from entlink.model.orders import (
     least_deadline_ms,
 )
 from entlink.model.physics import Calibration
+from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.entries import Change, Entry
@@ -42,10 +43,11 @@ from entlink.policy.plans import (
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import has_place
-from entlink.policy.standing import Booking, place
+from entlink.policy.standing import Booking, Trial
 
-PLACES = 32
-"""A link's. Each admission works all of them out again, which takes over a millisecond each."""
+PLACES = 128
+_TRIED_AT_ONCE = 8
+"""An admission works all of them out again. Beside more than these, it is left to `Job.steps`."""
 _WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
 _CLOCKS_APART = 0.008
 """Of its length, an order ends this long before its deadline. A take-over shortens that too."""
@@ -58,6 +60,7 @@ class Ruling(NamedTuple):
     booking: Booking | None = None
     """If it gets in."""
     changes: list[Change] = []  # noqa: RUF012 (never changed)
+    trial: Trial | None = None
 
 
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
@@ -81,12 +84,20 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
         return _refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
 
     new = standing.booking(job, rhythm, now)
-    others = {copy(b): max(b.risk, b.promised) + 1e-6 for b in standing.bookings.values()}
-    place([new, *others])
+    trial = job.trial
+    if not (isinstance(trial, Trial) and trial.holds_for(standing, new)):
+        trial = job.trial = Trial(standing, new)
+        if job.leaves_search and len(trial.others) > _TRIED_AT_ONCE:
+            job.steps = trial.steps
+            return Ruling(too_busy(int(_RETRY_MS * MS)))
+    deque(trial.steps, 0)
+    new.take_figures(trial.new)
+    others = trial.others
     share = promise(new.risk, terms)
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
         return _refuse(schedule, job, share, Cause.QUEUE, now)
-    if new.part + sum([other.part for other in others]) - standing.part > most + 1e-6:
+    staying = [other.part for other in others if other.job in standing.bookings]
+    if new.part + sum(staying) - standing.part > most + 1e-6:
         return _refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
@@ -106,7 +117,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break
         if (changes := queue.interrupting(new, now)) is not None:
-            return Ruling(Quote(share), new, changes)
+            return Ruling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
     return _refuse(schedule, job, share, cause, now)
 

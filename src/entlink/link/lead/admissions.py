@@ -18,7 +18,7 @@ from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WI
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
-from entlink.model.refusals import refusal, too_busy
+from entlink.model.refusals import kept_waiting, refusal, too_busy
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits, policies
@@ -31,6 +31,8 @@ from entlink.wire.station_messages import Herald
 _SLOW_NS = 20 * MS
 _ACK_WITHIN_NS = 250 * MS
 """And four round trips. An order that waits longer for its readers loses its place."""
+_PREPARE_WITHIN_NS = 850 * MS
+_PLANNED_AT_ONCE = 16
 _UNUSED_NS = 5 * SECOND
 _REMEMBERED_ABSENCES = 256
 _log = logging.getLogger("entlink.policy")
@@ -55,6 +57,8 @@ class Admissions:
         self._admitted = self._admitted_before_epoch = 0
         self._left = Recent[str, int | None](_REMEMBERED_ABSENCES)  # `_admitted` when each did
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
+        self._unplanned: dict[Order, None] = {}  # standing orders, left for the next turn
+        self._planned_at, self._planned = 0, set[str]()
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -92,7 +96,9 @@ class Admissions:
         self._in_line[name] = request, self._epochs.current
         end.host.turns.put_off(end.link, flow_of(name), request, judge, now, wait_ns)
 
-    def _take_late(self, request: Request, is_too_late: bool, now: int) -> None:
+    def _take_late(
+        self, request: Request, is_too_late: bool, now: int, job: Job | None = None
+    ) -> None:
         """A new session asks again. A new epoch may have taken the order for unanswered."""
         ticket = request.ticket
         if self._in_line.get(ticket.name, (None,))[0] is not request:
@@ -100,19 +106,19 @@ class Admissions:
         if self._in_line.pop(ticket.name)[1] is not self._epochs.current:
             self._answer(ticket, refusal(Reason.LINK_DOWN), now)
         elif is_too_late:
-            self._answer(ticket, too_busy(ticket.terms.deadline_ns // 2), now)
+            self._answer(ticket, kept_waiting(ticket.terms), now)
         else:
-            self._take(request, now)
+            self._take(request, now, job)
         if ticket.name not in self.jobs and origin_of(ticket.name) == self._end.config.peer:
             self._end.peer.probe()  # The follower no longer repeats its request, if this is lost.
 
-    def _take(self, request: Request, now: int) -> None:
+    def _take(self, request: Request, now: int, job: Job | None = None) -> None:
         ticket = request.ticket
         if quote := self._objection(request, now):
             self._answer(ticket, quote, now)
         else:
-            job = self._job(ticket, request.deadline, now)
-            if ticket.terms.periods:
+            job = job or self._job(ticket, request.deadline, now)
+            if ticket.terms.periods and job.not_before == -NEVER:
                 job.not_before, job.leaves_search = self._end.clock.at_most(now), True
             self._judge(request, job, now)
 
@@ -149,6 +155,9 @@ class Admissions:
         """After a restart, or while its applications were away, an order has to get a new one."""
         if not self.may_serve(order, now):
             return None
+        needs_plan = order.standing and not (order.record.grant and order.name in self.jobs)
+        if needs_plan and not self._may_plan(order, now):
+            return None
         job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
         return None if order.failing else job
 
@@ -176,6 +185,22 @@ class Admissions:
         is_calm = epoch and record.opened >> STAMP_BITS == epoch.number and not end.trouble(now)
         if is_plain and is_calm and record.chance:
             self._track_record.failed(record, end.clock.at_least(now))
+
+    def _may_plan(self, order: Order, now: int) -> bool:
+        """A standing order takes milliseconds, and a fault brings all of them at once."""
+        if self._planned_at != now:
+            self._planned_at, self._planned = now, set()
+        if order.name in self._planned or len(self._planned) < _PLANNED_AT_ONCE:
+            self._planned.add(order.name)
+            return True
+        self._unplanned[order] = None
+        self._end.alarms[self._plan_more, None] = now + MS
+        return False
+
+    def _plan_more(self, _: None, now: int) -> None:
+        orders, self._unplanned = self._unplanned, {}
+        for order in orders:
+            self._advance(order, now)
 
     def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
         record = order.record
@@ -266,7 +291,10 @@ class Admissions:
         """The refusals that need no look at the schedule."""
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
-        reason = end.trouble(now) or (Reason.LINK_DOWN if request.clock != end.clock.name else None)
+        is_unready = request.clock != end.clock.name or (
+            self._unplanned and any(order.name not in self.jobs for order in self._unplanned)
+        )
+        reason = end.trouble(now) or (Reason.LINK_DOWN if is_unready else None)
         if reason is None and request.holder is not None:
             if origin_of(ticket.name) == end.config.peer:
                 reason = end.applications.objection(ticket)
@@ -379,11 +407,27 @@ class Admissions:
         ticket = request.ticket
         if quote.cause and (quote.cause is Cause.DELAY or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
-        if job.search:
+        if job.steps:
+            self._put_off(request, partial(self._prepare, job), now)
+        elif job.search:
             search = Search(quote, job.search, job.terms, now)
             self._put_off(request, partial(self._search, search), now, search.until - now)
         else:
             self._answer(ticket, limits.bounded(quote), now)
+
+    def _prepare(self, job: Job, request: Request, is_too_late: bool, now: int) -> None:
+        """One of the steps that a judgement needs, or else the judgement."""
+        line, steps = self._in_line.get(request.ticket.name), job.steps or iter(())
+        is_too_late |= self._end.clock.at_least(now) - job.not_before > _PREPARE_WITHIN_NS
+        try:
+            is_wanted = line and line[0] is request and line[1] is self._epochs.current
+            if is_wanted and not is_too_late and next(steps, None):
+                self._put_off(request, partial(self._prepare, job), now)
+                return
+        except Exception:  # The judgement meets it again, and says so.
+            job.trial, job.leaves_search = None, False
+        job.steps = None
+        self._take_late(request, is_too_late, now, job)
 
     def _search(self, search: Search, request: Request, is_too_late: bool, now: int) -> None:
         """When the time is up, the refusal goes with the offers that it has."""

@@ -12,7 +12,7 @@ from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
-from entlink.model.refusals import refusal, too_busy
+from entlink.model.refusals import kept_waiting, refusal
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
@@ -86,7 +86,7 @@ class Placing:
             return
         asked.is_in_line = False
         if is_too_late or asked.connection is None:
-            self.answered(name, too_busy(request.ticket.terms.deadline_ns // 2), now)
+            self.answered(name, kept_waiting(request.ticket.terms), now)
         else:
             self._end.role.tell(request, now)
 
