@@ -202,7 +202,8 @@ def test_flows_that_fill_the_queue_leave_the_next_a_place(flows, reserve):
     assert policy.admit(job(terms, "a/newcomer"), NOW).reason is None
 
 
-def test_flows_that_take_all_places_for_standing_orders_leave_the_next_one():
+def test_flows_that_take_all_places_for_standing_orders_leave_the_next_one(monkeypatch):
+    monkeypatch.setattr("entlink.policy.standing_admission.PLACES", 32)  # or qubits run out first
     policy = policy_for(link(qubits=128, decay_ms=1e5))
 
     def admit(flow, number):
