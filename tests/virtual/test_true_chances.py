@@ -125,3 +125,14 @@ def test_one_pair_more_than_the_memory_does_not_get_it_all(pairs):
     cluster = Cluster([LINK])
     run_to_end(cluster, hoard := cluster.app("a").order("b", keep(pairs, 100_000, hold_ms=30_000)))
     assert hoard.declined.cause == "reserve" and hoard.declined.counter_offers
+
+
+def test_an_order_that_waits_for_a_noisy_link_does_not_hold_up_the_next():
+    cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"])
+    cluster.inject("noisy", "a:b", for_s=100, value=0.17)
+    cluster.run(1)
+    first = cluster.app("a", "first").order("b", Terms("keep", 600, 0.9, 200_000, False, 900))
+    cluster.run(20)
+    assert first.chance and not first.is_over and loss(cluster)
+    later = cluster.app("a", "later").order("b", Terms("keep", 60, 0.3, 300_000, False, 900))
+    assert run_to_end(cluster, later) == ["fulfilled"]

@@ -74,8 +74,8 @@ class Schedule:
         self._counted_until = now
 
     def stop_warming(self, idle_ns: int, now: int) -> None:
-        queue = self.queue
-        if not (queue.entries or self.standing.bookings) and now - queue.since >= idle_ns:
+        queue, jobs = self.queue, (*self._entries, *self.standing.bookings)
+        if all(job.is_suspended for job in jobs) and now - queue.since >= idle_ns:
             queue.warm_for(Warmth(), now)
 
     def set_rate(self, rate: float) -> None:
@@ -269,7 +269,7 @@ class Schedule:
     def _ration(self, entry: Entry, count: int, now: int) -> int:
         """Rationed orders take turns, and each waits until half of its qubits are free."""
         queue, job, plan = self.queue, entry.job, entry.plan
-        first = next(each for each in queue.entries if each.plan.is_rationed)
+        first = next(e for e in queue.entries if e.plan.is_rationed and not e.job.is_suspended)
         free = plan.grant - queue.rationed_held(now) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
         return min(count, free) if 2 * free >= count else 0
