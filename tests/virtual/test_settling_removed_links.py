@@ -172,6 +172,7 @@ def test_its_refusals_and_failures_are_still_reported():
     order = acknowledged(cluster, "a", "b", key(100_000, 600_000))
     remove(cluster, with_peer=1)
     run_to_end(cluster, order, cluster.app("a").order("b", ONE_PAIR))
+    cluster.run_until(lambda: not order.unrecorded)
     report = cluster.inspect("a")
     setbacks = {(s.outcome, s.reason) for each in report.removed_links for s in each.setbacks}
     assert (report.links, setbacks) == (
@@ -213,3 +214,21 @@ def test_a_receiver_is_told_of_a_failure_that_the_other_end_has_forgotten():
     remove(cluster, "b", with_peer=1, for_s=16)
     cluster.run(18)
     assert [str(e.outcome) for e in events if hasattr(e, "outcome")] == ["failed: deadline"]
+
+
+@pytest.mark.parametrize("lead_restarts", [False, True])
+def test_a_seal_that_the_receivers_end_never_had_is_not_fulfilled(lead_restarts):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, "a", "b", key(20))
+    cluster.inject("pause_app", "a/app", for_s=0.6)
+    cluster.run(0.5)
+    remove(cluster, "b")
+    cluster.run(2)
+    assert cluster.app("b").ask(wire.LookUp, order=order.name).state == "failed"
+    restart(cluster, {"b": None})
+    if lead_restarts:
+        cluster.inject("kill", "a", for_s=0.1)
+    remove(cluster, "a")
+    assert run_to_end(cluster, order) == FAILED
+    cluster.run(1)
+    assert states(cluster, order) == {"failed"}

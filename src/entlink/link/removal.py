@@ -102,9 +102,14 @@ class Removal:
 
     def _end_orders(self, now: int) -> None:
         end, orders = self._end, list(self._end.book.open.values())
-        for order in orders:
-            if not order.record.notes.removed:
-                end.replica.publish(Noted(order.name, Notes(removed=True)), Pace.URGENT)
+        self._hang_up(now)
+        for order in [order for order in orders if not order.record.notes.removed]:
+            record = order.record
+            is_sealed = record.ended and not (record.failure or record.verdict)
+            if is_sealed and order.side == REQUESTER:  # The other end may have failed it alone.
+                self._doubt(order)
+                self._abandon_if_lost(order)
+            end.replica.save(Noted(order.name, Notes(removed=True)), urgent=True)
         self._note_removal()
         self._had = {o.record.opened for o in orders} if end.book.removed.is_whole else None
         end.operations.fail_all()
@@ -139,22 +144,34 @@ class Removal:
 
     def _go_alone(self, now: int) -> None:
         end, replica = self._end, self._end.replica
-        end.peer.reset()  # From here on, the peer hears only by catching up.
-        end.follow_sessions(now)
+        self._hang_up(now)
         self._alone_at = now
         if not (replica.has_merged or end.book.removed.is_whole):
             replica.cold_at = now
         for order in list(end.book.open.values()):
-            record = order.record
-            is_over = record.notes.abandoned or (record.failure and record.verdict)
-            if not (replica.has_merged or is_over):  # The disk may be old.
-                is_old = end.book.lacks.is_restored
-                replica.save(
-                    Known(from_backups(record) if is_old else replace(record, doubted=True))
-                )
-            if not (record.failure or _may_be_fulfilled(order, replica.is_safe(order))):
-                replica.save(Noted(order.name, Notes(abandoned=True)))
+            self._doubt(order)
+            self._abandon_if_lost(order)
         replica.go_alone()
+
+    def _hang_up(self, now: int) -> None:
+        """The peer must hear of an abandoned order by catching up, and not while it decides."""
+        self._end.peer.reset()
+        self._end.follow_sessions(now)
+
+    def _doubt(self, order: Order) -> None:
+        """An end that has restarted may have an old disk."""
+        end, record = self._end, order.record
+        is_over = record.notes.abandoned or (record.failure and record.verdict)
+        if not (end.replica.has_merged or is_over):
+            is_old = end.book.lacks.is_restored
+            end.replica.save(
+                Known(from_backups(record) if is_old else replace(record, doubted=True))
+            )
+
+    def _abandon_if_lost(self, order: Order) -> None:
+        replica = self._end.replica
+        if not (order.record.failure or _may_be_fulfilled(order, replica.is_safe(order))):
+            replica.save(Noted(order.name, Notes(abandoned=True)), urgent=True)
 
     def _speak_for_peer(self, order: Order, now: int) -> None:
         """The verdict comes from the requester's end, if it can."""

@@ -224,8 +224,9 @@ def _with_enough_retention(case: Case) -> Case:
 
 
 def _least_retention_s(faults: list[Fault]) -> float:
-    """What an application or a lost disk has missed is kept for the retention time, no longer."""
-    if not any(fault.action in (*APPLICATION_ACTIONS, *LOSES_DISK) for fault in faults):
+    """What an application, a lost disk or a removed node has missed is kept no longer than that."""
+    leaves = any(fault.action == "unlink" and fault.value for fault in faults)
+    if not (leaves or any(f.action in (*APPLICATION_ACTIONS, *LOSES_DISK) for f in faults)):
         return SHORT_RETENTION_S
     outages = (f for f in faults if f.at_s or f.action != "loss")  # all but the background loss
     return round(sum(fault.for_s + 0.1 for fault in outages) + SHORT_RETENTION_S, 1)
