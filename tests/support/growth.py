@@ -11,6 +11,7 @@ from entlink.model.recent import Recent
 from entlink.model.time import SECOND
 from entlink.node.connection import Connection
 from entlink.node.link import Link
+from entlink.runtime.parts import heap
 from entlink.simulator.device import Device
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
@@ -30,15 +31,9 @@ CAPPED = {
     "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
     "UntoldOrders.by_client": "1,024 outcomes of an application whose clients may yet be back",
     "Device._operations": "a simulated device's last 256 results",
-    "Station._finished": "a station's last 256 grants",
-    "StreamCounts._counts": "a station's counts for its last 256 measured orders",
     "Sampling._pairs": "the test pairs of a sample that is being taken",
-    "Grants.withdrawn": "an end's last 128 fenced grants",
     "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
-    "plans._cost_of_margin": "the policy's last 256 results of that function",
-    "explanations.objection": "whether a link could ever serve each of the last 256 terms",
-    "explanations._idle_offers": "counter-offers to the last 256 terms that an idle link refuses",
 }
 """Tables that are bounded by their length alone."""
 FAULTS = [
@@ -81,6 +76,7 @@ class Churn:
         for peer in NEIGHBOURS["b"]:
             self.cluster.app("b", "steady").order(peer, ONE_PAIR)
         self.cluster.run(RETENTION_S)
+        heap.give_back()  # as a real node does each minute
 
     def census(self):
         cluster = self.cluster

@@ -139,6 +139,7 @@ class Link:
         end = self.end
         self.tally.forget_before(now - retention_ns)
         end.operations.keep_house(retention_ns, now)
+        end.grants.keep_house()
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
         if end.replica.caught_up:

@@ -13,9 +13,9 @@ from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
 from entlink.model.failed_orders import FailedOrders
 from entlink.model.names import pair_prefix
-from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
+from entlink.station.last_counts import LastCounts
 from entlink.station.rate_meter import RateMeter
 from entlink.station.sampler import Sampler
 from entlink.station.stream_counts import StreamCounts
@@ -102,10 +102,9 @@ class Station:
         self._sessions = [0, 0]
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
-        self._finished = Recent[int, int](REMEMBERED_GRANTS)  # by stamp, the positions bound
+        self._finished = LastCounts(REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._failed = FailedOrders()
         self._measured = StreamCounts()
-        self._forgotten_through = 0
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
@@ -241,7 +240,11 @@ class Station:
             self.serve_at = now
         if withdraw.asks_count:
             count = self._finished.get(stamp)
-            if count is None and withdraw.run == self._run and stamp > self._forgotten_through:
+            if (
+                count is None
+                and withdraw.run == self._run
+                and stamp > self._finished.forgotten_through
+            ):
                 count = 0  # Neither end has armed it.
             self.channels[end].send(Counted(stamp, count))
 
@@ -252,8 +255,7 @@ class Station:
             if slot.discards and self._queue[0][1] == stamp and not grant.is_complete:
                 self._drop(now)
             self._queue.remove((slot.rank, stamp))
-        if forgotten := self._finished.put(stamp, grant.bound, now):
-            self._forgotten_through = max(self._forgotten_through, forgotten)
+        self._finished.put(stamp, grant.bound)
 
     def _number(self, nonce: int, count: int) -> int:
         before = self._numbered[1] if self._numbered[0] == nonce else 0

@@ -25,6 +25,8 @@ from entlink.wire.station_messages import Arm, Herald, Withdraw
 _TWICE = Pace.TWICE
 _NO_TABLE = Table([], (), [])
 _REMEMBERED_FENCES = 128
+_REMEMBERED_ROUNDS = 2
+"""Of housekeeping. The halves of a herald that is any later have been reset by their timers."""
 
 
 @dataclass(slots=True)
@@ -58,6 +60,7 @@ class Grants:
         """If so, call `follow_turns` before sending anything."""
         self._hardware = hardware
         self._alarms = alarms
+        self._round = 0
         self._has_turns = False  # whether the queue may have a standing order's grant
         self._takes_turns = False  # and whether its turns change the rule
         self._table = _NO_TABLE
@@ -131,10 +134,15 @@ class Grants:
                 del self.queue[stamp]
                 if queued.armed:
                     self._hardware.station.send(Withdraw(stamp))
-                    self.withdrawn.put(stamp, Withdrawn(order, queued.grant, order.heralded), 0)
+                    withdrawn = Withdrawn(order, queued.grant, order.heralded)
+                    self.withdrawn.put(stamp, withdrawn, self._round)
                 self._retune()
                 return True
         return False
+
+    def keep_house(self) -> None:
+        self._round += 1
+        self.withdrawn.forget_before(self._round - _REMEMBERED_ROUNDS)
 
     def abandoned(self, halves: list[int]) -> None:
         self._hardware.device.send(Release(halves, by_application=False), _TWICE)

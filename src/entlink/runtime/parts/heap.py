@@ -4,6 +4,8 @@ import ctypes
 import gc
 import os
 import sys
+from functools import cache
+from typing import Any
 
 from entlink.libc import libc
 
@@ -38,8 +40,21 @@ def prepare_to_share() -> None:
         libc.malloc(1)
 
 
+@cache
+def _policy_caches() -> list[Any]:
+    modules = [m for name, m in sys.modules.items() if name.startswith("entlink.policy.")]
+    return [*{f for module in modules for f in vars(module).values() if hasattr(f, "cache_clear")}]
+
+
+def forget_plans() -> None:
+    """Their keys follow the measured delays, so some of those caches would fill for hours."""
+    for function in _policy_caches():
+        function.cache_clear()
+
+
 def give_back() -> None:
     """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
+    forget_plans()
     _clear_method_cache()  # It keeps thousands of the names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
