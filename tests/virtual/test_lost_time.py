@@ -123,17 +123,20 @@ def test_a_take_over_with_no_deadline_goes_by_the_wall_clock(requester, receiver
     audited(cluster)
 
 
-def test_an_order_whose_deadline_nobody_knows_still_ends():
+@pytest.mark.parametrize(("killed", "state"), [("ab", "unconfirmed"), ("a", "failed")])
+def test_an_order_whose_deadline_nobody_knows_still_ends(killed, state):
+    """A receiver that comes back without all its pairs shows that it was not fulfilled."""
     cluster = Cluster([link()])
-    cluster.app("a").habits = Habits(resumes=False)
     order = cluster.app("a").order("b", key(1000, deadline_ms=10_000))
     cluster.run(0.5)
-    cluster.inject("kill_app", "a", for_s=0)
+    for node in killed:
+        cluster.app(node).habits = Habits(resumes=False)
+        cluster.inject("kill_app", node, for_s=0)
     reboot_everything(cluster, HOUR_MS)
     cluster.run(9)
     assert look_up(cluster, "b", order).state == "running"
     cluster.run(65)
-    assert look_up(cluster, "b", order).state == "unconfirmed"
+    assert look_up(cluster, "b", order).state == state
     audited(cluster)
 
 
