@@ -1,8 +1,12 @@
 """What the calls say of qubits that their application no longer has."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink import Client, Terms
+from entlink.client import outbox
+from entlink.model.physics import Z
+from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from tests.support import scripted_node
 from tests.support.scripted_node import Script
@@ -32,3 +36,29 @@ def test_only_a_plain_close_releases_a_client_s_qubits(detach):
     assert not script.take(order).lost
     script.session.close(script.now, detach=detach)
     assert any(isinstance(line, wire.Release) for line in script.sent()) != detach
+
+
+@pytest.mark.parametrize("fate", ["released", "measured", "left to its hold"])
+def test_a_close_releases_a_long_hold_however_many_qubits_came_after_it(fate, monkeypatch):
+    monkeypatch.setattr(outbox, "MAX_LONG_HOLDS", 4)
+    script = Script()
+    order = script.acknowledged(Terms("keep", 99, 0.9, 60_000, hold_ms=60_000))
+
+    def take(position):
+        script.say(scripted_node.stored(scripted_node.OWN, position, 1, script.now))
+        return script.take(order).ids
+
+    kept = take(0)
+    if fate == "left to its hold":
+        order.stream.terms = replace(order.terms, hold_ms=50)
+    for position in range(1, 30):
+        (pair,) = take(position)
+        if fate == "released":
+            script.session.release([pair], script.now)
+        elif fate == "measured":
+            ref = script.session.ask(wire.Operate, script.now, actions=[wire.Measurement(pair, Z)])
+            script.say(wire.Results(ref, [0]))
+        script.wait(60 * MS)
+    script.sent()
+    script.session.close(script.now)
+    assert [line.pairs for line in script.sent() if isinstance(line, wire.Release)] == [kept]

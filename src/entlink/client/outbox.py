@@ -1,6 +1,7 @@
 """What a session has to say, to its node and to its application."""
 
 from collections import deque
+from collections.abc import Iterable
 
 from entlink.client.blocks import Block
 from entlink.client.codec import encode
@@ -9,6 +10,7 @@ from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
 MAX_LONG_HOLDS = 4_096
+"""Qubits that have not been freed: far more than a node can hold at once."""
 
 
 class Outbox:
@@ -25,19 +27,23 @@ class Outbox:
         self.lifeline = ""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
-        self._long_holds: deque[tuple[int, Block]] = deque(maxlen=MAX_LONG_HOLDS)
+        self._long_holds: dict[str, int] = {}  # until when, by pair
         self._lines: list[bytes] = []
 
     def hold(self, block: Block, until: int) -> None:
         """These qubits are to be released if the client closes before then."""
-        holds = self._long_holds
-        while holds and holds[0][0] < block.at_ns:
-            holds.popleft()
-        holds.append((until, block))
+        if len(holds := self._long_holds) > 2 * MAX_LONG_HOLDS:
+            kept = self.still_held(block.at_ns)[-MAX_LONG_HOLDS:]
+            self._long_holds = {pair: holds[pair] for pair in kept}
+        self._long_holds.update(dict.fromkeys(block.ids, until))
+
+    def freed(self, pairs: Iterable[str]) -> None:
+        if holds := self._long_holds:
+            for pair in pairs:
+                holds.pop(pair, None)
 
     def still_held(self, now: int) -> list[str]:
-        """With any that have been released or measured, which the node passes over."""
-        return [pair for until, block in self._long_holds if until > now for pair in block.ids]
+        return [pair for pair, until in self._long_holds.items() if until > now]
 
     def send(self, request: wire.Request, by: int = 0) -> None:
         """Dropped while offline: a new connection is told the state, not the backlog.

@@ -289,7 +289,7 @@ class Session:
 
     def release(self, pair_ids: Iterable[str], now: int) -> None:
         """Free delivered qubits. Never name a lost pair: the node reclaims those."""
-        pairs = list(pair_ids)
+        self._out.freed(pairs := list(pair_ids))
         if not self._out.online:
             self._releases.extend(pairs)
             return
@@ -414,6 +414,8 @@ class Session:
             name, peer, terms = answer.order, answer.peer, answer.terms
             if terms and peer == origin_of(name):
                 self._orders.failures.add(name, peer, terms, answer.reason, now, answer.opened)
+        elif isinstance(answer, wire.Results) and isinstance(question, wire.Operate):
+            self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
         if question:
             if question is self._accepting and isinstance(answer, wire.Error):
                 self._accepting = None
