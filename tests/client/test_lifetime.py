@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from random import Random
 from unittest.mock import Mock, patch
 
 import msgspec
@@ -18,9 +19,10 @@ import pytest
 import entlink
 from entlink import AsyncClient, Client, Credential, now_ns
 from entlink.client import connection, dialling, events, session
-from entlink.client.calls import voids
+from entlink.client.calls import orders, voids
 from entlink.client.reader import Reader
-from entlink.model.time import MS
+from entlink.model.limits import ACCEPTS_PER_S
+from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
 from tests.support.clocks import SkippingLoop
 from tests.support.cluster import PATIENCE_S, eventually
@@ -408,6 +410,24 @@ def test_each_of_two_overlapping_accepts_has_its_answer():
     assert [line.senders for line in script.connect()] == [("a/x",), ("a/y",)]
     script.say(*map(wire.Ok, refs))
     assert [event.ref for event in script.told(events.Answered)] == refs
+
+
+def test_a_run_of_accepts_keeps_to_the_node_s_limit_and_the_last_stands(monkeypatch):
+    script, sent, random = Script(), [], Random(1)
+    client = Client(script.session.credential, timeout_s=60)
+    client._session = script.session
+    for module in "orders", "waiting":
+        monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", lambda: script.now)
+    calls = [orders.accept(client, f"a/app{number}") for number in range(256)]
+    for _ in range(60):
+        for call in calls:
+            next(call, None)
+        sent += script.sent()
+        random.shuffle(calls)  # as threads may wake
+        script.wait(100 * MS)
+    assert sum(line.now < sent[0].now + SECOND for line in sent) < ACCEPTS_PER_S
+    numbers = [int(line.senders[0].removeprefix("a/app")) for line in sent]
+    assert numbers == sorted(numbers) and numbers[-1] == 255
 
 
 def test_waiting_in_vain_for_an_order_is_an_error_of_both_kinds(cluster):

@@ -155,7 +155,8 @@ class Connection:
         if len(line) > MAX_REQUEST_BYTES:
             self.reject(Error("too_large", f"a request is at most {MAX_REQUEST_BYTES} bytes"))
         elif self._paid_until > now + SECOND:
-            self.reject(Error("too_fast", f"the limit is {REQUESTS_PER_S} requests a second"))
+            limit = f"{REQUESTS_PER_S} requests a second, or {ACCEPTS_PER_S} of `accept`"
+            self.reject(Error("too_fast", f"the limit is {limit}"))
         return not self.closed
 
 

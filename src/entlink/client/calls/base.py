@@ -39,6 +39,8 @@ class BaseClient(ABC):
         self._answers: dict[int, events.Answer | None] = {}
         self._incoming: deque[Order] = deque(maxlen=MAX_UNRECEIVED)
         self._accepting = False
+        self._accept_turn = self._accept_sent = 0
+        """The turn of the last call of `accept`, and of the last that was sent."""
         self._waiters: dict[object, list[Callable[[], object]]] = {}
         """By subject, what wakes each call that waits for news of it."""
 

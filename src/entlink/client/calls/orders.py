@@ -31,14 +31,16 @@ from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.lifeline import is_alive
-from entlink.model.limits import VERDICT_GRACE_NS
+from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.wire import client_messages as wire
 
 HANG_UP_S = 0.5
 """A node gets this long to see that an order's earlier client has hung up."""
+ACCEPT_GAP_NS, ACCEPT_BURST = 2 * SECOND // ACCEPTS_PER_S, ACCEPTS_PER_S // 4
+"""Well within the limit past which the node hangs up."""
 
 
 def create_keep(
@@ -269,11 +271,16 @@ def accept(
 
     This end measures in `bases`. A later call replaces an earlier one.
     """
+    turn = client._accept_turn = max(client._accept_turn, now_ns()) + ACCEPT_GAP_NS
+    yield from pause((turn - ACCEPT_BURST * ACCEPT_GAP_NS - now_ns()) / SECOND)
+    if turn < client._accept_sent:
+        return
     limits = {"max_pairs": max_pairs, "max_hold_ms": max_hold_ms, "max_open": max_open}
     client.session.show_life()
     ref = client.session.accept(
         senders, now_ns(), bases=tuple(bases), max_periods=max_periods, **limits
     )
+    client._accept_sent = turn
     client._accepting |= bool(senders)
     try:
         yield from answer_to(client, ref, wire.Ok)
