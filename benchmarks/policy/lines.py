@@ -1,20 +1,32 @@
 """Random mixes of bookings, standing orders, floods, hoarders and absent readers, under the audit.
 
-python -m benchmarks.policy.lines [--mixes 300] [--first 0] [--show SEED]
+python -m benchmarks.policy.lines [--mixes 300] [--first 0] [--show SEED] [--unruly]
+
+With `--unruly`, a third of the applications take their pairs late, lose them all, or keep qubits
+that they had said they would release.
 """
 
 import argparse
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from random import Random
 
 from benchmarks.policy.replay import hardware
 from entlink.model.orders import Terms
+from entlink.model.time import MS
 from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
 
 SECONDS = 30
 APPS = [f"app{number}" for number in range(6)]
+UNRULY = (
+    Habits(dawdle=0.1, dawdle_ns=190 * MS),
+    Habits(dawdle=1, dawdle_ns=20 * MS),
+    Habits(dawdle=1, dawdle_ns=60_000 * MS),
+    Habits(hoard=1),
+)
 
 
 def draw_flow(rng, link, rate):
@@ -37,7 +49,7 @@ def draw_flow(rng, link, rate):
     return terms, min(rng.choice((part, part, 1.5)) * rate / pairs, 30)
 
 
-def play(seed):
+def play(seed, unruly=False):
     """The violations, and each application's orders."""
     rng = Random(seed)
     qubits, rate = rng.choice((4, 8, 20)), rng.choice((20, 200, 200, 800))
@@ -56,14 +68,17 @@ def play(seed):
         if rng.random() < 0.1:
             cluster.at(rng.uniform(3, 10), cluster.applications[f"{peer}/{app}"].kill)
             cluster.at(rng.uniform(12, 20), cluster.applications[f"{peer}/{app}"].revive)
+    for app in APPS * unruly:
+        if rng.random() < 1 / 3:
+            cluster.app(rng.choice("ab"), app).habits = rng.choice(UNRULY)
     cluster.run(SECONDS)
     cluster.finish()
     violations = [str(violation) for violation in cluster.audit().violations]
     return violations, link, orders
 
 
-def violations_of(seed):
-    return play(seed)[0]
+def violations_of(seed, unruly=False):
+    return play(seed, unruly)[0]
 
 
 def main():
@@ -71,9 +86,10 @@ def main():
     parser.add_argument("--mixes", type=int, default=300)
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--show", type=int, metavar="SEED")
+    parser.add_argument("--unruly", action="store_true")
     args = parser.parse_args()
     if args.show is not None:
-        violations, link, orders = play(args.show)
+        violations, link, orders = play(args.show, args.unruly)
         print(link, *violations, sep="\n")
         for app, own in orders.items():
             ends = Counter(
@@ -84,11 +100,12 @@ def main():
         return
     seeds = range(args.first, args.first + args.mixes)
     with ProcessPoolExecutor() as pool:
-        found = dict(zip(seeds, pool.map(violations_of, seeds), strict=True))
-    for seed, violations in found.items():
-        for violation in violations[:2]:
-            print(seed, violation)
-    print(f"{sum(map(bool, found.values()))} of {len(seeds)} mixes break a promise")
+        found, broken = pool.map(partial(violations_of, unruly=args.unruly), seeds), 0
+        for seed, violations in zip(seeds, found, strict=True):
+            broken += bool(violations)
+            for violation in violations[:2]:
+                print(seed, violation, flush=True)
+    print(f"{broken} of {len(seeds)} mixes break a promise")
 
 
 if __name__ == "__main__":
