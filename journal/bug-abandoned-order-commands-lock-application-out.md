@@ -7,7 +7,8 @@ retention time.
 
 **Cause.** Without `--id` the command cancelled its order, but left the pairs that it had not printed unacknowledged on the node.
 
-**Fix.** It reports them lost, so they are void at the other end. So does the qlink adapter when its caller stops reading. The library's
+**Fix.** It reports them lost, so they are void at the other end. So does the qlink adapter when its caller stops reading, or a
+request is no longer welcome. The library's
 own `close` still leaves them, as `open_orders` and `resume` can fetch them.
 
 **Cost.** The block that was being printed is void too.

@@ -8,7 +8,7 @@ import qlink_interface as qlink
 
 from entlink import AsyncClient
 from entlink.client.qlink import QlinkAdapter
-from tests.support.cluster import FAST
+from tests.support.cluster import FAST, PATIENCE_S
 
 NODES = {1: "a", 2: "b"}
 COMMON = {"remote_node_id": 2, "purpose_id": 7, "minimum_fidelity": 0.9, "time_unit": 2}
@@ -133,3 +133,20 @@ def test_an_error_names_the_request_s_creator_at_both_ends(cluster):
 
     for responses in with_adapters(cluster, scenario):
         assert {r.origin_node_id for r in responses if isinstance(r, qlink.ResError)} == {1}
+
+
+def test_a_request_that_is_no_longer_welcome_leaves_no_pairs_on_the_node(cluster):
+    async def scenario(creator, receiver):
+        ours = creator.create(qlink.ReqMeasureDirectly(**COMMON, number=500_000))
+        await anext(ours)
+        await receiver.put(qlink.ReqReceive(remote_node_id=1, purpose_id=8))
+        await receiver.put(qlink.ReqStopReceive(remote_node_id=1, purpose_id=7))
+        waiting = asyncio.create_task(flatten(receiver.receive()))
+        async with asyncio.timeout(PATIENCE_S):
+            responses = await flatten(ours)
+            while await receiver._client.open_orders():
+                await asyncio.sleep(0.05)
+        waiting.cancel()
+        return {r.error_code.name for r in responses if isinstance(r, qlink.ResError)}
+
+    assert with_adapters(cluster, scenario) == {"EXPIRE", "OTHER"}

@@ -137,7 +137,7 @@ class QlinkAdapter:
             match = _ORDER_NAME.fullmatch(order.name)
             if match and (order.peer, int(match[1])) in self._welcome:
                 break
-            order.cancel()
+            order._abandon()
         names = [*_bases(self._receiver_basis.name)]
         async for responses in self._responses(order, int(match[1]), int(match[2]), names):
             yield responses
