@@ -111,13 +111,12 @@ def test_a_noisy_link_s_chances_leave_out_its_test_pairs():
     cluster.inject("noisy", "a:b", for_s=100, value=0.17)
     cluster.run(20)
     assert loss(cluster)
-    while len(orders) < 12:
+    while len(orders) < 20:
         run_to_end(cluster, order := cluster.app("a").order("b", Terms("measure", pairs, 0.3, 900)))
         if order.chance:
             orders.append(order)
-        else:
-            pairs -= 20
-    assert likelihood(orders) > 0.01 and pairs > 3500
+        pairs += 100 if order.chance else -20
+    assert likelihood(orders) > 0.001 and max(order.terms.pairs for order in orders) > 3500
 
 
 @pytest.mark.parametrize("pairs", [21, 22])

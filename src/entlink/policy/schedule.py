@@ -22,7 +22,9 @@ from entlink.policy.standing import Standing
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Held qubits slow the bookings by their mean over so long."""
 _TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
-"""Test pairs take this much of a link that is noisy or so poor. The station says if it is more."""
+"""Test pairs take this much of a link that is so poor. The station says if it is far more."""
+_NOISY_TEST_SHARE = 0.15
+"""From one moment to the next, whenever a noisy link seems to recover."""
 
 
 class Schedule:
@@ -294,7 +296,6 @@ class Schedule:
 
 def _for_orders(link: Calibration, *, is_noisy: bool) -> Calibration:
     """Without the attempts that go to test pairs. The poorer a pair, the less a test of it says."""
-    poorness = 1 if is_noisy else min((_GOOD - link.fidelity) / (_GOOD - _POOR), 1)
-    if poorness <= 0:
-        return link
-    return replace(link, attempt_hz=link.attempt_hz * (1 - _TEST_SHARE * poorness))
+    poorness = min((_GOOD - link.fidelity) / (_GOOD - _POOR), 1)
+    share = _NOISY_TEST_SHARE if is_noisy else _TEST_SHARE * poorness
+    return replace(link, attempt_hz=link.attempt_hz * (1 - share)) if share > 0 else link
