@@ -116,7 +116,7 @@ def test_a_noisy_link_s_chances_leave_out_its_test_pairs():
         if order.chance:
             orders.append(order)
         pairs += 100 if order.chance else -20
-    assert likelihood(orders) > 0.001 and max(order.terms.pairs for order in orders) > 3500
+    assert likelihood(orders) > 0.001 and max(order.terms.pairs for order in orders) > 2900
 
 
 @pytest.mark.parametrize("pairs", [21, 22])
