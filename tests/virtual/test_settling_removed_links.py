@@ -9,7 +9,7 @@ from entlink.virtual.injector import DETACHES
 from entlink.wire import client_messages as wire
 from tests.support.backlogs import unread_order
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart, states
-from tests.support.raw_client import RawClient
+from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 
 FOR_GOOD_S = 10_000
@@ -69,8 +69,8 @@ def test_unsaved_outcomes_are_listed_and_offered(with_peer):
 @ENDS
 def test_sets_that_one_end_missed_are_void_though_the_link_never_returns(requester, receiver):
     cluster = Cluster([link()], seed=1)
-    terms = Terms("keep", 2, 0.8, 60_000, together=True, hold_ms=5, period_ms=100, periods=500)
-    order = acknowledged(cluster, requester, receiver, terms)
+    sets = Terms("keep", 2, 0.8, 60_000, together=True, hold_ms=5, period_ms=100, periods=500)
+    order = acknowledged(cluster, requester, receiver, sets)
     cluster.run(1)
     cluster.inject("kill", requester, for_s=2)
     cluster.run(1)
@@ -232,3 +232,33 @@ def test_a_seal_that_the_receivers_end_never_had_is_not_fulfilled(lead_restarts)
     assert run_to_end(cluster, order) == FAILED
     cluster.run(1)
     assert states(cluster, order) == {"failed"}
+
+
+@WITH_PEER
+def test_an_order_with_no_holder_gets_an_outcome_for_the_retention_time(with_peer):
+    cluster = Cluster([link()], seed=1, retention_s=10)
+    order = acknowledged(cluster, "a", "b", key(100_000, 600_000))
+    for node in "ab":
+        cluster.inject("kill_app", f"{node}/app", FOR_GOOD_S, DETACHES)
+    cluster.run(1)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=1)
+    remove(cluster, with_peer=with_peer)
+    said = []
+    for _ in range(14):
+        cluster.run(2)
+        said.append(cluster.operator("a").ask(wire.LookUp, order=order.name).state)
+    assert said.count("unconfirmed") >= 5
+
+
+def test_a_repeat_is_not_refused_for_good_while_the_link_waits_for_its_peer():
+    cluster = Cluster([link()], seed=1)
+    run_to_end(cluster, cluster.app("a").order("b", key(10), id="done"))
+    cluster.run(1)
+    cluster.inject("kill", "a", for_s=1)
+    cluster.inject("kill", "b", for_s=FOR_GOOD_S)
+    remove(cluster)
+    cluster.run(3)
+    client = RawClient(cluster, "a", "app")
+    placing = {"id": "done", "receiver": "app", "submitted": cluster.loop.now, "terms": terms()}
+    assert client.answer_to(client.line("order", peer="b", **placing))["quote"]["retry_after_ms"]

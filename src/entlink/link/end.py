@@ -239,7 +239,7 @@ class End:
 
     def trouble(self, now: int) -> Reason | None:
         """Why this end would refuse any order now."""
-        if self.config.is_removed:
+        if self.config.is_removed and self.replica.caught_up:  # Until then it may be a repeat.
             return Reason.NO_SUCH_LINK
         if self.disks.stop_orders(now):  # which also keep a link from catching up
             return Reason.DISK_TROUBLE

@@ -40,6 +40,7 @@ class Removal:
         self._end = end
         self._removed_at = NEVER
         self._alone_at = NEVER
+        self._decided_at: dict[Order, int] = {}
         self._had: set[int] | None = None
         """The stamps of its open orders at the removal, if this end was sure to have them all."""
 
@@ -83,21 +84,24 @@ class Removal:
             self._speak_for_peer(order, now)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
-        """With no lead to file them, orders are kept as they are for the retention time."""
+        """With no lead to file them, orders stay for the retention time after their verdicts."""
         end = self._end
-        if not end.config.is_removed:
-            return
         if not end.replica.is_alone:
+            self._decided_at = {}
+            if not end.config.is_removed:
+                return
             if now - self._removed_at >= retention_ns:  # The peer has dropped what it knew more.
                 self._note_removal(is_whole=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
-        for order in list(end.book.open.values()) if end.config.is_peer_gone else ():
+        orders = end.book.open.values() if end.config.is_peer_gone else ()
+        self._decided_at = {o: self._decided_at.get(o, now) for o in orders if o.record.verdict}
+        for order, since in self._decided_at.items():
             is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
-            kept_ns, notes = now - max(order.quiet_since or now, self._alone_at), order.record.notes
+            notes = order.record.notes
             if notes.waived >> order.side & 1:  # Its client has had its last chance.
                 self._forget(order, now)
-            elif kept_ns >= retention_ns and not (is_held or notes.expired):
+            elif now - since >= retention_ns and not (is_held or notes.expired):
                 end.replica.publish(Noted(order.name, Notes(expired=True)), Pace.URGENT)
 
     def _end_orders(self, now: int) -> None:
@@ -196,8 +200,7 @@ class Removal:
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))
-        if order.record.verdict:
-            end.replica.save(Untold(order.record))
+        end.replica.save(Untold(order.record))
         end.replica.save(Forgotten(order.name))
         end.changed(order, now)
 

@@ -157,6 +157,8 @@ class Link:
         self.holders.cancel_for_removed_applications(now)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)
+        if end.config.is_removed:
+            self.verdicts.stop_awaiting(now - retention_ns, now)
         if self.lead:
             self.lead.file_lingering(retention_ns, now)
             self.lead.new_condition(now)

@@ -128,6 +128,14 @@ class Verdicts:
                 self._review_doubt(order, now)
             self.await_verdict(order, now)
 
+    def stop_awaiting(self, ended_by: int, now: int) -> None:
+        """On a removed link no client is waited for until a deadline, which may be a guess."""
+        for order in list(self._end.book.open.values()):
+            is_undecided = order.side == REQUESTER and not order.record.verdict
+            is_old = order.quiet_since is not None and order.quiet_since <= ended_by
+            if is_undecided and is_old and self._holder_lost_at(order, ended_by) <= now:
+                self.speak_for_holder(order, now)
+
     def _review_doubt(self, order: Order, now: int) -> None:
         """With no holder, the station or the time may show that it cannot have been fulfilled."""
         end = self._end
