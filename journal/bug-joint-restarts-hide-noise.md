@@ -13,7 +13,7 @@ but at most once a second. It reads it back before it believes a station. A link
 start with a calibrated fidelity, which the station's host keeps, so losing both disks renews nothing. A new loss or a
 lapse withdraws the open grants at once, whether or not an epoch can open.
 
-**Cost.** A record of up to 1.3 kB and a sync at each end for each sample, which is every 30 s at 200 pairs a second.
+**Cost.** A record of up to 1.3 kB at each end for each sample, which is every 30 s at 200 pairs a second. An idle node syncs for it.
 A network that was stopped for longer than its evidence lasts refuses orders for about 100 pairs' time. `entlink up`
 waits for that. A driven station keeps a file `LINK.first-start`.
 
@@ -22,10 +22,13 @@ tests/virtual/test_vouching.py.
 
 **What else was tried.** After a reboot of the station's machine with the lead down, no steady clock has timed the stop.
 Taking the link as untested then stood key orders still for 10 to 25 s on slow links, at every reboot (seeds 14 and 140,
-and `turmoil` 9 and 79). Now the wall clock times the stop, but the link vouches for 29 s at most, and is tested at once.
-What is left: the link is stopped for over 145 s, turns noisy, and its station's machine comes back with a wall clock
-that is behind by about as long. To the service that run is the same as a short reboot. Poor pairs then flow until the
-first tests show it. The audit's 150 s pause only across such a reboot or a recalibration.
+and `turmoil` 9 and 79). So only a link of 200 pairs a second or more does that, for about 1 s. A slower one goes by the wall
+clock, vouches for a fifth of its time at most, and is tested at once.
+
+**What is left.** A slow link is stopped for longer than its evidence lasts, turns noisy, and its station's machine comes
+back with a wall clock that is behind by about as long. To the service that run is the same as a short reboot. Poor pairs
+then flow until the first tests show it. It is an expected failure in the same file.
 
 Saving every 2 s with no hurry lost the last sample at each kill, and a healthy link that restarted every 5 s lapsed.
+Hurrying every one gave a busy node syncs that nobody waited for, so only one that replaces old evidence is hurried.
 A second reminder used to add the same test pairs again.

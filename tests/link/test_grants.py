@@ -127,6 +127,17 @@ def test_a_cancel_ends_the_wait_for_a_dead_station(cluster, requester, receiver,
     assert [(told.state, told.reason) for told in outcomes] == [("failed", "cancelled")] * 2
 
 
+@pytest.mark.xfail(
+    reason="its receiver's outcome cannot wait for the station", raises=AssertionError
+)
+def test_a_station_that_is_silent_past_the_deadline_puts_no_pair_in_doubt(cluster):
+    armed_in_the_dark(cluster, "a", "b", for_s=0.5)
+    cluster.inject("pause_station", "a:b", for_s=25)
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(30)
+    assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
+
+
 @ENDS
 def test_a_client_cannot_claim_pairs_of_a_grant_that_its_restarted_node_has_yet_to_count(
     cluster, requester, receiver

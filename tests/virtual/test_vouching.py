@@ -177,6 +177,19 @@ def test_a_network_that_was_stopped_for_long_is_tested_before_it_serves(is_noisy
     assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
 
 
+SHORT_REBOOT = pytest.mark.xfail(reason="to every clock it is a short one", raises=AssertionError)
+
+
+@pytest.mark.parametrize("success_prob", [1e-4, pytest.param(5e-5, marks=SHORT_REBOOT)])
+def test_a_long_stop_is_noticed_though_the_wall_clock_comes_back_as_far_behind(success_prob):
+    cluster = Cluster([link(success_prob=success_prob)], seed=1)
+    cluster.inject("power_cut_station", "a:b", 1000, -1_000_000)
+    cluster.inject("kill", "*", 1000)
+    cluster.inject("noisy", "a:b", 2000, 0.17)
+    cluster.run(1000.2)
+    assert answer(cluster) == Reason.LINK_NOISY
+
+
 def test_a_new_length_of_fibre_does_not_count_as_a_test():
     cluster = metro_link(1)
     cluster.inject("dark", "a:b", 200)

@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.audit import records
+from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
 from tests.support.virtual import SENSING, audited, key, link, occupied, run_to_end
@@ -42,3 +43,12 @@ def test_warmth_takes_nothing_from_a_measured_order():
     order, started = cluster.app("a").order("b", key(4000)), cluster.loop.now
     assert run_to_end(cluster, order) == ["fulfilled"]
     assert cluster.loop.now - started < 1.1 * 5000 * MS
+
+
+@pytest.mark.xfail(reason="each refusal warms the memory for itself", raises=AssertionError)
+def test_two_applications_that_need_a_warm_memory_do_not_keep_each_other_cold():
+    cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("app", "other")), []
+    for app, min_fidelity in [("app", 0.9), ("other", 0.86)] * 5:
+        orders.append(cluster.app("a", app).order("b", Terms("keep", 8, min_fidelity, 25, True, 5)))
+        cluster.run(0.7)
+    assert not all(order.declined for order in orders)

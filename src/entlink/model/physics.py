@@ -68,6 +68,7 @@ OVERDUE = 0.8
 """Of the time for which test pairs vouch. From then on samples are urgent, and short."""
 LEAST_TUNED_FIDELITY = 0.501
 """A tunable link's new pairs stay entangled."""
+_QUICK_PAIRS_PER_S = 200
 _ROUNDING = 1e-9
 
 
@@ -164,11 +165,16 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
     @property
     def vouching_ns(self) -> int:
         """For how long test pairs vouch for the fidelity. A slower link needs longer for them."""
-        slowness = max(200 / (self.emitters * self.emitter_rate), 1)
+        slowness = max(_QUICK_PAIRS_PER_S / (self.emitters * self.emitter_rate), 1)
         return int(min(145 * SECOND * slowness, NEVER / 8))
 
     def tested_at(self, on_earlier_clock: int, now: int) -> int:
-        """A new clock is set from the wall clock, which may be wrong. So tests are due at once."""
+        """A new clock is set from the wall clock, which may be wrong. So tests are due at once.
+
+        A link that has them in about a second waits for them. A slower one would stand still.
+        """
+        if self.emitters * self.emitter_rate >= _QUICK_PAIRS_PER_S:
+            return -NEVER
         return min(on_earlier_clock, now - int(OVERDUE * self.vouching_ns))
 
     def lowered(self, fidelity_loss: float) -> "Calibration":

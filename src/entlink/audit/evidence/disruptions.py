@@ -129,7 +129,10 @@ class Disruptions:
                 blind = self._on_link(link, faults.hides_hardware)
                 noticed_by = after_seeing(start, notice_ns, blind)
                 if vouching_ns := faults.vouching_ns(fault, physics):
-                    renewals = self._on_link(link, faults.hides_age)
+                    is_slow = physics.pairs_per_s < faults.YARDSTICK_PAIRS_PER_S
+                    renewals = self._on_link(
+                        link, faults.hides_age if is_slow else faults.makes_new
+                    )
                     since = max([start, *(at for _, at in renewals.within(start, noticed_by))])
                     noticed_by = min(noticed_by, since + vouching_ns)
                 self._noticed[key] = noticed_by

@@ -22,7 +22,7 @@ _REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
 
 # The yardstick for noticing a change. A smaller change takes longer by its square, and a slower
 # link in proportion.
-_YARDSTICK_PAIRS_PER_S = 200
+YARDSTICK_PAIRS_PER_S = 200
 _RATE_CHANGE, _RATE_NOTICE_NS = 0.5, 2 * SECOND
 _FIDELITY_CHANGE, _FIDELITY_NOTICE_NS = 0.17, 150 * SECOND
 _SLOWNESS_NOTICE_NS = 2 * SECOND
@@ -92,7 +92,7 @@ def notice_ns(fault: Fault, link: LinkPhysics) -> int:
         change, usual_ns = (1 - rate_factor(fault)) / _RATE_CHANGE, _RATE_NOTICE_NS
     if change <= 0:
         return 0
-    ns = round(usual_ns / min(change, 1) ** 2 * _YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
+    ns = round(usual_ns / min(change, 1) ** 2 * YARDSTICK_PAIRS_PER_S / link.pairs_per_s)
     return max(ns, _LEAST_FIDELITY_NOTICE_NS) if fault.action == "noisy" else ns
 
 
@@ -103,9 +103,14 @@ def vouching_ns(fault: Fault, link: LinkPhysics) -> int | None:
     return max(notice_ns(fault, link), _FIDELITY_NOTICE_NS)
 
 
+def makes_new(fault: Fault) -> bool:
+    """Whether the link may count as just calibrated."""
+    return fault.action in ("recalibrate", "unlink", "wipe_station")
+
+
 def hides_age(fault: Fault) -> bool:
-    """Whether the link may count as new, or have only a wall clock to say how long it was down."""
-    return fault.action in ("recalibrate", "unlink", "wipe_station", "power_cut_station")
+    """A slow link goes by its wall clock too, for how long a reboot took."""
+    return makes_new(fault) or fault.action == "power_cut_station"
 
 
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:

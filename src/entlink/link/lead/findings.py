@@ -10,7 +10,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from entlink.link.end import End
-from entlink.model.physics import MAX_LOSS, Calibration, Evidence, Measurements
+from entlink.model.physics import MAX_LOSS, OVERDUE, Calibration, Evidence, Measurements
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.records import Found
@@ -89,7 +89,9 @@ class Findings:
         if last is None or replace(found, measurements=last.measurements) != last:
             self._saved_at = now
             end.replica.publish(replace(found, number=found.number + 1), Pace.LATER)
-            end.host.log.hurry()
+            overdue_at = last and last.evidence.tested_at + OVERDUE * last.calibration.vouching_ns
+            if overdue_at and overdue_at < end.clock.at_least(now):  # A kill would soon end it.
+                end.host.log.hurry()
 
     def _save_if_well(self, _: None, now: int) -> None:
         if not self._end.disks.stop_orders(now):
