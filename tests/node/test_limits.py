@@ -8,6 +8,7 @@ from itertools import product
 import pytest
 
 from entlink.link.lead import admissions
+from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
 from entlink.node.connection import Connection
 from entlink.virtual.cluster import Cluster
@@ -101,7 +102,7 @@ def test_an_order_has_a_largest_size(client, fields):
     assert_closed_with(client, "malformed")
 
 
-def test_a_link_queues_at_most_128_orders_and_one_application_three_quarters_of_them(cluster):
+def test_one_flow_gets_three_quarters_of_the_places_and_later_ones_a_part_of_the_rest(cluster):
     orders = [cluster.app("a").order("b", key(2000, WEEK_MS)) for _ in range(129)]
     cluster.run(1)
     reasons = [order.declined and order.declined.reason for order in orders]
@@ -109,7 +110,9 @@ def test_a_link_queues_at_most_128_orders_and_one_application_three_quarters_of_
     others = (cluster.app("b"), "a"), (cluster.app("a", "raw"), "b"), (cluster.app("b", "raw"), "a")
     orders += [app.order(peer, key(2000, WEEK_MS)) for app, peer in others for _ in range(33)]
     cluster.run(1)
-    assert 120 <= sum(order.declined is None for order in orders) <= 128
+    places = Counter(flow_of(order.name) for order in orders if order.declined is None)
+    assert places.pop("a/app") == 96
+    assert len(places) == 3 and min(places.values()) >= 6 and places.total() <= 24 + 8 + 6
 
 
 def test_open_orders_are_limited_for_an_application_and_for_the_link(cluster, monkeypatch):

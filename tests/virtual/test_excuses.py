@@ -1,17 +1,14 @@
 """What other tests or the audit let pass, held to the letter of the promises."""
 
-from random import Random
-
 import pytest
 
 from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.model.time import US
-from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import SENSING, audited, key, link, recorded, run_to_end
-from tests.virtual.test_full_machine import LINKS, offer, share_fulfilled
+from tests.support.virtual import audited, key, link, recorded, run_to_end
+from tests.virtual.test_full_machine import LINKS, beside_a_flood, offer, share_fulfilled
 
 
 def still_open(reason):
@@ -47,21 +44,9 @@ def test_pairs_that_wait_for_held_qubits_get_no_less_than_their_chance():
     assert (order.chance or order.declined.chance) > 0.95
 
 
-@still_open("on one slow CPU, about half of the modest orders are fulfilled")
-def test_a_flood_that_a_crowded_machine_has_thinned_still_leaves_room():
-    cluster, random = Cluster(LINKS[:1], ("modest", "flood")), Random(0)
-    cluster.confine(1, turn_ns=600 * US)
-    orders = {"modest": [], "flood": []}
-
-    def place(app):
-        orders[app].append(cluster.app("n0", app).order("n1", SENSING))
-
-    for app, per_s in (("modest", 2), ("flood", 50)):
-        for at_s in arrivals(random, 40, per_s):
-            cluster.at(at_s, place, app)
-    cluster.run(41)
-    assert any(o.declined and o.declined.cause == "cpu" for o in orders["flood"])
-    assert share_fulfilled(orders["modest"]) > 0.88
+@still_open("about 75% are fulfilled, where 88% are with no flood")
+def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine():
+    assert share_fulfilled(beside_a_flood(LINKS[0], 50)) > 0.88
 
 
 @pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])

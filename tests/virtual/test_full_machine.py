@@ -9,7 +9,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import US
 from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
-from tests.support.virtual import audited, key, link, run_to_end
+from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 FOUR_PAIRS = Terms("keep", 4, 0.9, 200, hold_ms=5)
 LINKS = [link(f"n{n}", f"n{n + 1}", decay_ms=260) for n in range(8)]
@@ -65,6 +65,36 @@ def test_it_refuses_the_heaviest_users_first():
     cluster.run(8.3)
     assert share_fulfilled(orders["modest"]) > 0.85
     assert 0.1 < share_fulfilled(orders["flood"]) < 0.6
+
+
+def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40):
+    """Returns a modest application's orders, on one slow CPU."""
+    cluster, random = Cluster([hardware], ("modest", "flood")), Random(0)
+    cluster.confine(1, turn_ns)
+    orders = {"modest": [], "flood": []}
+
+    def place(app):
+        orders[app].append(cluster.app(ends[0], app).order(ends[1], SENSING))
+
+    for app, rate in (("modest", 2), ("flood", per_s)):
+        for at_s in arrivals(random, for_s, rate):
+            cluster.at(at_s, place, app)
+    cluster.run(for_s + 1)
+    assert any(order.declined and order.declined.cause == "cpu" for order in orders["flood"])
+    return orders["modest"]
+
+
+@pytest.mark.parametrize(("ends", "turn_us"), [("ab", 600), ("ba", 600), ("ab", 900)])
+def test_a_flood_that_a_crowded_machine_has_thinned_still_leaves_room(ends, turn_us):
+    modest = beside_a_flood(link(), 50, ends, turn_us * US)
+    assert share_fulfilled(modest) > 0.95
+    assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
+
+
+def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out():
+    causes = [order.declined and order.declined.cause for order in beside_a_flood(LINKS[0], 50)]
+    assert "disk" not in causes
+    assert sum(cause in ("cpu", "cold", "delay") for cause in causes) < len(causes) / 10
 
 
 def test_a_slow_link_closes_none_of_its_nodes_others():

@@ -107,7 +107,8 @@ class Follower:
         grace_ns = coarse(end.hardware.grace_ns)
         busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
-        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, keeping=keeping)
+        saves = end.host.log.saves.delay
+        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, {}, keeping, saves)
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
@@ -136,6 +137,8 @@ class Follower:
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):
             self._end.readout.committed(order, committed.commit)
+        if self._end.host.log.saves.delay != self._timing.saves:
+            self._report_timing((), Pace.LATER, now)
 
     def _on_closed(self, closed: records.Closed, now: int) -> None:
         if order := self._end.replica.receive(closed):

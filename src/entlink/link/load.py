@@ -1,11 +1,12 @@
 """How late a node and its machine run, and whose orders it refuses for that."""
 
 import math
+from dataclasses import dataclass
 
 from entlink.model.delays import Samples
 from entlink.model.machine import Machine
 from entlink.model.recent import Recent
-from entlink.model.time import MS, SECOND, US
+from entlink.model.time import MS, NEVER, SECOND, US
 
 LATE_NS = 200 * US
 """A machine whose nodes' timers run no later than this, on average, limits nobody."""
@@ -23,6 +24,15 @@ _LONGEST_PAUSE_NS = 2 * SECOND
 _REMEMBERED_FLOWS = 16_384
 
 
+@dataclass(slots=True)
+class _Flow:
+    credit: float
+    at: int = -NEVER
+    pause_ns: int = 0
+    """Between its orders, on average."""
+    refused: int = 0
+
+
 class Load:
     """A full machine limits each flow's rate, and so cuts its heaviest users first."""
 
@@ -32,7 +42,7 @@ class Load:
         self._spared_until = 0
         self._late_ns = 0.0
         self._at = 0
-        self._credits = Recent[str, tuple[float, int]](_REMEMBERED_FLOWS)  # and as of when
+        self._flows = Recent[str, _Flow](_REMEMBERED_FLOWS)
 
     def waited(self, ns: int, now: int) -> None:
         """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
@@ -55,17 +65,29 @@ class Load:
         """0 if the flow may order now, which this counts. Otherwise when it may."""
         if not (gap_ns := max(self.gap_ns(now), elsewhere_ns) / weight):
             return 0
+        if (state := self._flows.get(flow)) is None:
+            state = _Flow(now % 997 / 997)
+        self._flows.put(flow, state, now)
+        pause_ns, state.at = min(now - state.at, _LONGEST_PAUSE_NS), now
+        state.pause_ns += (pause_ns - state.pause_ns) // 4
+        state.credit = min(state.credit + pause_ns / gap_ns, BURST)
+        # The more seldom that a flow orders, the deeper it may dip into what is spared.
         spared_ns = int(SECOND / SPARED_PER_CORE / self.machine.cores)
-        credit, at = self._credits.get(flow) or (now % 997 / 997, 0)
-        # The longer that a flow has paused, the deeper it may dip into what is spared.
-        spared_until = max(self._spared_until, now)
-        is_spared = spared_until - now <= SECOND + min(now - at, SECOND - spared_ns)
-        credit = min(credit + min(now - at, _LONGEST_PAUSE_NS) / gap_ns, BURST)
-        self._credits.put(flow, (credit - (credit >= 1), now), now)
-        if credit < 1 and not is_spared:
-            return math.ceil(min((1 - credit) * gap_ns, _LONGEST_PAUSE_NS))
-        self._spared_until = min(spared_until + spared_ns, now + 2 * SECOND)
+        spared_until = max(self._spared_until, now) + spared_ns
+        if spared_until - now <= SECOND + spared_ns + state.pause_ns:
+            self._spared_until = spared_until
+        elif state.credit < 1:
+            state.refused += 1
+            return math.ceil(min((1 - state.credit) * gap_ns, _LONGEST_PAUSE_NS))
+        state.credit -= state.credit >= 1
         return 0
+
+    def stands_for(self, flow: str, now: int) -> int:
+        """Call for an order that has passed. It stands for those refused since the last, too."""
+        if (state := self._flows.get(flow)) is None or now - state.at > _LONGEST_PAUSE_NS:
+            return 1
+        refused, state.refused = state.refused, 0
+        return 1 + refused
 
     def _late(self, now: int) -> float:
         """With no timers, it is taken to run on time."""

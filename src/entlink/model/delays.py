@@ -5,7 +5,7 @@ from array import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from entlink.model.time import NEVER, SECOND, US
+from entlink.model.time import MS, NEVER, SECOND, US
 
 STEP = 2 ** (1 / 3)
 MEMORY_NS = 3 * SECOND // 2
@@ -14,6 +14,7 @@ ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
 _SAMPLES, _LONG_RUN = 32, 96
 _FAR = 4
+_SAVES_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
 
 
 class Delay(NamedTuple):
@@ -97,3 +98,38 @@ class Samples:
         passed_over = (count > (3 if self._in_spells else 1)) + count // 24
         ordered = sorted(samples)[: count - passed_over]
         return ordered[-1], (sum(ordered) + ordered[-1] * passed_over) / count
+
+
+class Saves:
+    """From when a record is urgent until it is on disk: its sync, and the rest of the one before.
+
+    A measured order waits for four, so this is finer than `Samples`, and follows a spell at once.
+    """
+
+    __slots__ = ("_recent", "delay")
+
+    def __init__(self) -> None:
+        self.delay = Delay()
+        self._recent: list[int] = []
+
+    def add(self, ns: int) -> bool:
+        """Returns whether `delay` has changed."""
+        recent, (old_usual, old_slow) = self._recent, self.delay
+        if ns <= old_slow <= 2 * _SAVES_WOBBLE_NS:
+            recent.clear()
+            return False
+        recent.append(ns)
+        is_new_spell = min(recent[-2:]) > 3 * old_usual or 3 * max(recent[-2:]) < old_usual
+        del recent[: -2 if is_new_spell else -_SAMPLES // 2]
+        if old_usual and len(recent) < 2:
+            return False
+        ordered = sorted(recent)
+        slow = ordered[-1] = ordered[-min(len(ordered), 2)]  # One pause counts for nothing.
+        usual = sum(ordered) // len(ordered)
+        if old_usual and (
+            abs(usual - old_usual) <= max(old_usual // 16, _SAVES_WOBBLE_NS // 2)
+            and abs(slow - old_slow) <= max(old_slow // 4, _SAVES_WOBBLE_NS)
+        ):
+            return False
+        self.delay = Delay(*[-(-each // _SAVES_STEP_NS) * _SAVES_STEP_NS for each in (usual, slow)])
+        return True

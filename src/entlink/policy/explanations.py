@@ -180,8 +180,10 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         1.0, delays, is_warm, schedule.calibrated
     ):
         return Cause.NOISY
-    no_disk = delays._replace(sync=Delay())
-    if delays.sync.slow_ns > delays.queueing_ns and would_do(schedule.rate, no_disk, is_warm):
+    no_disk = delays._replace(sync=Delay(), saving=Delay())
+    # On a full machine a sync waits for a CPU, like every other step.
+    other_ns = max(delays.queueing_ns, (delays.herald.slow_ns + delays.taking.slow_ns))
+    if delays.sync.slow_ns > other_ns and would_do(schedule.rate, no_disk, is_warm):
         return Cause.DISK
     return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
 

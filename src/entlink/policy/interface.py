@@ -31,6 +31,10 @@ class Delays(NamedTuple):
     is_cpu_short: bool = False
     keeping: Delay = Delay()
     """What a hand-over loses to making sure that the device keeps the halves."""
+    saving: Delay = Delay()
+    """All of a measured order's waits for the disks."""
+    is_sealed_at_holder: bool = False
+    """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
 
 
 class Job(Struct, eq=False):
@@ -49,6 +53,8 @@ class Job(Struct, eq=False):
     made: int = 0
     """The pairs that a measured order has had, the lost ones included."""
 
+    stands_for: int = 1
+    """How many orders of its flow. A full machine has refused the others unseen."""
     has_lapsed: bool = False
     """Whether orders have been admitted since it lost its place."""
 

@@ -79,7 +79,7 @@ class Plan:
     """The link's pause between two of its grants, or before a measured order's stream."""
     delay_ns: int = 0
     unevenness: float = 0.0
-    """The variance that its qubits' releases add to the link's time."""
+    """The variance that its qubits' releases, or a measured order's disks and messages, add."""
     deadline_ns: int = 0
     setting: float = 1.0
     """At which `source` has its rate."""
@@ -145,6 +145,7 @@ class Plan:
         if (recipe := self.recipe) is None:
             # The devices pause while one has a new table of streams and the other has not.
             mean, variance, third = measured_work(self.source, pairs, holds).time
+            variance, third = variance + self.unevenness, third + 2 * self.unevenness**1.5
             return Work((mean + self.regrant_ns, variance, third), [])
         if self.is_rationed and pairs > self.grant:
             # Others may come to hold all of the memory but its ration and one qubit.
@@ -266,16 +267,23 @@ def _plan(
         sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
     )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
-    if terms.mode == "measure":  # Its last commit and its seal are each synced, end after end.
-        closing_ns += 2 * delays.sync.usual_ns + delays.sync.slow_ns + 2 * delays.peer_ns
+    if terms.mode == "measure":
+        # A quarter of its waits for the disks come first. It may meet a sync that only times a slow
+        # disk, or lose a message. Behind other orders, it meets their syncs.
+        saving, sync = delays.saving, delays.sync
+        closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
+        closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
+        spread_ns = max(saving.spread_ns, 2 * sync.spread_ns)
+        spreads = spread_ns, saving.usual_ns / 16, sync.usual_ns / 3, delays.peer_ns * 0.6
         return Plan(
             source,
             terms.pairs,
             None,
-            opening_ns=opening_ns,
+            opening_ns=opening_ns - sum(sync) + saving.usual_ns // 4,
             closing_ns=closing_ns,
             regrant_ns=delays.peer_ns,
-            others_syncs_ns=3 * delays.sync.usual_ns // 2,
+            unevenness=sum([ns**2 for ns in spreads]),
+            others_syncs_ns=max(9 * sync.usual_ns // 2 + 2 * sync.slow_ns - saving.usual_ns, 0),
         )
 
     is_set = terms.together or terms.pairs == 1

@@ -162,7 +162,7 @@ class Shares:
             flow.expected_until = max(flow.expected_until, now + expected_ns)
             flow.fade(now)
         flow.grain = cost_ns / MEMORY_NS / job.weight
-        flow.asked += min(flow.grain, 1 / job.weight)
+        flow.asked += min(flow.grain * job.stands_for, 1 / job.weight)
         flow.holding += plan.kept_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
         if now >= self._survey_at:

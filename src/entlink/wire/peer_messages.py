@@ -76,6 +76,8 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     """The name of the link's clock, as the sender knew it."""
     submitted: int | None = None
     lifeline: str = ""
+    stands_for: int = 1
+    """Itself, and the flow's orders that a full follower has refused since the last."""
 
 
 class Cancel(Struct, frozen=True, array_like=True, tag=41):
@@ -149,6 +151,7 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
     """Of the applications whose lag has changed."""
     keeping: Delay = Delay()
     """Until its device answers `Keep`."""
+    saves: Delay = Delay()
 
 
 # From the lead

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
-from entlink.model.delays import Samples, coarse
+from entlink.model.delays import Samples, Saves, coarse
 from entlink.model.limits import (
     ANSWER_PATIENCE_NS,
     CHECKPOINT_NS,
@@ -50,6 +50,8 @@ class Log:
         self.is_quick = True
         self.retry_at = 0
         self.syncs = 0
+        self.saves = Saves()
+        self._urgent_since = self._waited_ns = self._told_saves_ns = 0
         self._times = times
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first is only to be timed.
@@ -107,6 +109,8 @@ class Log:
     def due_at(self, now: int) -> int:
         """When to sync, or to checkpoint."""
         if self._began_at is not None:
+            if not (self._sync_at or self._urgent_since):
+                self._urgent_since = now
             return NEVER
         if self.links and self._sync_at == NEVER:
             self._sync_at = now + LAZY_SYNC_NS
@@ -132,6 +136,7 @@ class Log:
         self._taken, self.links = self.links, {}
         self._followers_taken = len(self._followers)
         self._began_at, self._sync_at = now, NEVER
+        self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
         return self.ledger.begin_sync()
 
     def end_sync(self, error: DiskError | None, now: int) -> bool:
@@ -152,6 +157,7 @@ class Log:
         self.syncs += 1
         slow_ns = self._times.delay.slow_ns
         self._times.add(took_ns, now)
+        is_news = self.saves.add(self._waited_ns + took_ns) and self._saves_are_news()
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             self._sync_at = min(self._sync_at, now + idle_ns)
@@ -162,12 +168,19 @@ class Log:
             _logger.warning("the disk works again")
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
             _logger.error("refusing orders: %s", self.complaint)
-        has_read_more = self.ledger.has_unreadable_entries and self._read_again(now)
+        is_news |= self.ledger.has_unreadable_entries and self._read_again(now)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
-            return has_read_more or self.disk != was
+            return is_news or self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
+
+    def _saves_are_news(self) -> bool:
+        """To every link. One that has measured orders hears of smaller changes too."""
+        lower, higher = sorted((self._told_saves_ns, self.saves.delay.usual_ns))
+        if is_news := higher - lower > max(lower // 4, _SLOW_SYNC_NS // 2):
+            self._told_saves_ns = self.saves.delay.usual_ns
+        return is_news
 
     def keep_house(self, now: int) -> None:
         ledger = self.ledger

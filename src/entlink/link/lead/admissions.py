@@ -29,6 +29,7 @@ from entlink.wire.records import STAMP_BITS, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
+_FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 _ACK_WITHIN_NS = 250 * MS
 """And four round trips. An order that waits longer for its readers loses its place."""
 _PREPARE_WITHIN_NS = 850 * MS
@@ -118,6 +119,7 @@ class Admissions:
             self._answer(ticket, quote, now)
         else:
             job = job or self._job(ticket, request.deadline, now)
+            job.stands_for = request.stands_for * self._end.host.load.stands_for(job.flow, now)
             if ticket.terms.periods and job.not_before == -NEVER:
                 job.not_before, job.leaves_search = self._end.clock.at_most(now), True
             self._judge(request, job, now)
@@ -405,7 +407,7 @@ class Admissions:
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
         ticket = request.ticket
-        if quote.cause and (quote.cause is Cause.DELAY or job.delays.overstay.slow_ns > _SLOW_NS):
+        if quote.cause and (quote.cause in _FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
         if job.steps:
             self._put_off(request, partial(self._prepare, job), now)

@@ -1,5 +1,7 @@
 """The delays that the policy is to reckon with, from what both ends have measured."""
 
+import math
+
 from entlink.link.end import End
 from entlink.link.hardware.heralds import shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
@@ -75,6 +77,7 @@ class Timings:
             self._grace_ns,
             bool(load.gap_ns(now) or (follower.gap_ns and is_recent)),
             self._keeping(ticket, is_recent, now),
+            *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
 
     def retime(self, ticket: Ticket, now: int) -> None:
@@ -94,6 +97,15 @@ class Timings:
         follower, most_ns = self._follower, coarse(shortfall_ns_of(ticket.terms, self._grace_ns))
         far = [ns if is_recent else min(ns, follower.grace_ns) for ns in follower.keeping]
         return Delay(*[min(ns, most_ns) for ns in map(max, self._end.heralds.keeping(now), far)])
+
+    def _sealing(self, ticket: Ticket) -> tuple[Delay, bool]:
+        """The admission and the last commit are synced at both ends at once, the seal in turn."""
+        ends = self._end.host.log.saves.delay, self._follower.saves
+        steps = *ends, *[Delay(*map(max, *ends))] * 2
+        usual_ns = sum([step.usual_ns for step in steps])
+        more_ns = math.hypot(*[step.slow_ns - step.usual_ns for step in steps])
+        is_followers = origin_of(ticket.name) != self._end.host.node
+        return Delay(usual_ns, usual_ns + int(more_ns)), is_followers
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
         """At this end and at the follower. A quote names no receiver."""

@@ -118,4 +118,5 @@ def _request(
 ) -> Request:
     clock, terms = link.end.clock, ticket.terms
     gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
-    return Request(ticket, clock.at_least(gives_up), holder, clock.name)
+    count = 1 if link.end.leads else link.end.host.load.stands_for(flow_of(ticket.name), now)
+    return Request(ticket, clock.at_least(gives_up), holder, clock.name, stands_for=count)

@@ -1,0 +1,22 @@
+# A short measured order's chance was wrong on a slow disk, both ways
+
+**Found by.** The project's records (too low), and timing such orders in the virtual cluster (too high).
+
+**How it showed.** With syncs of 30 ms, orders with 140 to 155 ms were all fulfilled, and 0 to 1% was stated. But where the
+node's other links kept its disk busy, 0.95 was stated and 48% were fulfilled. With only the follower's disk slow, 0.92 and 24%.
+
+**Cause.** The plan was a fixed time of five syncs and six round trips. The order really waits for four syncs, three if only one disk is
+slow, and each may first wait for the one in progress. The follower also told the lead of its syncs when the slow figure
+doubled, and never of the mean that rose after it.
+
+**Fix.** Each log measures from when a record is urgent until it is on disk, to a sixteenth (`Saves`). The follower reports that with its commits. The plan
+adds the four waits, and takes their spread, the syncs that only time a disk, and a lost message as variance.
+
+**Cost.** Two fields more in `Delays`, and one in `Timing`. A lead knows nothing of the disk of a follower of 0.2.0 for these orders.
+
+**Not fixed.** Within about a fifth of the usual time, the chance can still be far too low for a second or two after an order has waited. Letting
+it count on a closing quicker than the mean made it too high on a busy disk (0.50 for 24%). Pairs one by one that wait for their own qubits are stated 0.943 where 0.97 is true. Over 160 random links, each smaller
+constant in `one_by_one_work` that mended this made more of the others too high. That needs the exact law.
+
+**Test.** tests/virtual/test_short_measured_orders.py. It replaces an expected failure that wanted a chance of 0.95 with a tenth of the time to
+spare. The true chance there is about 0.85, since a slow disk is timed every 125 ms.

@@ -1,0 +1,52 @@
+"""A short measured order spends most of its time on syncs and messages, and its chance says so."""
+
+from random import Random
+from statistics import median
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.virtual.cluster import Cluster
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+
+FAST = link(success_prob=2e-3)
+
+
+def play(cluster, deadline_ms, count):
+    """Returns the part that was fulfilled, and the mean of the stated chances."""
+    random, orders = Random(1), []
+    for _ in range(count):
+        cluster.run(random.uniform(0, 0.3))
+        orders.append(cluster.app("b").order("a", replace(key(10, deadline_ms), confidence=0)))
+        run_to_end(cluster, orders[-1])
+    stated = [order.chance or order.declined.chance for order in orders]
+    return sum(str(order.outcome) == "fulfilled" for order in orders) / count, sum(stated) / count
+
+
+@pytest.mark.parametrize(
+    ("action", "targets", "ms"),
+    [("disk_slow", "ab", 30), ("disk_slow", "a", 30), ("delay", ["a:b"], 10)],
+)
+def test_a_third_more_time_than_it_takes_gives_it_a_good_chance(action, targets, ms):
+    cluster = Cluster([FAST])
+    for target in targets:
+        cluster.inject(action, target, for_s=100, value=ms)
+    took_ms = []
+    for _ in range(20):
+        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+        took_ms.append((order.outcome.at_ns - order.submitted_ns) / 1e6)
+        cluster.run(0.05)
+    fulfilled, stated = play(cluster, 1.3 * median(took_ms), 40)
+    assert fulfilled + 0.1 > stated > 0.7
+
+
+@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 195), ("b", 150)])
+def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms):
+    cluster = Cluster([FAST, link("a", "c"), link("b", "c")], ("app", "other"))
+    for node in slow:
+        cluster.inject("disk_slow", node, for_s=100, value=30)
+    for tick in range(1, 300):
+        cluster.at(tick / 30, cluster.app("ab"[tick % 2], "other").order, "c", ONE_PAIR)
+    cluster.run(1)
+    fulfilled, stated = play(cluster, deadline_ms, 25)
+    assert stated < fulfilled + 0.25 < 1
