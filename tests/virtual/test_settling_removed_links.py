@@ -262,3 +262,50 @@ def test_a_repeat_is_not_refused_for_good_while_the_link_waits_for_its_peer():
     client = RawClient(cluster, "a", "app")
     placing = {"id": "done", "receiver": "app", "submitted": cluster.loop.now, "terms": terms()}
     assert client.answer_to(client.line("order", peer="b", **placing))["quote"]["retry_after_ms"]
+
+
+def test_no_heir_fulfils_an_order_that_a_lost_disk_had_failed():
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, "b", "a", key(20))
+    cluster.inject("pause_app", "a/app", for_s=0.6)
+    cluster.run(0.5)
+    remove(cluster, "b")
+    assert run_to_end(cluster, order) == FAILED
+    cluster.inject("kill_app", "b/app", FOR_GOOD_S)
+    restart(cluster, {"b": None})
+    remove(cluster, "a")
+    cluster.run(1)
+    heir = RawClient(cluster, "b", "app", "heir")
+    resume = heir.line("resume", order=order.name, peer="a", through=20, take_over=True)
+    assert heir.answer_to(resume)["state"] == "unconfirmed"
+
+
+@WITH_PEER
+def test_an_order_that_a_dead_lead_never_answered_frees_its_id(with_peer):
+    cluster = Cluster([link(), link("b", "c")], seed=1)
+    cluster.inject("kill", "a", for_s=FOR_GOOD_S)
+    run_to_end(cluster, cluster.app("b").order("a", key(10), id="key"))
+    remove(cluster, with_peer=with_peer)
+    cluster.run(2)
+    client = RawClient(cluster, "b", "app")
+    placing = {"id": "key", "receiver": "app", "submitted": cluster.loop.now, "terms": terms()}
+    assert client.answer_to(client.line("order", peer="c", **placing))["type"] == "acknowledged"
+
+
+def test_a_pause_does_not_expire_the_outcomes_of_a_link_whose_peer_has_left():
+    cluster = Cluster([link()], seed=1, retention_s=20)
+    holder = RawClient(cluster, "a", "app")
+    holder.send(
+        "order", id="1", peer="b", receiver="app", submitted=cluster.loop.now, terms=terms()
+    )
+    cluster.run(1)
+    had = outcomes_in(holder)
+    holder.close()
+    remove(cluster, with_peer=1)
+    cluster.run(6)
+    cluster.inject("pause", "a", for_s=30)
+    cluster.run(36)
+    later = RawClient(cluster, "a", "app", "later")
+    later.send("resume", order="a/app/1", peer="b", through=0, take_over=True, claim=1)
+    cluster.run(0.1)
+    assert (len(had), outcomes_in(later)) == (10, had)

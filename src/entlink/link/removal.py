@@ -15,7 +15,7 @@ from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.left import from_backups
 from entlink.link.order import Order
-from entlink.model.limits import ANSWER_PATIENCE_NS, VERDICT_GRACE_NS
+from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Pace
@@ -38,9 +38,10 @@ _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 class Removal:
     def __init__(self, end: End) -> None:
         self._end = end
-        self._removed_at = NEVER
+        self._removed_ns: int | None = None
+        """For how long it has been removed, while this process ran. Pauses do not count."""
         self._alone_at = NEVER
-        self._decided_at: dict[Order, int] = {}
+        self._decided_at: dict[Order, int] = {}  # by that count
         self._had: set[int] | None = None
         """The stamps of its open orders at the removal, if this end was sure to have them all."""
 
@@ -48,17 +49,16 @@ class Removal:
         """Call once the disk has been read, and after each change of the configuration."""
         end, book, config = self._end, self._end.book, self._end.config
         is_news = config.removals != book.removed.count  # even if the link is back
-        is_just_removed = config.is_removed and self._removed_at == NEVER
+        is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
             self._end_orders(now)
         if is_just_removed:
-            self._removed_at = now
+            self._removed_ns = 0
         if config.is_removed:
-            is_placing = end.link in end.host.link_of_request.values()
-            must_wait = is_placing or not config.is_peer_gone
+            must_wait = self._is_placing() or not config.is_peer_gone
             end.alarms[self._look_for_peer, None] = now + must_wait * _PEER_PATIENCE_NS
-        elif self._removed_at != NEVER:
-            self._removed_at = NEVER
+        elif self._removed_ns is not None:
+            self._removed_ns, self._decided_at = None, {}
             if end.replica.is_alone:
                 end.replica.restart(now)
             end.replica.caught_up = end.replica.has_merged
@@ -86,22 +86,26 @@ class Removal:
     def keep_house(self, retention_ns: int, now: int) -> None:
         """With no lead to file them, orders stay for the retention time after their verdicts."""
         end = self._end
+        if self._removed_ns is None:
+            return
+        so_far_ns = self._removed_ns
+        self._removed_ns += HOUSEKEEPING_NS
         if not end.replica.is_alone:
             self._decided_at = {}
-            if not end.config.is_removed:
-                return
-            if now - self._removed_at >= retention_ns:  # The peer has dropped what it knew more.
+            if so_far_ns >= retention_ns:  # Any order that it lacks is past its time.
                 self._note_removal(is_whole=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
         orders = end.book.open.values() if end.config.is_peer_gone else ()
-        self._decided_at = {o: self._decided_at.get(o, now) for o in orders if o.record.verdict}
+        self._decided_at = {
+            o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
+        }
         for order, since in self._decided_at.items():
             is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
             notes = order.record.notes
             if notes.waived >> order.side & 1:  # Its client has had its last chance.
                 self._forget(order, now)
-            elif now - since >= retention_ns and not (is_held or notes.expired):
+            elif so_far_ns - since >= retention_ns and not (is_held or notes.expired):
                 end.replica.publish(Noted(order.name, Notes(expired=True)), Pace.URGENT)
 
     def _end_orders(self, now: int) -> None:
@@ -137,7 +141,7 @@ class Removal:
     def _look_for_peer(self, _: None, now: int) -> None:
         """An end that may lack orders waits for a peer that can still bring them."""
         end, replica = self._end, self._end.replica
-        is_needed = end.book.open or not replica.caught_up
+        is_needed = end.book.open or not replica.caught_up or self._is_placing()
         if replica.is_alone or not (end.config.is_removed and is_needed):
             return
         may_answer = end.book.removed.is_whole or end.config.is_peer_gone
@@ -145,6 +149,9 @@ class Removal:
             self._go_alone(now)
         else:
             end.peer.probe()
+
+    def _is_placing(self) -> bool:
+        return self._end.link in self._end.host.link_of_request.values()
 
     def _go_alone(self, now: int) -> None:
         end, replica = self._end, self._end.replica

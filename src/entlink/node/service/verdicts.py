@@ -102,11 +102,18 @@ class Verdicts:
                 self._speak(order, Verdict("unconfirmed", Reason.HISTORY_LOST), now)
 
     def fulfil_for_lost_holder(self, order: Order, now: int) -> None:
-        """Both applications have every pair, and the holder was gone before it could time out."""
+        """Both applications have every pair, and the holder was gone before it could time out.
+
+        On a removed link it may have been told `failed`, which only a lost disk had.
+        """
         record = order.record
         is_in_time = deadlines.remaining_ns(order, now) > 0 and not order.uncertainty_ns
-        if is_in_time and statements.is_complete(order) and not record.verdict:
-            self._speak(order, Verdict("fulfilled"), now)
+        if (
+            (is_in_time or record.notes.removed)
+            and statements.is_complete(order)
+            and not record.verdict
+        ):
+            self._speak(order, Verdict("unconfirmed" if record.notes.removed else "fulfilled"), now)
 
     def recall(self, now: int) -> None:
         """A holder that is told that its order runs repeats a lost verdict, or else lets go.
