@@ -1,0 +1,39 @@
+"""Admitted orders that fail for something which nothing had foretold, while every part runs."""
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from tests.support.virtual import link, run_to_end
+from tests.virtual.test_lines import LINK, keep
+
+pytestmark = pytest.mark.xfail(raises=AssertionError, strict=False)
+
+
+def test_an_application_s_first_late_read_fails_nobody_else():
+    cluster = Cluster([LINK], ["late", "prompt"])
+    cluster.app("b", "late").habits = Habits(brink=1)
+    cluster.app("a", "late").order("b", keep(16, 300, together=True))
+    cluster.run(0.09)
+    order = cluster.app("a", "prompt").order("b", keep(8, 240, together=True))
+    run_to_end(cluster, order)
+    assert order.declined or order.outcome.fulfilled
+
+
+def test_a_slow_spell_fails_no_order_that_is_open_as_it_begins():
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=260)])
+    cluster.inject("delay", "a:b", for_s=1, value=35)
+    order = cluster.app("a").order("b", Terms("keep", 2, 0.9, 300, True, 5))
+    run_to_end(cluster, order)
+    assert order.declined or order.outcome.fulfilled
+
+
+def test_a_new_key_fails_no_stored_order():
+    cluster = Cluster([link(success_prob=2e-3)])
+    for _ in range(10):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        cluster.run(0.02)
+        cluster.inject("rekey", "b", for_s=0.01)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
