@@ -151,6 +151,15 @@ def test_a_later_backup_brings_its_own_orders_to_a_link_that_went_on(cluster, tu
     assert cluster.operator(first).ask(wire.LookUp, order=finished.name).state == "fulfilled"
 
 
+def test_an_order_that_had_reached_only_the_disk_that_is_restored_goes_on(cluster):
+    cluster.inject("pause", "b", for_s=0.05)
+    order = cluster.app("a").order("b", key(100))
+    cluster.run(0.01)
+    cluster.inject("kill", "b", for_s=0.1)
+    restore(cluster, copy_disks(cluster), "a")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
 def test_a_node_names_an_order_that_has_ended_without_its_backups_outcomes(cluster):
     ends = begin_unsaved(cluster, 10_000)
     earlier = copy_disks(cluster)

@@ -208,7 +208,7 @@ class CatchUp:
             is_over = was_never_safe or record.opened <= self._expired_through()
         if is_over:
             self._corrections.append(Forgotten(name))
-        elif went_on or (self.cold and theirs.is_restored):
+        elif went_on or _may_have_more(theirs, self._mine):
             self._save(known := Known(from_backups(record)))
             self._corrections.append(known)
         else:
