@@ -14,8 +14,10 @@ adds the four waits, and takes their spread, the syncs that only time a disk, an
 
 **Cost.** Two fields more in `Delays`, and one in `Timing`. A lead knows nothing of the disk of a follower of 0.2.0 for these orders.
 
-**Not fixed.** Within about a fifth of the usual time, the chance can still be far too low for a second or two after an order has waited. Letting
-it count on a closing quicker than the mean made it too high on a busy disk (0.50 for 24%). Pairs one by one that wait for their own qubits are stated 0.943 where 0.97 is true. Over 160 random links, each smaller
+**Not fixed.** Within about a third of the usual time, the chance is still up to 0.35 too low on an idle slow disk. On one that is never idle, a chance below 0.5 is up to 0.15 too high.
+A closing that could not beat its mean avoided some of that, but stated 0 where 0.85 was true.
+
+Pairs one by one that wait for their own qubits are stated 0.943 where 0.97 is true. Over 160 random links, each smaller
 constant in `one_by_one_work` that mended this made more of the others too high. That needs the exact law.
 
 **Test.** tests/virtual/test_short_measured_orders.py. It replaces an expected failure that wanted a chance of 0.95 with a tenth of the time to

@@ -10,7 +10,7 @@ from entlink.virtual.cluster import Cluster
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 FAST = link(success_prob=2e-3)
-TOO_LOW = "after an order has waited for a sync, the next few are stated 0"
+TOO_LOW = "after an order has waited for a sync, the next few are stated 0.2 too low"
 
 
 def play(cluster, deadline_ms, count):

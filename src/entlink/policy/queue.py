@@ -134,7 +134,9 @@ class Queue:
             elif warm_ns and (stale_ns := plan.stale_ns(warm_ns)):
                 late = max(late, work.gathering.risk(limit - stale_ns))
         else:
-            late = risk(own[0], variance + own[1], third + own[2], limit) if limit > 0 else 1.0
+            late = risk(own[0], variance + own[1], third + own[2], limit)
+            if limit <= 0 and plan.recipe:  # A measured order's closing is only a mean.
+                late = 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, self._warmth_for(plan, now)))
         if chance:
