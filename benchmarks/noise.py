@@ -81,7 +81,7 @@ def share_taken(load, seconds):
 
 def false_alarms(seed):
     """In a year. Half of the links have samples of fresh pairs, and half of expired ones."""
-    sampler = partial(Sampler, "a:b", link_config(**HARDWARE).calibration, None)
+    sampler = partial(Sampler, "a:b", link_config(**HARDWARE).calibration, None, 0)
     rng, meter = Random(seed), sampler().meter
     rate, usual, large = (0.02, 6, 75) if seed % 2 else (0.0667, 127, 500)
     periods = alarms = 0

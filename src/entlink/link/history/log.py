@@ -16,7 +16,7 @@ from entlink.model.limits import (
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.peer_messages import Disk
-from entlink.wire.records import Entry, Filed, Marks
+from entlink.wire.records import Entry, Filed, Found, Marks
 
 _MAX_UNARCHIVED = 256
 """A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""
@@ -61,6 +61,7 @@ class Log:
         self._unarchived = 0
         self._checkpointed_at = now
         self._changed_since_checkpoint = False
+        self._has_orders_news = False  # Test pairs alone call for no checkpoint.
         self._has_unsynced = False
         self._followers: list[Callable[[], None]] = []
         self._followers_taken = 0
@@ -78,6 +79,7 @@ class Log:
         """One that nobody is waiting for goes with the next sync."""
         self.ledger.append(_encode((link, entry)))
         self.links[link] = None
+        self._has_orders_news |= type(entry) is not Found
         if urgent:
             self._sync_at = 0
         if type(entry) is Filed:
@@ -130,7 +132,8 @@ class Log:
 
     def begin_sync(self, now: int) -> Callable[[], None]:
         if self.links:
-            self._changed_since_checkpoint = True
+            self._changed_since_checkpoint |= self._has_orders_news
+            self._has_orders_news = False
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links = self.links, {}
