@@ -277,7 +277,26 @@ def test_no_heir_fulfils_an_order_that_a_lost_disk_had_failed():
     cluster.run(1)
     heir = RawClient(cluster, "b", "app", "heir")
     resume = heir.line("resume", order=order.name, peer="a", through=20, take_over=True)
-    assert heir.answer_to(resume)["state"] == "unconfirmed"
+    assert heir.answer_to(resume)["state"] == "running"
+    cluster.run(130)
+    assert states(cluster, order) - {"running"} == {"failed", "unconfirmed"}
+
+
+def test_an_heir_fulfils_an_order_that_was_complete_at_the_removal():
+    cluster = Cluster([link()], seed=1)
+    holder = RawClient(cluster, "a", "app")
+    holder.send(
+        "order", id="1", peer="b", receiver="app", submitted=cluster.loop.now, terms=terms()
+    )
+    cluster.run(1)
+    holder.send("ack", order="a/app/1", through=10)
+    holder.close()
+    cluster.run(0.1)
+    remove(cluster)
+    cluster.run(1)
+    heir = RawClient(cluster, "a", "app", "heir")
+    resume = heir.line("resume", order="a/app/1", peer="b", through=10, take_over=True)
+    assert heir.answer_to(resume)["state"] == "fulfilled"
 
 
 @WITH_PEER

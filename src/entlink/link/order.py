@@ -71,6 +71,8 @@ class Order(Struct, eq=False):
     """The receiving clients that have let go."""
     seen_unfulfilled: bool = False
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
+    saw_removal: bool = False
+    """Whether this process served its link when that was removed."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
     quiet_since: int | None = None

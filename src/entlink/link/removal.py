@@ -112,7 +112,7 @@ class Removal:
         end, orders = self._end, list(self._end.book.open.values())
         self._hang_up(now)
         for order in [order for order in orders if not order.record.notes.removed]:
-            record = order.record
+            record, order.saw_removal = order.record, end.replica.has_merged
             is_sealed = record.ended and not (record.failure or record.verdict)
             if is_sealed and order.side == REQUESTER:  # The other end may have failed it alone.
                 self._doubt(order)

@@ -104,16 +104,13 @@ class Verdicts:
     def fulfil_for_lost_holder(self, order: Order, now: int) -> None:
         """Both applications have every pair, and the holder was gone before it could time out.
 
-        On a removed link it may have been told `failed`, which only a lost disk had.
+        On a removed link an earlier process may have told it `failed`, on a disk that is lost.
         """
         record = order.record
         is_in_time = deadlines.remaining_ns(order, now) > 0 and not order.uncertainty_ns
-        if (
-            (is_in_time or record.notes.removed)
-            and statements.is_complete(order)
-            and not record.verdict
-        ):
-            self._speak(order, Verdict("unconfirmed" if record.notes.removed else "fulfilled"), now)
+        is_sure = is_in_time and (order.saw_removal or not record.notes.removed)
+        if is_sure and statements.is_complete(order) and not record.verdict:
+            self._speak(order, Verdict("fulfilled"), now)
 
     def recall(self, now: int) -> None:
         """A holder that is told that its order runs repeats a lost verdict, or else lets go.
