@@ -5,18 +5,21 @@ from types import SimpleNamespace
 
 import pytest
 
+from entlink.cli import restore, steering
 from entlink.monitor import story
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.wording import tell
 from entlink.runtime.config import changes
 from entlink.runtime.config.keyring import as_written
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
+from entlink.runtime.parts.desk import Answer
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.wire.client_messages import Setbacks
 from tests.monitor.test_story import known
-from tests.support.cluster import CHAIN
+from tests.support.cluster import CHAIN, eventually
 from tests.support.monitor import link_report, report
 
 
@@ -84,3 +87,13 @@ def test_a_network_starts_after_a_removal(layout, remove, what):
     with Supervisor(layout) as supervisor:
         supervisor.wait_ready()
         assert [str(death) for death in supervisor.deaths()] == []
+
+
+def test_restore_waits_for_the_other_end_of_a_removed_link(layout, monkeypatch):
+    changes.remove_link(layout, "a:b")
+    with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
+        eventually(lambda: steering.report(layout, "a", 5).histories == {"b": "merged"})
+    behind = {"a": Answer(histories={"b": "interrupted"})}
+    monkeypatch.setattr(steering, "report", lambda _, node, timeout_s: behind.get(node))
+    assert restore._catching_up(layout, load_network(layout), "b") == ["a"]

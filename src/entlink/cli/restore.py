@@ -94,7 +94,8 @@ def _catching_up(layout: Layout, network: Network, node: str) -> list[str]:
         if ours
         else set()
     )
-    for peer in {end for link in links_at(node, network.links) for end in ends_of(link)} - {node}:
+    links = links_at(node, (*network.links, *network.removed_links))
+    for peer in {end for link in links for end in ends_of(link)} - {node}:
         theirs = steering.report(layout, peer, 0)
         if theirs and theirs.histories.get(node) in ("catching_up", "interrupted"):
             peers.add(peer)

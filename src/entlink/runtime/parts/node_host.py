@@ -105,7 +105,8 @@ class NodeHost:
         moved = f"it stays at {address.host} port {address.port} until `entlink restart {name}`"
         histories = {
             link.end.config.peer: reports.history(link, self._started_at, now_ns())
-            for link in self._node.links.present
+            for link in self._node.links
+            if not link.end.config.is_peer_gone
         }
         forgone = sorted(name for link in self._node.links for name in link.end.replica.forgone)
         notes = [moved] if self._settings.has_moved else []
