@@ -328,3 +328,17 @@ def test_a_pause_does_not_expire_the_outcomes_of_a_link_whose_peer_has_left():
     later.send("resume", order="a/app/1", peer="b", through=0, take_over=True, claim=1)
     cluster.run(0.1)
     assert (len(had), outcomes_in(later)) == (10, had)
+
+
+@pytest.mark.xfail(reason="both disks may be old, and no station is left to tell", strict=True)
+def test_an_order_with_no_holder_fails_if_both_ends_were_down_at_the_removal():
+    cluster = Cluster([link()], seed=1)
+    sets = Terms("keep", 2, 0.8, 60_000, together=True, hold_ms=5, period_ms=100, periods=500)
+    order = acknowledged(cluster, "a", "b", sets)
+    cluster.inject("kill_app", "a/app", FOR_GOOD_S, DETACHES)
+    cluster.run(1)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=1)
+    remove(cluster)
+    cluster.run(10)
+    assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == "failed"
