@@ -12,10 +12,13 @@ however often one had.
 owed an answer, once that is over 20 ms. That leaves one failure a spell. No service can prevent that one: the order is
 acknowledged, and only then do messages turn slow. So link/lead/track_record.py holds the stated chances to what really
 happened. Failures beyond the stated risks are a debt of that pair of applications, which the next 64 or so chances make
-up for. Beyond a debt of 8, each failure stops their orders for 1 to 8 s. The record alone was not enough: it refused
+up for. Beyond a debt of 8, each failure stops their orders for 1.5 s. The record alone was not enough: it refused
 half of the orders and still stated too little, at p = 1e-6.
 
-**Cost.** Chances are a little lower for a while after two failures. An application that keeps losing over 5% of its
-orders is refused at times, unless it lowers its confidence. The record is only in the lead's memory.
+That is only for failures that are the link's doing. At first any failure stopped the orders, for up to 8 s. An
+application that was late one time in ten then lost three quarters of them, which random mixes showed as `share_denied`.
+
+**Cost.** Chances are a little lower for a while after two failures. A link that keeps failing over 5% of its
+orders refuses at times. An application that fails more than that by its own lateness is still told its confidence. The record is only in the lead's memory.
 
 **Test.** tests/virtual/test_true_chances.py.

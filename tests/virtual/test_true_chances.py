@@ -4,6 +4,7 @@ import pytest
 
 from entlink.audit.promises.chances import tail
 from entlink.model.orders import Terms
+from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.search.sweep import run_seed
@@ -60,6 +61,25 @@ def test_chances_allow_for_slow_spells_that_keep_coming():
     run_to_end(cluster, *orders)
     assert likelihood(orders) > 0.01
     assert fulfilled(orders) > 0.7 * len(orders)
+
+
+def test_an_application_that_fails_some_of_its_own_orders_still_gets_the_others():
+    cluster, orders = Cluster([link(success_prob=1e-3)]), []
+    cluster.app("a").habits = Habits(dawdle=0.1, dawdle_ns=190 * MS)
+    for _ in range(30 * 20):
+        orders.append(cluster.app("a").order("b", Terms("measure", 1, 0.8, 40)))
+        cluster.run(1 / 30)
+    assert 0.8 < fulfilled(orders) / len(orders) < 0.95
+
+
+def test_a_link_whose_slow_spells_fail_too_many_orders_refuses_between_them():
+    cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=260)]), []
+    for number in range(8 * 30):
+        if not number % 8:
+            cluster.inject("delay", "a:b", for_s=0.3, value=35)
+        orders.append(cluster.app("a").order("b", Terms("keep", 2, 0.9, 300, True, 5)))
+        cluster.run(1 / 8)
+    assert any(order.declined and order.declined.retry_after_ms > 1000 for order in orders)
 
 
 def test_an_order_that_waits_for_a_noisy_link_keeps_its_place():

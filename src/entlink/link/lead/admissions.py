@@ -185,8 +185,13 @@ class Admissions:
         reason = record.failure or (record.verdict and record.verdict.reason)
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         is_calm = epoch and record.opened >> STAMP_BITS == epoch.number and not end.trouble(now)
-        if is_plain and is_calm and record.chance:
-            self._track_record.failed(record, end.clock.at_least(now))
+        if not (is_plain and is_calm and record.chance):
+            return
+        if reason == Reason.DEADLINE:
+            by_the_link = record.committed < record.ticket.terms.pairs
+        else:
+            by_the_link = self.timings.delays(record.ticket, now).herald.slow_ns > order.margin_ns
+        self._track_record.failed(record, end.clock.at_least(now), by_the_link=by_the_link)
 
     def _may_plan(self, order: Order, now: int) -> bool:
         """A standing order takes milliseconds, and a fault brings all of them at once."""

@@ -19,8 +19,8 @@ _ORDERS = 64
 """A debt is spread over this many."""
 _TOGETHER = 3
 """Orders that were open together may fail for one cause, and count as at most so many."""
-_MOST, _REST_NS, _LONGEST_REST_NS = 8, SECOND, 8 * SECOND
-"""Beyond this debt the confidence is not met. Each failure then stops the orders, for longer."""
+_MOST, _REST_NS = 8, 3 * SECOND // 2
+"""Beyond this debt the confidence is not met. Each failure then stops the orders for so long."""
 _MEMORY_NS = 300 * SECOND
 _REMEMBERED = 1024
 
@@ -31,7 +31,6 @@ class _Debt:
     failed_at: int = 0
     """On the link's clock."""
     together: int = 0
-    rest_ns: int = 0
     rests_until: int = 0
 
     @property
@@ -44,8 +43,8 @@ class TrackRecord:
         self._debts = Recent[tuple[str, str], _Debt](_REMEMBERED)
         self._counted = Recent[int, None](_REMEMBERED)  # by the stamp of their admission
 
-    def failed(self, record: Record, now: int) -> None:
-        """It may be called again for the same order."""
+    def failed(self, record: Record, now: int, *, by_the_link: bool) -> None:
+        """It may be called again for the same order. An application's own lateness stops none."""
         if record.opened in self._counted:
             return
         self._counted.put(record.opened, None, now)
@@ -56,17 +55,14 @@ class TrackRecord:
             debt.failed_at, debt.together = now, 0
         debt.together += 1
         debt.failures += debt.together <= _TOGETHER
-        if debt.failures < _MOST - 1:
-            debt.rest_ns = 0
-        elif debt.failures > _MOST and debt.together == 1:
-            debt.rest_ns = min(max(2 * debt.rest_ns, _REST_NS), _LONGEST_REST_NS)
-            debt.rests_until = now + debt.rest_ns
+        if by_the_link and debt.failures > _MOST:
+            debt.rests_until = now + _REST_NS
         debt.failures = min(debt.failures, _MOST)
         self._debts.put(key, debt, now)
 
     def objection(self, ticket: Ticket, now: int) -> Quote | None:
         debt = self._debt(ticket, now)
-        if not (debt and 0 < debt.rests_until - now <= debt.rest_ns):
+        if not (debt and 0 < debt.rests_until - now <= _REST_NS):
             return None
         if (chance := 1 - debt.risk) >= ticket.terms.confidence:
             return None
