@@ -5,6 +5,7 @@ import gc
 import os
 import sys
 from functools import cache
+from importlib import import_module
 from typing import Any
 
 from entlink.libc import libc
@@ -30,6 +31,7 @@ def environment() -> dict[str, str]:
 
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
+    _policy_caches()  # To look for them is to write to every module.
     _clear_method_cache()  # To evict a name from it is to write to that name.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
@@ -42,6 +44,7 @@ def prepare_to_share() -> None:
 
 @cache
 def _policy_caches() -> list[Any]:
+    import_module("entlink.policy.policies")
     modules = [m for name, m in sys.modules.items() if name.startswith("entlink.policy.")]
     return [*{f for module in modules for f in vars(module).values() if hasattr(f, "cache_clear")}]
 
