@@ -87,12 +87,22 @@ def test_orders_that_only_wait_take_no_lock_and_share_one_watcher():
     assert not any(order.take_void.called for order in orders)
 
 
-def test_the_command_can_take_over_from_a_holder_that_left_no_proof(cluster, bob):
+def repeat_after_a_holder_that_left_no_proof(cluster):
     terms = {"pairs": 50, "min_fidelity": 0.8, "deadline_ms": 600_000}
     no_proof = patch.multiple(Session, show_life=Mock(), close=Mock())
     with no_proof, Client(cluster.credential("a", "alice")) as first:
         first.create_measure("b", "bob", id="key", **terms)
-    command = order_command(cluster, "--measure", "-n", 50, "--deadline-ms", 600_000, "--id", "key")
+    return order_command(cluster, "--measure", "-n", 50, "--deadline-ms", 600_000, "--id", "key")
+
+
+@pytest.mark.xfail(reason="that holder may only be cut off", raises=AssertionError, strict=True)
+def test_a_plain_repeat_of_the_command_carries_on_as_in_0_2_0(cluster, bob):
+    with started(*repeat_after_a_holder_that_left_no_proof(cluster)) as second:
+        assert "was placed earlier" in second.stdout.readline()
+
+
+def test_the_command_can_take_over_from_a_holder_that_left_no_proof(cluster, bob):
+    command = repeat_after_a_holder_that_left_no_proof(cluster)
     refused = subprocess.run(map(str, command), capture_output=True, text=True)
     assert refused.returncode == 1 and "--take-over" in refused.stdout
     with started(*command, "--take-over") as second:
