@@ -17,6 +17,7 @@ class StreamCounts:
         self._counts = LastCounts(REMEMBERED_STREAMS)
 
     def add(self, stream: int, count: int) -> None:
+        stream = min(stream, NEVER)  # A message can name a larger one than can be packed.
         if (so_far := self._counts.get(stream)) is None:
             so_far = NEVER if stream <= self._counts.forgotten_through else 0
         self._counts.put(stream, min(so_far + count, NEVER))

@@ -16,7 +16,7 @@ from entlink.model.limits import (
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.peer_messages import Disk
-from entlink.wire.records import Entry, Filed, Found, Marks
+from entlink.wire.records import Entry, Filed, Marks
 
 _MAX_UNARCHIVED = 256
 """A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""
@@ -59,9 +59,8 @@ class Log:
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
         self._unarchived = 0
-        self._checkpointed_at = now
+        self._checkpointed_at = self._expired_at = now
         self._changed_since_checkpoint = False
-        self._has_orders_news = False  # Test pairs alone call for no checkpoint.
         self._has_unsynced = False
         self._followers: list[Callable[[], None]] = []
         self._followers_taken = 0
@@ -79,7 +78,6 @@ class Log:
         """One that nobody is waiting for goes with the next sync."""
         self.ledger.append(_encode((link, entry)))
         self.links[link] = None
-        self._has_orders_news |= type(entry) is not Found
         if urgent:
             self._sync_at = 0
         if type(entry) is Filed:
@@ -132,8 +130,7 @@ class Log:
 
     def begin_sync(self, now: int) -> Callable[[], None]:
         if self.links:
-            self._changed_since_checkpoint |= self._has_orders_news
-            self._has_orders_news = False
+            self._changed_since_checkpoint = True
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links = self.links, {}
@@ -188,8 +185,8 @@ class Log:
     def keep_house(self, now: int) -> None:
         ledger = self.ledger
         ledger.keep_house(self._running_ns(now))
-        has_work = self._changed_since_checkpoint or ledger.has_expired_entries
-        is_stale = has_work and now - self._checkpointed_at >= CHECKPOINT_NS
+        is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
+        is_stale |= ledger.has_expired_entries and now - self._expired_at >= CHECKPOINT_NS
         if self.trouble:  # It may free the space that a sync needs.
             self._checkpoint_at = self._checkpoint_by = now
         elif self._checkpoint_at == NEVER and (is_stale or ledger.wants_checkpoint):
@@ -198,6 +195,8 @@ class Log:
     def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
         self._unarchived, self._checkpoint_at = 0, NEVER
         self._has_unsynced = False
+        if self.ledger.has_expired_entries:
+            self._expired_at = now
         self.ledger.checkpoint(map(_encode, entries), self._running_ns(now))
         self._checkpointed_at, self._changed_since_checkpoint = now, False
 
