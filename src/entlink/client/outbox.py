@@ -32,7 +32,10 @@ class Outbox:
 
     def hold(self, block: Block, until: int) -> None:
         """These qubits are to be released if the client closes before then."""
-        if len(holds := self._long_holds) > 2 * MAX_LONG_HOLDS:
+        holds = self._long_holds
+        while holds and holds[oldest := next(iter(holds))] <= block.at_ns:
+            del holds[oldest]
+        if len(holds) > 2 * MAX_LONG_HOLDS:
             kept = self.still_held(block.at_ns)[-MAX_LONG_HOLDS:]
             self._long_holds = {pair: holds[pair] for pair in kept}
         self._long_holds.update(dict.fromkeys(block.ids, until))
