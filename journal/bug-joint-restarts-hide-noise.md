@@ -31,4 +31,6 @@ then flow until the first tests show it. It is an expected failure in the same f
 
 Saving every 2 s with no hurry lost the last sample at each kill, and a healthy link that restarted every 5 s lapsed.
 Hurrying every one gave a busy node syncs that nobody waited for, so only one that replaces old evidence is hurried.
+An untested link first gave its tests only 5% beside an order for any fidelity, and another stood still for 8 s (`turmoil` 21517).
+It now gives half.
 A second reminder used to add the same test pairs again.

@@ -177,6 +177,15 @@ def test_a_network_that_was_stopped_for_long_is_tested_before_it_serves(is_noisy
     assert answer(cluster) == (Reason.LINK_NOISY if is_noisy else "fulfilled")
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_an_untested_link_gets_its_tests_soon_beside_an_order_for_any_fidelity(seed):
+    cluster = metro_link(seed)
+    cluster.app("a").order("b", long_key(0.25))
+    cluster.inject("dark", "a:b", 200)
+    cluster.run(200)
+    assert seconds_until(cluster, lambda: not loss(cluster), 10) <= 4
+
+
 SHORT_REBOOT = pytest.mark.xfail(reason="to every clock it is a short one", raises=AssertionError)
 
 

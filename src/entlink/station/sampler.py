@@ -33,6 +33,8 @@ MAX_SHARE = 0.05
 """Of the attempts that the link could make."""
 HOPEFUL_SHARE = 0.15
 """While a noisy link seems to have recovered, which takes more pairs to show than a fall."""
+LAPSED_SHARE = 0.5
+"""While the link vouches for nothing, and so can serve hardly any order."""
 LEAST_LEFT, LEFT_AT_LAST = 0.5, 0.1
 """Held qubits do not attempt, so the same pairs can be most of those that are made. This part is
 left to orders, and it shrinks as the evidence's time runs out."""
@@ -167,9 +169,12 @@ class Sampler:
             self._free_rate = 0.0  # It has no time to find that out.
         share = max(worth / within_ns - self._free_rate, 0) / self._rate
         share /= max(self._fresh_worth, LEAST_WORTH)
-        share = min(share, MAX_SHARE) if is_busy else MAX_SHARE * (share > 0)
+        if time_left > 0:
+            share = min(share, MAX_SHARE) if is_busy else MAX_SHARE * (share > 0)
+        elif share:
+            share = LAPSED_SHARE
         if share and self.meter.is_hopeful:
-            share = HOPEFUL_SHARE
+            share = max(share, HOPEFUL_SHARE)
         if is_busy or is_urgent:
             left = LEAST_LEFT * min(max(time_left, 0) / (1 - OVERDUE), 1) ** 2
             share = min(share / self._activity, 1 - max(left, LEFT_AT_LAST))
