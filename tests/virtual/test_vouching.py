@@ -11,6 +11,7 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
 from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
 from tests.station.test_sampler import samples
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end, tunable
@@ -272,6 +273,17 @@ def test_a_change_of_the_loss_cuts_no_herald_in_two(seed):
         orders.append(cluster.app("a").order("b", Terms("keep", 200, 0.25, 5000, hold_ms=1)))
         run_to_end(cluster, orders[-1])
     assert "failed: handover_missed" not in [str(order.outcome) for order in orders]
+
+
+def test_a_link_whose_measured_loss_changes_is_not_said_to_be_down():
+    cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"], seed=1)
+    cluster.app("a", "first").order("b", Terms("keep", 30_000, 0.9, 45_000, False, 0))
+    cluster.inject("noisy", "a:b", for_s=20, value=0.17)
+    question = {"peer": "b", "terms": Terms("measure", 10, 0.5, 25_000)}
+    for _ in range(600):
+        cluster.run(0.025)
+        quote = cluster.app("a", "later").ask(wire.GetQuote, **question).quote
+        assert quote.reason is not Reason.LINK_DOWN
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -9,6 +9,7 @@ _RETRY_AFTER_MS = {
     Reason.OVERLOADED: 100.0,
     Reason.LINK_DARK: 250.0,
     Reason.LINK_DOWN: 250.0,
+    Reason.LINK_NOISY: 250.0,
     Reason.DISK_TROUBLE: 1000.0,
     Reason.DRAINING: 1000.0,
     Reason.NOT_ACCEPTING: 1000.0,

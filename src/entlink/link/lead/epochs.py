@@ -35,18 +35,19 @@ class Epochs:
         self._end = end
         self._random = Random(end.host.random_bytes(8))
         self._hardware = (0, 0, 0)  # the generations when the epoch was opened
+        self._served = (0, 0, 0)  # and those of the last one that a new loss ended
         self._stamp = self._seq = 0
         self._is_winding_down = False
 
     def restart(self) -> None:
         """The session with the follower has changed."""
         self.follower, self.active, self.current = Condition(0, None), False, None
-        self._is_winding_down = False
+        self._is_winding_down, self._served = False, (0, 0, 0)
 
     def _found_otherwise(self, now: int) -> None:
         """No more pairs are bound. Those that are get to both ends, before an epoch stops one."""
         if self.active and all(self._hardware) and not self._is_winding_down:
-            self._is_winding_down = True
+            self._is_winding_down, self._served = True, self._hardware
             self._end.fences.wind_down()
             self._await_hand_overs(now + HANDOVER_LIMIT_NS, now)
         else:
@@ -97,6 +98,11 @@ class Epochs:
         same_clock = self._end.clock.name == self.follower.clock
         unchanged = self._hardware == self._generations() and all(self._hardware)
         return self.active and unchanged and same_clock
+
+    def is_changing_loss(self) -> bool:
+        """Whether nothing but a new fidelity loss keeps it from being equipped."""
+        *sessions, findings = self._generations()
+        return self._served[:2] == tuple(sessions) and 0 < self._served[2] != findings
 
     def stamp(self) -> int:
         assert self.active

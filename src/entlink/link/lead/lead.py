@@ -139,7 +139,7 @@ class Lead:
         if (theirs := self._epochs.follower.trouble) not in (None, Reason.DRAINING):
             return theirs
         if not self._epochs.is_equipped():
-            return Reason.LINK_DOWN
+            return Reason.LINK_NOISY if self._epochs.is_changing_loss() else Reason.LINK_DOWN
         return theirs if self._findings.light.lit else Reason.LINK_DARK
 
     @property
