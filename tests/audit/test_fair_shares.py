@@ -26,9 +26,9 @@ def asked(terms):
     return r.Asked(**structs.asdict(terms))
 
 
-def audited(scenario, serve, reason="overloaded", cause=None):
+def audited(scenario, serve, reason="overloaded", cause=None, settings=()):
     """`serve` says how long an order takes, or None to refuse it."""
-    history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND)]
+    history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND), *settings]
     for row, order in enumerate(scenario.orders):
         t, who = (
             round(order.at_s * SECOND),
@@ -49,8 +49,8 @@ def audited(scenario, serve, reason="overloaded", cause=None):
     return audit(history, [], links_of(scenario), schedule_of(scenario))
 
 
-def denied(*arguments):
-    report = audited(*arguments)
+def denied(*arguments, **options):
+    report = audited(*arguments, **options)
     return [each.detail for each in report.violations if each.kind == "share_denied"]
 
 
@@ -118,9 +118,10 @@ def test_a_long_run_does_not_hide_a_lock_out():
     assert denied(scenario, lambda order: None if 500 < order.at_s < 530 else 0.01)
 
 
-def test_one_hiccup_is_no_lock_out():
+@pytest.mark.parametrize(("until_s", "is_found"), [(1.9, False), (2.9, True)])
+def test_one_hiccup_is_no_lock_out(until_s, is_found):
     scenario = poisson({"modest": 20}, ONE_PAIR, seconds=3)
-    assert denied(scenario, lambda order: None if 1 < order.at_s < 2.5 else 0.01) == []
+    assert bool(denied(scenario, lambda o: None if 1 < o.at_s < until_s else 0.01)) == is_found
 
 
 @pytest.mark.parametrize("load", [1.1, 1.5, 3])
@@ -190,6 +191,39 @@ def test_the_links_own_word_excuses_no_refusal(reason, is_found):
 def test_refusals_for_lack_of_cpu_are_unverified():
     report = audited(cases.first_hoarder(), admitting(modest=0), cause="cpu")
     assert (report.owed_orders, report.unverified["owed_orders_refused_for_cpu"]) == (0, 55)
+
+
+@pytest.mark.parametrize(("flood", "is_found"), [(0.3, True), (0, False)])
+def test_lack_of_cpu_is_no_reason_to_prefer_a_heavier_user(flood, is_found):
+    scenario = poisson({"flood": 60, "modest": 1}, SENSING)
+    found = denied(scenario, admitting(modest=0, flood=flood), cause="cpu")
+    assert bool(found) == is_found
+
+
+@pytest.mark.parametrize(("modest", "is_found"), [(0.8, True), (0.95, False)])
+def test_a_flood_may_not_cost_a_modest_application_a_fifth_of_its_orders(modest, is_found):
+    scenario = poisson({"flood": 60, "modest": 2}, SENSING, seconds=400)
+    assert bool(denied(scenario, admitting(modest=modest, flood=0.3))) == is_found
+
+
+def sharing(**settings):
+    return [r.Sharing(0, node, **settings) for node in (LINK.a, LINK.b)]
+
+
+@pytest.mark.parametrize(("weight", "is_found"), [(1, True), (0.01, False)])
+def test_a_share_follows_the_operators_weights(weight, is_found):
+    scenario = poisson({"flood": 60, "modest": 1}, SENSING)
+    weights = {order.app: weight for order in scenario.orders if order.kind == "modest"}
+    found = denied(scenario, admitting(modest=0, flood=0.3), settings=sharing(weights=weights))
+    assert bool(found) == is_found
+
+
+@pytest.mark.parametrize(("reserve", "pairs", "is_found"), [(0, 2, False), (0.8, 8, True)])
+def test_the_reserve_is_the_operators(reserve, pairs, is_found):
+    scenario = poisson({"modest": 0.5}, structs.replace(SENSING, pairs=pairs, deadline_ms=500))
+    hold = structs.replace(cases.first_hoarder().orders[0], pairs=20)
+    beside = Scenario([LINK], [hold, *(order for order in scenario.orders if 1 < order.at_s < 59)])
+    assert bool(denied(beside, admitting(modest=0), settings=sharing(reserve=reserve))) == is_found
 
 
 @pytest.mark.parametrize(

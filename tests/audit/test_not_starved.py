@@ -53,9 +53,10 @@ def test_failures_against_the_stated_chances(run, failures, found):
         (("cut", "a:b", 0, 0.9), {"chances_overstated"}),
         (("skew", "a", 0, 100, 5000), {"chances_overstated"}),
         (("duplicate", "*", 0, 100, 0.5), {"chances_overstated"}),
-        (("disk_slow", "*", 0, 100, 3), set()),
-        (("disk_slow", "*", -1.1, 100, 3), {"chances_overstated"}),
-        (("delay", "*", -1.1, 100, 3), {"chances_overstated"}),
+        (("disk_slow", "*", 0.95, 100, 3), set()),
+        (("disk_slow", "*", 0.9, 100, 3), {"chances_overstated"}),
+        (("delay", "*", 0.9, 100, 3), {"chances_overstated"}),
+        (("delay", "*", 0.9, 100, 30), set()),
         (("kill", "c", 0, 100), {"chances_overstated"}),
     ],
 )
@@ -227,7 +228,7 @@ def test_a_brief_stall_leaves_an_order_in_the_test_of_chances(run, stall_ms, dou
     for i in range(9):
         run.failed_order(t := SECOND + i * 200 * MS)
         run.history.append(r.Frozen(t + 50 * MS, "*", "*", t + (50 + stall_ms) * MS, doubtful))
-    assert run.found() == found
+    assert run.found() == found | {"share_denied"}
 
 
 @pytest.mark.parametrize(("stall_at_ms", "found"), [(50, {"chances_overstated"}), (181, set())])
@@ -240,4 +241,4 @@ def test_only_a_stall_during_a_hand_over_excuses_its_miss(run, stall_at_ms, foun
         ]
         run.end(t + 185 * MS, name, "failed", "handover_missed")
         run.history.append(r.Frozen(t + stall_at_ms * MS, "*", "*", t + (stall_at_ms + 2) * MS))
-    assert run.found() == found
+    assert run.found() == found | {"share_denied"}

@@ -4,11 +4,10 @@ import pytest
 
 from entlink.audit import records
 from entlink.model.orders import Terms
-from entlink.model.time import US
 from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import audited, key, link, recorded, run_to_end
-from tests.virtual.test_full_machine import LINKS, beside_a_flood, offer, share_fulfilled
+from tests.support.virtual import key, link, recorded, run_to_end
+from tests.virtual.test_full_machine import LINKS, beside_a_flood, share_fulfilled
 
 
 def still_open(reason):
@@ -24,16 +23,6 @@ def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
     run_to_end(cluster, order)
     cluster.run(5)
     assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
-
-
-@still_open("a full machine refuses modest orders too")
-def test_a_full_machine_refuses_no_order_that_is_owed_service():
-    cluster = Cluster(LINKS)
-    cpus = cluster.confine(2, turn_ns=600 * US)
-    offer(cluster, 40, for_s=3)
-    cpus.turn_ns = 20 * US
-    cluster.run(2)
-    audited(cluster)
 
 
 @still_open("the stated chance is 0.943")

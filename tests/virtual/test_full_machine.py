@@ -65,6 +65,8 @@ def test_it_refuses_the_heaviest_users_first():
     cluster.run(8.3)
     assert share_fulfilled(orders["modest"]) > 0.85
     assert 0.1 < share_fulfilled(orders["flood"]) < 0.6
+    assert not any(order.declined and order.declined.cause == "cpu" for order in orders["modest"])
+    audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
 def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40):

@@ -14,6 +14,7 @@ from entlink.audit.evidence.disruptions import Disruptions
 from entlink.audit.evidence.files import read_history, read_truth
 from entlink.audit.evidence.history import History
 from entlink.audit.evidence.links import LinkPhysics
+from entlink.audit.evidence.sharing import Entitlements
 from entlink.audit.evidence.stories import End, Story
 from entlink.audit.evidence.truth import Truth
 from entlink.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
@@ -99,11 +100,13 @@ def audit(
         last_order_at = max((order.submitted for order in orders), default=disruptions.started)
     else:
         last_order_at = disruptions.started + last_order_ns
-    heralds = 0
+    heralds, sharing = 0, [(clocks.estimate(at), setting) for at, setting in seen.sharing]
     for name, link in nature.links.items():
         check_chances(link, admitted[name], disruptions, findings)
-        check_fairness(name, link.physics, placed[name], disruptions, findings)
-        ProgressChecker(link.physics, admitted[name], disruptions).check(findings)
+        first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
+        rights = Entitlements(name, sharing, first_at)
+        check_fairness(name, link.physics, rights, placed[name], disruptions, findings)
+        ProgressChecker(link.physics, rights.reserve, admitted[name], disruptions).check(findings)
         heralds += heralds_for_orders(
             link, admitted[name], disruptions.started, last_order_at, clocks
         )

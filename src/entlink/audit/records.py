@@ -62,6 +62,15 @@ class Fault(_Record):
     value: float = 0.0
 
 
+class Sharing(_Record):
+    """A node's settings from `t` on, if they are not the defaults. `weights` is by application."""
+
+    t: Nanoseconds
+    node: str
+    reserve: float = 0.25
+    weights: dict[str, float] = {}
+
+
 class ClockSample(_Record):
     """A round trip: at some moment from `t` to `until`, the clock named `clock` read `reading`."""
 
@@ -246,7 +255,7 @@ OrderRecord = (
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
-    | OrderRecord
+    | Sharing | OrderRecord
 )  # fmt: skip
 
 

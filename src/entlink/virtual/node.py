@@ -8,6 +8,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from entlink.audit.records import Sharing
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.time import MS, NEVER
 from entlink.node.node import Node
@@ -39,6 +40,8 @@ class NodeProcess(Process):
     ) -> None:
         super().__init__(config.name, loop, timing, rng)
         self.config = config
+        self.sharing: list[Sharing] = []
+        """For the audit: each change of its reserve or weights."""
         self.disk = MemoryDisk()
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
@@ -61,8 +64,14 @@ class NodeProcess(Process):
 
     def reload(self, config: NodeConfig) -> None:
         """A node that is down reads it when it starts."""
+        before, after = (self._sharing(each) for each in (self.config, config))
+        self.sharing += [after] * (after != before)
         self.config = config
         self.post(self._reconfigure, config)
+
+    def _sharing(self, config: NodeConfig) -> Sharing:
+        weights = {name: app.weight for name, app in config.applications.items() if app.weight != 1}
+        return Sharing(self.loop.now, self.name, config.reserve, weights)
 
     def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[], None]:
         """Remove the link to `peer`, and perhaps that node too. The result adds it again."""

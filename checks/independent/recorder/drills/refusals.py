@@ -64,9 +64,11 @@ def idle_link(stage: Stage, **calibration) -> None:
         stage.record.observe(check, holds, (calibration, terms, quote))
         for offer in quote["counter_offers"]:
             again = line.ask("get_quote", peer=stage.b, terms=offer["terms"])["quote"]
-            if again.get("cause") != "cpu":
-                offers += 1
-                refused += [(offer["terms"], again)] * bool(again.get("reason"))
+            if again.get("cause") == "cpu":  # This drill's own pace may be too much for it.
+                time.sleep(again["retry_after_ms"] / 1000)
+                again = line.ask("get_quote", peer=stage.b, terms=offer["terms"])["quote"]
+            offers += 1
+            refused += [(offer["terms"], again)] * bool(again.get("reason"))
     holds = offers and odds.at_least(len(refused), [STALE_OFFERS] * offers) >= odds.SIGNIFICANCE
     stage.record.observe(check, holds, f"{len(refused)} of {offers} offers refused: {refused[:1]}")
 

@@ -1,6 +1,6 @@
 """What each fault excuses. One that is not named here, such as `skew`, excuses nothing."""
 
-from entlink.audit.evidence.links import SECOND, LinkPhysics
+from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.audit.records import Fault
 
 TOLERATED_LOSS = 0.01
@@ -25,7 +25,8 @@ _REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
 YARDSTICK_PAIRS_PER_S = 200
 _RATE_CHANGE, _RATE_NOTICE_NS = 0.5, 2 * SECOND
 _FIDELITY_CHANGE, _FIDELITY_NOTICE_NS = 0.17, 150 * SECOND
-_SLOWNESS_NOTICE_NS = 2 * SECOND
+_SLOWNESS_NOTICE_NS, _SLOW_STEPS, _SLOWEST_NOTICE_NS = 50 * MS, 4, 2 * SECOND
+"""Only a slow message or sync shows a slow spell, and one alone may have been a pause."""
 _LEAST_FIDELITY_NOTICE_NS = 3 * SECOND // 2
 _RECOVERY_NOTICE = 0.2
 """Of the time for noticing noise: how long the service may take to see that it is over."""
@@ -85,7 +86,7 @@ def hinders_orders(fault: Fault) -> bool:
 def notice_ns(fault: Fault, link: LinkPhysics) -> int:
     """How long the service may take to notice that the link is not what it was."""
     if fault.action in _SLOWS:
-        return _SLOWNESS_NOTICE_NS
+        return min(_SLOWNESS_NOTICE_NS + round(_SLOW_STEPS * fault.value * MS), _SLOWEST_NOTICE_NS)
     if fault.action == "noisy":
         change, usual_ns = fault.value / _FIDELITY_CHANGE, _FIDELITY_NOTICE_NS
     else:

@@ -34,6 +34,7 @@ class History:
         self.actions: set[str] = set()
         """Of the faults on record so far."""
         self.not_reading: dict[Application, list[Interval]] = {}
+        self.sharing: list[tuple[int, records.Sharing]] = []
         self.started: int | None = None
         self.ended: int | None = None
         self.reference = 0
@@ -50,6 +51,7 @@ class History:
             records.RunStarted: self._run_started,
             records.RunEnded: self._run_ended,
             records.Fault: self._fault,
+            records.Sharing: lambda each: self.sharing.append((self._origin + each.t, each)),
             records.ClockSample: self._clock_sample,
             records.Killed: self._killed,
             records.Frozen: self._frozen,

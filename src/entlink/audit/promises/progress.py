@@ -1,11 +1,12 @@
 """Promise 5: a measured order moves and keeps its pace while it can, and is not given up early."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import pairwise
 
 from entlink.audit.evidence.clocks import Clocks
-from entlink.audit.evidence.disruptions import Disruptions
+from entlink.audit.evidence.disruptions import Disruptions, applications
 from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.audit.evidence.spells import Interval, Spells
 from entlink.audit.evidence.stories import Story
@@ -17,8 +18,6 @@ BRIEF_STALL_NS = 100 * MS
 """A shorter outage, or stall of an application, does not interrupt a standstill."""
 MISSED_PAIRS = 30
 """Where this many pairs are expected, the chance of none is 1e-13."""
-LEFT_BY_STANDING = 1 / 16
-"""Of a link, at least. A second booking can have three quarters of the reserve."""
 MEASURING_ERROR = 0.25
 """A noisy link's stated fidelity errs on the low side, at first by up to this much."""
 TESTED_SHARE, ERROR_OF_ONE_TEST, LEAST_ERROR = 0.02, 6.0, 0.04
@@ -47,8 +46,13 @@ class ProgressChecker:
     """Judges the measured orders of one link. Its own times are on the reference clock."""
 
     def __init__(
-        self, physics: LinkPhysics, admitted: Sequence[Story], disruptions: Disruptions
+        self,
+        physics: LinkPhysics,
+        reserve: float,
+        admitted: Sequence[Story],
+        disruptions: Disruptions,
     ) -> None:
+        self._reserve = reserve
         self._physics = physics
         self._admitted = admitted
         self._disruptions = disruptions
@@ -77,9 +81,13 @@ class ProgressChecker:
         return stored_order_spells(single, self._clocks, held=True)
 
     @cached_property
-    def _standing(self) -> Spells:
-        standing = [story for story in self._admitted if story.is_standing]
-        return stored_order_spells(standing, self._clocks, held=True)
+    def _standing(self) -> list[Spells]:
+        """For each application that has standing orders."""
+        by_flow = defaultdict(list)
+        for story in self._admitted:
+            if story.is_standing:
+                by_flow[applications(story)[0]].append(story)
+        return [stored_order_spells(each, self._clocks, held=True) for each in by_flow.values()]
 
     def _standstills(self, story: Story) -> Iterator[Interval]:
         """The long spells in which an end got nothing, and nothing was wrong."""
@@ -164,7 +172,8 @@ class ProgressChecker:
             < story.terms.min_fidelity
         ):
             return 0
-        left = LEFT_BY_STANDING if self._standing.touch(start, end) else 1
+        # The first leaves the reserve, and each newcomer that part of what it found.
+        left = self._reserve ** sum(spells.touch(start, end) for spells in self._standing)
         return left * self._disruptions.rate_factor(story.link, start, end) * self._setting
 
     def _error(self, story: Story, start: int, end: int) -> float:
