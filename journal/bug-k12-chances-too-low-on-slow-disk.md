@@ -17,8 +17,5 @@ adds the four waits, and takes their spread, the syncs that only time a disk, an
 **Not fixed.** Within about a third of the usual time, the chance is still up to 0.35 too low on an idle slow disk. On one that is never idle, a chance below 0.5 is up to 0.15 too high.
 A closing that could not beat its mean avoided some of that, but stated 0 where 0.85 was true.
 
-Pairs one by one that wait for their own qubits are stated 0.943 where 0.97 is true. Over 160 random links, each smaller
-constant in `one_by_one_work` that mended this made more of the others too high. That needs the exact law.
-
 **Test.** tests/virtual/test_short_measured_orders.py. It replaces an expected failure that wanted a chance of 0.95 with a tenth of the time to
 spare. The true chance there is about 0.85, since a slow disk is timed every 125 ms.

@@ -25,14 +25,6 @@ def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
     assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
 
 
-@still_open("the stated chance is 0.943")
-def test_pairs_that_wait_for_held_qubits_get_no_less_than_their_chance():
-    cluster = Cluster([link(qubits=4, success_prob=1e-4)])
-    order = cluster.app("a").order("b", Terms("keep", 50, 0.9, 2900, False, 100))
-    run_to_end(cluster, order)
-    assert (order.chance or order.declined.chance) > 0.95
-
-
 @still_open("about 75% are fulfilled, where 88% are with no flood")
 def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine():
     assert share_fulfilled(beside_a_flood(LINKS[0], 50)) > 0.88

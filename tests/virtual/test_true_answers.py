@@ -111,7 +111,7 @@ def test_an_order_that_needs_a_warm_memory_is_told_so_and_gets_in_when_told():
 @pytest.mark.parametrize(
     ("hardware", "deadline_ms", "is_possible"),
     [
-        (link(qubits=4, success_prob=1e-4), 2950, True),
+        (link(qubits=4, success_prob=1e-4), 2900, True),
         (link(qubits=20, emitters=1, success_prob=0.01), 205, False),
     ],
 )

@@ -99,7 +99,14 @@ def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) 
         return work
     (mean, variance, third), part = work.time, _left_to_chance(source, pairs, kept_ns)
     # A pair that waits both for a qubit and for luck comes later than either would on average.
-    mean += (1 - part) * math.sqrt(variance * part) * (2 - source.emitters / source.qubits) / 4
+    # With few emitters that is most so where the two waits are alike. The factors are fitted.
+    load, shared = (
+        source.rate_beside(0) * kept_ns / source.qubits,
+        1 - source.emitters / source.qubits,
+    )
+    alike = (load if load < 1 else 1 / load) ** 3
+    later = 0.2 * (1 - part) ** 3 + shared * (0.4 * (1 - part) + 0.5 * alike)
+    mean += math.sqrt(variance * part) * later
     return Work((mean, variance * part, third * part**1.5), work.leaves)
 
 
