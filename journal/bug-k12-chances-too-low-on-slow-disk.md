@@ -17,5 +17,5 @@ adds the four waits, and takes their spread, the syncs that only time a disk, an
 **Not fixed.** Within about a third of the usual time, the chance is still up to 0.35 too low on an idle slow disk. On one that is never idle, a chance below 0.5 is up to 0.15 too high.
 A closing that could not beat its mean avoided some of that, but stated 0 where 0.85 was true.
 
-**Test.** tests/virtual/test_short_measured_orders.py. It replaces an expected failure that wanted a chance of 0.95 with a tenth of the time to
-spare. The true chance there is about 0.85, since a slow disk is timed every 125 ms.
+**Test.** tests/virtual/test_short_measured_orders.py. With only a tenth of the time to spare, two cases are still expected to fail. With
+slow messages, 0.62 is stated and all are fulfilled.

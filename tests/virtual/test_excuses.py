@@ -6,7 +6,7 @@ from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import key, link, recorded, run_to_end
+from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_full_machine import LINKS, beside_a_flood, share_fulfilled
 
 
@@ -28,6 +28,30 @@ def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
 @still_open("about 75% are fulfilled, where 88% are with no flood")
 def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine():
     assert share_fulfilled(beside_a_flood(LINKS[0], 50)) > 0.88
+
+
+@still_open("each flow books three quarters of what the others have left")
+def test_four_flows_that_book_all_they_can_leave_a_newcomer_its_quarter():
+    cluster, orders = Cluster([link(success_prob=1e-4)], [*"wxyz", "modest"]), []
+    for app in "wxyz":
+        pairs = 530_000
+        while pairs > 700:
+            order = cluster.app("a", app).order("b", key(pairs, 3_600_000))
+            cluster.run(0.05)
+            pairs = pairs * 4 // 5 if order.declined else pairs
+    for _ in range(80):
+        orders.append(cluster.app("a", "modest").order("b", SENSING))
+        cluster.run(0.4)
+    assert share_fulfilled(orders) > 0.9
+
+
+@still_open("each refusal has the memory warmed for itself, and so cools it for the other")
+def test_two_applications_that_need_a_warm_memory_are_not_both_refused_for_ever():
+    cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("x", "y")), []
+    for app, fidelity in [("x", 0.9), ("y", 0.86)] * 5:
+        orders.append(cluster.app("a", app).order("b", Terms("keep", 8, fidelity, 25, True, 5)))
+        cluster.run(0.7)
+    assert share_fulfilled(orders) > 0
 
 
 @pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])

@@ -56,3 +56,22 @@ def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline
     cluster.run(1)
     fulfilled, stated = play(cluster, deadline_ms, 25)
     assert stated < fulfilled + 0.25 < 1
+
+
+@pytest.mark.xfail(reason="the spread of its syncs and messages is taken to be wider than it is")
+@pytest.mark.parametrize(
+    ("action", "targets", "ms"), [("disk_slow", "ab", 30), ("delay", ["a:b"], 10)]
+)
+def test_a_short_measured_order_with_a_tenth_of_its_time_to_spare_gets_in(action, targets, ms):
+    cluster = Cluster([FAST])
+    for target in targets:
+        cluster.inject(action, target, for_s=100, value=ms)
+    for _ in range(20):
+        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+    took_ms = (order.outcome.at_ns - order.submitted_ns) / 1e6
+    if action == "delay":
+        order = cluster.app("b").order("a", key(10, 1.1 * took_ms))
+        assert run_to_end(cluster, order) == ["fulfilled"]
+    else:  # Some meet a sync that only times the disk.
+        fulfilled, stated = play(cluster, 1.1 * took_ms, 40)
+        assert stated > fulfilled - 0.1

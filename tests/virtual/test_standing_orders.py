@@ -147,6 +147,16 @@ def test_it_may_not_take_the_reserve_and_is_offered_what_it_may():
     audited(cluster)
 
 
+def test_a_hold_that_no_period_could_afford_is_offered_shorter():
+    cluster = Cluster([LINK])
+    long = cluster.app("a").order("b", replace(Terms.standing(2, 0.9, 60_000, 5), hold_ms=60_000))
+    run_to_end(cluster, long)
+    (offer,) = long.declined.counter_offers
+    order = cluster.app("a").order("b", offer.terms)
+    cluster.run(1)
+    assert order.chance and (offer.terms.pairs, offer.terms.period_ms) == (2, 60_000)
+
+
 @pytest.mark.parametrize("rate", [1, 0.3])
 def test_a_newcomer_gets_the_reserve_even_on_a_link_that_has_gone_dim(rate):
     cluster = lossy()

@@ -205,7 +205,7 @@ def _offers(job: Job, link: Calibration, rate: float, most: float) -> tuple[Coun
 def _search(
     link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
 ) -> Iterator[CounterOffer | None]:
-    """With a longer period, and with fewer pairs. None stands for one that would not do."""
+    """With a longer period, with fewer pairs, or else a brief hold. None is one that won't do."""
 
     def first(family: Iterator[Terms]) -> Generator[CounterOffer | None, None, bool]:
         for near in family:
@@ -224,8 +224,13 @@ def _search(
         return
     has_slower = yield from first(_slower(possible, factor) for factor in _LONGER)
     fewer = [replace(possible, pairs=n) for n in explanations.counting_down(possible.pairs - 1)]
-    if not ((yield from first(iter(fewer))) or has_slower):
-        yield from first(_slower(near, factor) for near in fewer for factor in _LONGER[-4:])
+    if (yield from first(iter(fewer))) or has_slower:
+        return
+    if (yield from first(_slower(near, factor) for near in fewer for factor in _LONGER[-4:])):
+        return
+    brief = replace(possible, hold_ms=max(BRIEF_HOLD_NS / MS, terms.use_within_ms or 0))
+    if brief.hold_ms < terms.hold_ms and not (yield from first(iter([brief]))):
+        yield from _search(link, rate, brief, delays, most)
 
 
 def _slower(terms: Terms, factor: float) -> Terms:

@@ -170,7 +170,7 @@ class Cluster:
         for application in self.applications.values():
             application.post(lambda a=application: a.player.cancel_open())
         self.run(settle_s)
-        self.history += [each for node in self.nodes.values() for each in node.sharing]
+        self.history += [each for node in self.nodes.values() for each in node.sharing[1:]]
         self.history.append(records.RunEnded(self.loop.now))
 
     def close(self) -> None:

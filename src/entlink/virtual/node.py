@@ -40,8 +40,8 @@ class NodeProcess(Process):
     ) -> None:
         super().__init__(config.name, loop, timing, rng)
         self.config = config
-        self.sharing: list[Sharing] = []
-        """For the audit: each change of its reserve or weights."""
+        self.sharing = [Sharing(0, config.name)]
+        """For the audit: the defaults, and each change of its reserve or weights."""
         self.disk = MemoryDisk()
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
@@ -64,14 +64,16 @@ class NodeProcess(Process):
 
     def reload(self, config: NodeConfig) -> None:
         """A node that is down reads it when it starts."""
-        before, after = (self._sharing(each) for each in (self.config, config))
-        self.sharing += [after] * (after != before)
         self.config = config
+        self._note_sharing(self.sharing[-1].reserve)
         self.post(self._reconfigure, config)
 
-    def _sharing(self, config: NodeConfig) -> Sharing:
-        weights = {name: app.weight for name, app in config.applications.items() if app.weight != 1}
-        return Sharing(self.loop.now, self.name, config.reserve, weights)
+    def _note_sharing(self, reserve: float) -> None:
+        """Weights change at a reload, and the reserve only at a start."""
+        apps, last = self.config.applications, self.sharing[-1]
+        weights = {name: app.weight for name, app in apps.items() if app.weight != 1}
+        if (reserve, weights) != (last.reserve, last.weights):
+            self.sharing.append(Sharing(self.loop.now, self.name, reserve, weights))
 
     def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[], None]:
         """Remove the link to `peer`, and perhaps that node too. The result adds it again."""
@@ -144,6 +146,7 @@ class NodeProcess(Process):
 
     def _boot(self) -> None:
         config = self.config
+        self._note_sharing(config.reserve)
         try:
             ledger = DiskLedger(
                 self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes
