@@ -1,9 +1,13 @@
 """What a client makes of all that has waited for it, while it was not running or not connected."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from entlink.client import book, events
 from entlink.client.backlog import MAX_REPEATING
+from entlink.client.calls import waiting
+from entlink.client.errors import ClientClosed
 from entlink.model.orders import Reason
 from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
@@ -52,8 +56,8 @@ def test_one_that_its_node_still_has_open_outlasts_any_number(monkeypatch):
 
 @pytest.mark.parametrize("late_ms", [-3, 0, 3, 50, 5000])
 @pytest.mark.parametrize("first", ["timer", "lines", "take"])
-@pytest.mark.parametrize("waiting", ["nothing", "complete", "cancelled"])
-def test_a_starved_holder_has_one_true_outcome_as_soon_as_it_runs(late_ms, first, waiting):
+@pytest.mark.parametrize("unread", ["nothing", "complete", "cancelled"])
+def test_a_starved_holder_has_one_true_outcome_as_soon_as_it_runs(late_ms, first, unread):
     script = Script()
     order = script.acknowledged(KEEP)
     deadline, pairs = script.now + KEEP.deadline_ns, stored(OWN, 0, 2, script.now, 60 * SECOND)
@@ -61,7 +65,7 @@ def test_a_starved_holder_has_one_true_outcome_as_soon_as_it_runs(late_ms, first
         "nothing": [],
         "complete": [pairs, wire.Complete(OWN, 2)],
         "cancelled": [pairs, wire.Ended(OWN, "failed", Reason.CANCELLED, 2)],
-    }[waiting]
+    }[unread]
     script.now = woke_at = deadline + late_ms * MS
     steps = {
         "timer": lambda: script.session.advance(script.now),
@@ -74,10 +78,10 @@ def test_a_starved_holder_has_one_true_outcome_as_soon_as_it_runs(late_ms, first
     (outcome,) = script.outcomes()
     assert order.outcome.at_ns <= woke_at + MS
     has_pairs = (0, 2, False) in script.reports()
-    assert (outcome == "fulfilled") == (has_pairs and waiting == "complete")
+    assert (outcome == "fulfilled") == (has_pairs and unread == "complete")
     if late_ms > 0:
         assert not has_pairs
-        assert outcome == ("failed: cancelled" if waiting == "cancelled" else "failed: deadline")
+        assert outcome == ("failed: cancelled" if unread == "cancelled" else "failed: deadline")
     assert len([line for line in script.sent() if isinstance(line, wire.Verdict)]) == 1
 
 
@@ -102,3 +106,20 @@ def test_an_order_that_is_forfeited_leaves_no_pair_unacknowledged():
     script.say(measured(OWN, 3, 2))
     ack = [line for line in script.sent() if isinstance(line, wire.Ack)][-1]
     assert (ack.through, [(run.position, run.end) for run in ack.lost]) == (5, [(1, 5)])
+
+
+def test_an_accept_that_is_rejected_leaves_the_earlier_one_for_the_next_connection():
+    script = Script()
+    script.say(wire.Ok(script.session.accept(["b/bob"], script.now)))
+    script.say(wire.Error("invalid", "", script.session.accept(["c/*"], script.now)))
+    script.disconnect()
+    assert [line.senders for line in script.connect()] == [("b/bob",)]
+
+
+def test_a_call_that_is_pausing_ends_when_its_client_closes():
+    script = Script()
+    steps = waiting.pause(SimpleNamespace(session=script.session), 3600)
+    next(steps)
+    script.session.close(script.now)
+    with pytest.raises(ClientClosed):
+        next(steps)

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink import lifeline
-from entlink.client import events
+from entlink.client import events, late
 from entlink.client.errors import InvalidRequest
 from entlink.client.reader import Reader
 from entlink.client.stream import Cursor
@@ -97,16 +97,32 @@ def test_a_request_that_may_repeat_an_id_has_no_outcome_without_an_answer(script
     assert script.sent()[-1].submitted == order.submitted_ns
 
 
-def test_pairs_that_come_after_the_loop_has_ended_are_given_up_as_lost(script, reading):
+def test_pairs_that_come_after_the_loop_has_ended_are_not_acknowledged(script, reading):
     reader = reading(script.acknowledged(MEASURE))
     script.wait(SECOND)
     assert next_block(reader) is None
     script.say(measured(OWN, 0, 4))
-    reader.lose_late_pairs()
-    (ack,) = [line for line in script.sent() if isinstance(line, wire.Ack)]
-    assert (ack.through, ack.lost, reader.cursor.through) == (4, (lost_run(0, 4),), 0)
-    assert script.reports() == [(0, 4, True)]
+    late.LatePairs().collect(reader)
+    assert wire.Ack not in map(type, script.sent()) and reader.cursor.through == 0
     assert len(next_block(reader)) == reader.cursor.through == 4
+
+
+@pytest.mark.parametrize(("limit", "size"), [("MAX_LATE_ORDERS", 2), ("MAX_LATE_PAIRS", 8)])
+def test_the_oldest_are_given_up_before_they_lock_the_application_out(
+    script, reading, monkeypatch, limit, size
+):
+    monkeypatch.setattr(late, limit, size)
+    kept = late.LatePairs()
+    for number in range(3):
+        order = script.session.place("b", "bob", MEASURE, script.now, id=str(number))
+        script.say(wire.Acknowledged(order.name, 0.99))
+        script.wait(SECOND)
+        reader = reading(order)
+        assert next_block(reader) is None
+        script.say(measured(order.name, 0, 4))
+        kept.collect(reader)
+    (ack,) = [line for line in script.sent() if isinstance(line, wire.Ack)]
+    assert (ack.order, ack.through, ack.lost[0].position, ack.lost[0].end) == ("a/alice/0", 4, 0, 4)
 
 
 def test_a_cursor_stops_short_of_lost_blocks_that_were_not_given(script, reading):

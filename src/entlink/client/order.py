@@ -189,9 +189,6 @@ class Order(OrderState, eq=False):
         """Nobody will take them, and the other end should hear so at once."""
         self._report_losses(now, barred=self._keeps)
 
-    def lose_waiting_pairs(self, now: int) -> None:
-        self._report_losses(now, barred=True)
-
     def forfeit(self, now: int) -> None:
         """Unsaved pairs would use up the application's room at its node for the retention time."""
         if not (self._keeps or self.detached):
@@ -296,7 +293,7 @@ class Order(OrderState, eq=False):
         self._expect_more(message.more, now)
         self._add_voids(message.lost, now)
         if message.expired:
-            self.lose_waiting_pairs(now)
+            self._report_losses(now, barred=True)
 
     def _add_voids(self, runs: Runs, now: int) -> None:
         if not self.is_resumable and self.outcome and self.outcome.fulfilled:

@@ -38,13 +38,14 @@ class Reader(Generic[B]):
         self._auto_ack = auto_ack
         self._given = order.unread_from
         self._finished = False
+        self._late: list[Block] = []
         order.context = self
 
     @property
     def cursor(self) -> Cursor:
         """Short of any blocks that have been reported to `on_event`, but not given here."""
         cursor = self.order.cursor
-        through = self.order.unread_from
+        through = self._late[0].position if self._late else self.order.unread_from
         if through == cursor.through or through < cursor.settled:
             return cursor
         whole = tuple(run for run in cursor.lost if run.end <= through)
@@ -55,6 +56,9 @@ class Reader(Generic[B]):
     def next_block(self) -> Steps[B | None]:
         self._acknowledge_given()
         order = self.order
+        if self._late:
+            self._given = self._late[0].end
+            return cast(B, self._late.pop(0))
         while not order.has_blocks or (block := self.session.take(order, now_ns())) is None:
             if order.outcome:
                 self._finished = True
@@ -73,13 +77,22 @@ class Reader(Generic[B]):
         through = self._given if through is None else through
         self.session.acknowledge(self.order, through, now_ns())
 
-    def lose_late_pairs(self) -> None:
-        """Nobody takes those that come after the loop has ended, and the other end must hear so.
+    @property
+    def late_pairs(self) -> int:
+        return self._late[-1].end - self._late[0].position if self._late else 0
 
-        An order that is `unconfirmed` may have another reader, and the node keeps them for that.
-        """
-        if self._finished and self.order.outcome and self.order.outcome.state == "failed":
-            self.order.lose_waiting_pairs(now_ns())
+    def collect_late(self) -> bool:
+        """Those that come after the loop has ended go to `on_event`. Returns whether any wait."""
+        while self._finished and (block := self.session.take(self.order, now_ns())) is not None:
+            self._late.append(block)
+        return bool(self._late) and self.order.stream.acknowledged < self._late[-1].end
+
+    def give_up_late(self) -> None:
+        """Not if another reader has the order, or the application has yet to save earlier pairs."""
+        order = self.order
+        if self.session.knows(order) and order.stream.acknowledged >= self._given:
+            self._late.clear()
+            order.forfeit(now_ns())
 
     def wait(self) -> Wait:
         session = self.session

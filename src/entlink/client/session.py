@@ -89,6 +89,7 @@ class Session:
         self._lifeline: Lifeline | None = None
         self._questions: dict[int, Question] = {}
         self._accepting: wire.Accept | None = None
+        self._accepted: wire.Accept | None = None
         self._releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
         self._last_ref = self._last_order = self._last_claim = 0
         self._disconnected_at = NEVER
@@ -203,6 +204,9 @@ class Session:
 
     def open_order(self, name: str) -> Order | None:
         return self._orders.open.get(name)
+
+    def knows(self, order: Order) -> bool:
+        return self._orders.known.get(order.name) is order
 
     def peer_of(self, name: str) -> str | None:
         """Where this client has placed or received the order, if it remembers."""
@@ -418,7 +422,9 @@ class Session:
             self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
         if question:
             if question is self._accepting and isinstance(answer, wire.Error):
-                self._accepting = None
+                self._accepting = self._accepted  # which still stands at the node
+            elif type(question) is wire.Accept and isinstance(answer, wire.Ok):
+                self._accepted = question
             self.events.append(events.Answered(now, answer.ref, answer))
 
     def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:

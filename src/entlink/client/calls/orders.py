@@ -194,7 +194,7 @@ def _inherit(
                     raise
         if now_ns() >= give_up_at:
             raise NodeBusy(f"the nodes cannot yet tell what became of {name}")
-        yield from pause(ASK_AGAIN_S)
+        yield from pause(client, ASK_AGAIN_S)
         status = yield from _caught_up_status(client, name)
     may_have_losses = status.state != "fulfilled" and status.committed > 0
     if (terms.is_resumable or may_have_losses) and status.state != "unknown":
@@ -272,7 +272,7 @@ def accept(
     This end measures in `bases`. A later call replaces an earlier one.
     """
     turn = client._accept_turn = max(client._accept_turn, now_ns()) + ACCEPT_GAP_NS
-    yield from pause((turn - ACCEPT_BURST * ACCEPT_GAP_NS - now_ns()) / SECOND)
+    yield from pause(client, (turn - ACCEPT_BURST * ACCEPT_GAP_NS - now_ns()) / SECOND)
     if turn < client._accept_sent:
         return
     limits = {"max_pairs": max_pairs, "max_hold_ms": max_hold_ms, "max_open": max_open}

@@ -25,7 +25,9 @@ def await_voids(client: BaseClient, /, order: BaseOrder[Any]) -> Steps[range]:
             status = yield from answer_to(client, ref, wire.Status, by=give_up_at)
             theirs = status.acknowledged[order._order.is_requester]
             untold = (part.start for run in status.void for part in uncovered(run, order.void))
-            confirmed = max(confirmed, min([theirs, *untold]))
+            own = order.cursor.lost  # Pairs that were not acknowledged in time are lost too.
+            expired = (part.start for run in status.lost for part in uncovered(run, own))
+            confirmed = max(confirmed, min([theirs, *untold, *expired]))
         if confirmed < through:
-            yield from pause(ASK_AGAIN_S)
+            yield from pause(client, ASK_AGAIN_S)
     return range(min(confirmed, through), through)

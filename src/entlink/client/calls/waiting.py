@@ -46,13 +46,14 @@ def patiently(client: BaseClient, question: Callable[[], Steps[T]]) -> Steps[T]:
     while now_ns() < give_up_at:
         with suppress(NodeBusy):
             return (yield from question())
-        yield from pause(ASK_AGAIN_S)
+        yield from pause(client, ASK_AGAIN_S)
     return (yield from question())
 
 
-def pause(seconds: float) -> Steps[None]:
+def pause(client: BaseClient, seconds: float) -> Steps[None]:
     until = after(seconds)
     while now_ns() < until:
+        client.session.ensure_open()
         yield None, until
 
 
