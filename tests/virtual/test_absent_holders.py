@@ -92,3 +92,10 @@ def test_one_that_was_replaced_in_its_pause_does_not_say_failed(cluster):
     second.nudge()
     assert run_to_end(cluster, heir) == ["fulfilled"]
     assert run_to_end(cluster, order) != ["failed: deadline"]
+
+
+def test_one_that_runs_and_never_gives_its_verdict_is_given_up(cluster):
+    """As the library of 0.2.0 does with an order that it has detached."""
+    sealed_for_a_raw_holder(cluster, "raw", {"first": True}).answer_pings()
+    cluster.run(61)
+    assert look_up(cluster, "b", "a/app/k").state == "unconfirmed"

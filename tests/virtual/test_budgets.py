@@ -10,11 +10,11 @@ import pytest
 from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; syncs
-    "set": (44_000, 8_000, 31, 4.1),
-    "one by one": (48_500, 11_000, 33, 4.1),
-    "single": (42_000, 7_000, 30, 4.1),
-    "measured": (64_500, 22_000, 58, 8.5),
-    "refused": (4_450, 100, 2, 0),
+    "set": (45_500, 8_000, 31, 4.1),
+    "one by one": (50_000, 11_000, 33, 4.1),
+    "single": (43_000, 7_000, 30, 4.1),
+    "measured": (67_000, 22_000, 58, 8.5),
+    "refused": (4_600, 100, 2, 0),
 }
 """A stored order's include the device's answer to each `Keep`: 2 wake-ups and 2,500 bytecodes."""
 

@@ -11,6 +11,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
 from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
+from tests.support.backlogs import unread_order
 from tests.support.disks import ENDS, acknowledged
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, delivered, key, link, recorded, run_to_end
@@ -189,3 +190,44 @@ def test_nor_does_the_requesters_leaving_the_network_take_the_outcome(restarts):
         cluster.inject("kill", "b", for_s=0.1)
     cluster.run(FORGOTTEN_S + 5)
     assert [told.state for told in recorded(cluster, records.Outcome, "b", order)] == ["failed"]
+
+
+def test_outcomes_that_other_clients_have_heard_do_not_crowd_out_an_unheard_one(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    cluster = forgetful()
+    order = unheard(cluster, "a", "b")
+    second = cluster.app("b").second_client(lambda _: None)
+    second.accept_orders(accepting=True)
+    cluster.run(0.1)
+    later = [cluster.app("a").order("b", key(1)) for _ in range(5)]
+    assert run_to_end(cluster, *later) == ["fulfilled"] * 5
+    cluster.run(FORGOTTEN_S + 5)
+    assert [told.state for told in recorded(cluster, records.Outcome, "b", order)] == ["fulfilled"]
+
+
+def test_a_late_acknowledgement_does_not_take_a_void_back():
+    cluster = forgetful()
+    reader, order = unread_order(cluster, 100)
+    reader.answer_pings()
+    cluster.run(45)
+    for _ in range(2):
+        own, far = (cluster.operator(node).ask(wire.LookUp, order=order.name) for node in "ba")
+        assert own.lost == far.void == order.void != ()
+        reader.send("ack", order=order.name, through=100)
+        cluster.run(1)
+
+
+def test_a_successor_that_is_paused_while_it_reads_the_rest_is_waited_for():
+    cluster = forgetful()
+    order = failed_unread(cluster, "a", "b", "a", key(400, 3000), 10)
+    die_for_good(cluster, "a")
+    heir = cluster.app("a").second_client(lambda _: None)
+    heir.player.handle = lambda _: None
+    resumed = heir.session.resume(Cursor(order.name, "b"), heir.now())
+    heir.nudge()
+    run_to_end(cluster, resumed)
+    cluster.run(0.1)
+    heir.pause()
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(FORGOTTEN_S)
+    assert resumed.stream.seen == 400 and not recorded(cluster, records.Void, "b")

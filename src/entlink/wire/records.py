@@ -126,6 +126,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """It has ended, and the lead has waited the retention time for its last acknowledgements."""
     waived: int = 0
     """A bit for each side that has since stopped waiting for its own client."""
+    successor: tuple[int, str, str] = (0, "", "")
+    """How often another client than the holder has read on at its end; the last; its lifeline."""
 
 
 class Record(Struct, array_like=True):
@@ -181,6 +183,13 @@ class Record(Struct, array_like=True):
     def granted(self) -> int:
         """No position from here on has a pair."""
         return self.grant.end if self.grant else self.committed
+
+    def last_client(self, side: int) -> tuple[str, str]:
+        """The one that last had its pairs at that end, and its lifeline."""
+        if side == RECEIVER:
+            return self.notes.reader[1], self.notes.lifeline
+        changes, client, lifeline = self.notes.successor
+        return (client, lifeline) if changes else (self.holder, self.lifeline)
 
     @property
     def starts(self) -> int:

@@ -214,9 +214,10 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     flags = one.restored | other.restored, one.cancelled or other.cancelled
     removal = one.removed or other.removed, one.abandoned or other.abandoned
     expiry = one.expired or other.expired, one.waived | other.waived
-    return Notes(
+    earlier = Notes(
         reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry
     )
+    return replace(earlier, successor=max(one.successor, other.successor))
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -10,7 +10,10 @@ from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import REQUESTER, Record
 
 MAX_UNTOLD = 1024
-"""Of one application on a link. Past this, those of its earliest client go first."""
+"""Of one application on a link: for its clients that are away, and as many for the others.
+
+Past this, those of the earliest such client go first.
+"""
 _PAIRS_AN_ORDER = 64
 """So many unacknowledged pairs take as much room as one more order."""
 
@@ -22,7 +25,8 @@ class UntoldOrders:
     def __init__(self, node: str) -> None:
         self.by_client: dict[Client, dict[int, Record]] = {}  # then by opening stamp
         self._node = node
-        self._sizes: Counter[str] = Counter()  # by application
+        self._away: set[Client] = set()
+        self._sizes: Counter[tuple[str, bool]] = Counter()  # by application, and whether away
 
     def __iter__(self) -> Iterator[Record]:
         return (record for records in self.by_client.values() for record in records.values())
@@ -33,18 +37,28 @@ class UntoldOrders:
         if origin_of(name) != self._node:
             client = record.ticket.receiver, record.notes.reader[1]
         elif _has_losses(record):
-            client = app_of(flow_of(name)), record.holder
+            client = app_of(flow_of(name)), record.last_client(REQUESTER)[0]
         else:
             return
         if not client[1] or (record.verdict and record.verdict.refused):
             return
         self.drop(client, (record.opened,))
-        app, size = client[0], _size(record)
-        while self._sizes[app] and self._sizes[app] + size > MAX_UNTOLD:
-            earliest = next(each for each in self.by_client if each[0] == app)
-            self.drop(earliest, (next(iter(self.by_client[earliest])),))
+        self._make_room(self._group(client), size := _size(record))
         self.by_client.setdefault(client, {})[record.opened] = record
-        self._sizes[app] += size
+        self._sizes[self._group(client)] += size
+
+    def size(self, client: Client) -> int:
+        """Of all that shares its room with this client's."""
+        return self._sizes[self._group(client)]
+
+    def note_away(self, client: Client, is_away: bool) -> None:
+        """Outcomes that connected clients have most likely heard must not crowd out its own."""
+        if is_away != (client in self._away) and (records := self.by_client.get(client)):
+            size = sum(map(_size, records.values()))
+            self._sizes[self._group(client)] -= size
+            self._make_room((client[0], is_away), size)
+            self._away ^= {client}
+            self._sizes[self._group(client)] += size
 
     def find(self, app: str, name: str, opened: int) -> Record | None:
         found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
@@ -55,11 +69,19 @@ class UntoldOrders:
             return
         for opened in openings:
             if record := records.pop(opened, None):
-                self._sizes[client[0]] -= _size(record)
+                self._sizes[self._group(client)] -= _size(record)
         if not records:
             del self.by_client[client]
-        if not self._sizes[client[0]]:
-            del self._sizes[client[0]]
+            self._away.discard(client)
+            self._sizes = +self._sizes
+
+    def _group(self, client: Client) -> tuple[str, bool]:
+        return client[0], client in self._away
+
+    def _make_room(self, group: tuple[str, bool], size: int) -> None:
+        while self._sizes[group] and self._sizes[group] + size > MAX_UNTOLD:
+            earliest = next(each for each in self.by_client if self._group(each) == group)
+            self.drop(earliest, (next(iter(self.by_client[earliest])),))
 
 
 def _has_losses(record: Record) -> bool:

@@ -3,41 +3,21 @@
 Time alone does not end that: a client that is known to live is waited for until it has run.
 """
 
-from typing import NamedTuple
-
 from entlink.link.end import End
 from entlink.link.history.untold import Client
 from entlink.link.order import Order
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.service.losses import forsake
+from entlink.node.service.pulses import Check, Pulses
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import described
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Noted, Notes, Record, Verdict
+from entlink.wire.records import RECEIVER, Noted, Notes, Record, Verdict
 
 ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
 """A client is asked to show that it has read its outcomes after so many of either."""
-
-
-class _Check(NamedTuple):
-    """A ping, whose answer shows that the client has read all that was sent before."""
-
-    connection: Connection
-    number: int
-
-    @property
-    def is_answered(self) -> bool:
-        return self.connection.pongs >= self.number
-
-
-class _Wait(NamedTuple):
-    check: _Check
-    through: int
-    """The order's cursor."""
-    answers: int
-    """How many checks its client has answered since that last moved."""
 
 
 class LastWords:
@@ -45,17 +25,17 @@ class LastWords:
         self._end = end
         self._readers = readers
         self._clients = clients
-        self._waits: dict[Order, _Wait] = {}
-        self._asked: dict[Client, tuple[_Check, list[int]]] = {}
+        self._pulses = Pulses()
+        self._asked: dict[Client, tuple[Check, list[int]]] = {}
         self._rounds = 0
 
     def keep_house(self, now: int) -> None:
         """Call once this end has caught up, so that its clients have had their answers."""
-        book, waits = self._end.book, self._waits
-        self._waits = {}
+        book = self._end.book
+        self._pulses.begin_round()
         for order in [order for order in book.open.values() if order.record.notes.expired]:
             is_waived = order.record.notes.waived >> order.side & 1
-            if not is_waived and self._has_had_its_chance(order, waits.get(order), now):
+            if not is_waived and self._has_had_its_chance(order, now):
                 self._waive(order, now)
         self._rounds += 1
         asked, self._asked = self._asked, {}
@@ -76,25 +56,19 @@ class LastWords:
         connection.send(found)
         return True
 
-    def _has_had_its_chance(self, order: Order, wait: _Wait | None, now: int) -> bool:
+    def _has_had_its_chance(self, order: Order, now: int) -> bool:
         """A running client gets a round to save the pairs, and another to give up the rest."""
         record, through = order.record, order.cursor.through
         if through >= record.committed:
             return True
-        last = record.holder if order.side == REQUESTER else record.notes.reader[1]
+        last, lifeline = record.last_client(order.side)
         connection = self._readers.connection_of(order) or self._clients.find(order.app, last)
         if connection is None:
-            return order.is_released or not self._end.host.is_alive(_lifeline(order.side, record))
-        answers = 0
-        if wait and (wait.check.connection, wait.through) == (connection, through):
-            if not wait.check.is_answered:
-                self._waits[order] = wait
-                return False
-            answers = wait.answers + 1
+            has_let_go = order.is_released and (order.side == RECEIVER or last == record.holder)
+            return has_let_go or not self._end.host.is_alive(lifeline)
+        answers = self._pulses.take((order, through), connection, now) or 0
         if answers == 1:
             self._readers.tell_of_expiry(order)
-        if answers < 2:
-            self._waits[order] = _Wait(_Check(connection, connection.probe(now)), through, answers)
         return answers >= 2
 
     def _waive(self, order: Order, now: int) -> None:
@@ -103,29 +77,28 @@ class LastWords:
         self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
         self._end.changed(order, now)
 
-    def _review_untold(self, who: Client, asked: tuple[_Check, list[int]] | None, now: int) -> None:
-        untold = self._end.book.untold
+    def _review_untold(self, who: Client, asked: tuple[Check, list[int]] | None, now: int) -> None:
+        untold, connection = self._end.book.untold, self._clients.find(*who)
+        is_waiting = asked is not None and not asked[0].is_answered
+        untold.note_away(who, connection is None or is_waiting)
         if asked and asked[0].is_answered:
             untold.drop(who, asked[1])
         elif asked and not asked[0].connection.closed:
             self._asked[who] = asked
             return
         records = untold.by_client.get(who, {})
-        if not records or (self._rounds % ASK_AFTER_ROUNDS and len(records) < ASK_AFTER_ORDERS):
+        is_due = self._rounds % ASK_AFTER_ROUNDS == 0 or untold.size(who) >= ASK_AFTER_ORDERS
+        if not (records and is_due):
             return
-        if (connection := self._clients.find(*who)) is None:
+        if connection is None:
             self._drop_if_dead(who, records)
         elif connection.pongs:  # which came after the requests that it repeated
-            self._asked[who] = _Check(connection, connection.probe(now)), list(records)
+            self._asked[who] = Check(connection, connection.probe(now)), list(records)
 
     def _drop_if_dead(self, who: Client, records: dict[int, Record]) -> None:
         """A successor is still owed the pairs that it had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
         side = Order.at(end.host.node, last).side
-        if end.host.is_alive(_lifeline(side, last)) is False:
+        if end.host.is_alive(last.last_client(side)[1]) is False:
             saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
             end.book.untold.drop(who, saved)
-
-
-def _lifeline(side: int, record: Record) -> str:
-    return record.lifeline if side == REQUESTER else record.notes.lifeline

@@ -80,6 +80,8 @@ class Readers:
             connection.incoming.add(order.name)
             order.vouched = True
             self._note_reader(order, connection)
+        elif resume_from is not None:
+            self._note_successor(order, connection)
 
     def attach(
         self, order: Order, connection: Connection, now: int, resume_from: int | None = None
@@ -185,6 +187,15 @@ class Readers:
         if last != connection.client and order.name in self._end.book.open:
             notes = Notes(reader=(changes + 1, connection.client), lifeline=connection.lifeline)
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+
+    def _note_successor(self, order: Order, connection: Connection) -> None:
+        record = order.record
+        if (
+            record.last_client(REQUESTER)[0] != connection.client
+            and order.name in self._end.book.open
+        ):
+            successor = record.notes.successor[0] + 1, connection.client, connection.lifeline
+            self._end.replica.publish(Noted(order.name, Notes(successor=successor)), Pace.URGENT)
 
     def _report_to_watchers(self, order: Order) -> None:
         state, reason = outcome(self._end, order)

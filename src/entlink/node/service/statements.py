@@ -6,6 +6,8 @@ sent were taken in time, or what happened before two old disks, is the applicati
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.rules import commit_of
@@ -76,12 +78,22 @@ def has_periods_left(order: Order, now: int) -> bool:
     return order.expires is not None and now < order.expires - last_starts_ns
 
 
+def own_losses(link: str, order: Order, lost: Runs) -> Runs:
+    """With the measured pairs that have expired here. Their void has been told, and must stand."""
+    start = order.cursor.through
+    if order.stored or (count := order.record.notes.forsaken[order.side] - start) <= 0:
+        return lost
+    return union(lost, [named(link, order.record, Lost(start, count, "", ""))])
+
+
 def progress(
     link: str, order: Order, ack: client.Ack | client.Resume, safe_stamp: int
 ) -> tuple[int, Runs]:
     """How far the acknowledgement can be true, and the lost runs that it adds or extends."""
     record, old = order.record, order.cursor
     through, sent = min(ack.through, record.granted), order.sent
+    if not order.stored and record.notes.forsaken[order.side] > old.through:
+        ack = replace(ack, lost=own_losses(link, order, ack.lost))
     if not (sent and sent[0].position <= old.through and through <= sent[0].end):
         claimed = union((), _clipped(ack.lost, old.through, through))
         through = min([through, _heard_of(order, safe_stamp), *_never_had(order, through, claimed)])

@@ -60,7 +60,7 @@ def described(
         0.0,
         max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
-        order.cursor.lost,
+        statements.own_losses(link, order, order.cursor.lost),
         void(link, order),
         doubted=record.doubted,
         settled=record.settled.position,

@@ -14,12 +14,16 @@ from entlink.model.time import NEVER
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.service import statements
+from entlink.node.service.pulses import Pulses
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
+
+MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
+"""Its pings take the rest of that time."""
 
 
 class Verdicts:
@@ -30,6 +34,7 @@ class Verdicts:
         self._readers = readers
         self._tally = tally
         self._clients = clients
+        self._pulses = Pulses()
         self.unrecorded: dict[str, Connection] = {}
         """By order, the holder that is waiting for `recorded`."""
         self._undecided: set[Order] = set()  # of a removed link
@@ -127,7 +132,10 @@ class Verdicts:
                 holder.send(status(self._end, order, now, holding=True))
 
     def note_missing(self, now: int) -> None:
+        self._pulses.begin_round()
         for order in list(self._end.book.open.values()):
+            if self._is_holder_mute(order, now):
+                self.speak_for_holder(order, now)
             if order.record.doubted and order.record.failure:
                 self._review_doubt(order, now)
             self.await_verdict(order, now)
@@ -139,6 +147,17 @@ class Verdicts:
             is_old = order.quiet_since is not None and order.quiet_since <= ended_by
             if is_undecided and is_old and self._holder_lost_at(order, ended_by) <= now:
                 self.speak_for_holder(order, now)
+
+    def _is_holder_mute(self, order: Order, now: int) -> bool:
+        """Whether it runs, long past its deadline, and still gives no verdict."""
+        end, record = self._end, order.record
+        if order.side != REQUESTER or record.verdict or not record.ended:
+            return False
+        is_overdue = now >= max(deadlines.passed_at(order), self.listening_since) + MUTE_HOLDER_NS
+        holder = self._clients.find(order.app, order.holder) if is_overdue else None
+        if holder is None or not order.only_holder_knows or end.trouble(now) is Reason.LINK_DOWN:
+            return False  # With the peer down, its verdicts come only a few at a time.
+        return (self._pulses.take(order, holder, now) or 0) >= 2
 
     def _review_doubt(self, order: Order, now: int) -> None:
         """With no holder, the station or the time may show that it cannot have been fulfilled."""
