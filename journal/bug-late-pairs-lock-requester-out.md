@@ -8,8 +8,10 @@ time.
 **Cause.** The fix of [late-pairs-erased](bug-late-pairs-erased.md) left such pairs on the node, and the documented loop
 never acknowledged them.
 
-**Fix.** Once the loop of a failed order has ended, further pairs are reported lost, and so are void at the other end.
+**Fix.** A client gives up its oldest such pairs before they reach the node's limits. They are lost, and void at the other end.
 
-**Cost.** Those pairs can no longer be fetched by `resume`.
+**Cost.** Those can no longer be fetched by `resume`.
 
-**Test.** `test_pairs_that_come_after_the_loop_has_ended_are_given_up_as_lost` in tests/client/test_sure_outcomes.py.
+**Test.** `test_the_oldest_are_given_up_before_they_lock_the_application_out` in tests/client/test_sure_outcomes.py.
+
+**What else was considered.** Giving them all up at once, which [lost data](bug-deadline-discards-backlog.md).

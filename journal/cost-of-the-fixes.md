@@ -21,10 +21,10 @@ Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 
 
 | Order | Budget before | Measured after | Budget now |
 |---|---|---|---|
-| a set | 42,500 | 42,661 | 44,000 |
-| one by one | 45,100 | 46,942 | 48,500 |
-| a single pair | 39,500 | 40,451 | 42,000 |
-| measured | 63,000 | 62,071 | 64,500 |
-| refused | 4,300 | 4,268 | 4,450 |
+| a set | 42,500 | 43,870 | 45,500 |
+| one by one | 45,100 | 48,062 | 50,000 |
+| a single pair | 39,500 | 41,487 | 43,000 |
+| measured | 63,000 | 64,469 | 67,000 |
+| refused | 4,300 | 4,398 | 4,600 |
 
 Part of the rise goes to [remembering each outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
