@@ -4,7 +4,7 @@ Promise: no order evicts another, and none is admitted that takes an admitted or
 its confidence (contract, promise 5). A stored order that lost no pair survives a restart
 (docs/guarantees.md, 5).
 
-Steps: on a link of 20 qubits, 2 pairs a second and 5 ms of delay, alice orders a set of 15 within
+Steps: on a link of 20 qubits, 2 pairs a second and 20 ms of delay, alice orders a set of 15 within
 45 s, and is told 0.998. Another application keeps asking for 15 to hold for a minute, and is rightly
 refused. The follower is killed and started again, until the other application gets in. Once is
 usually enough. Both ends of alice's order are back within a second and it has lost no pair, but it
@@ -30,7 +30,7 @@ SET = dict(pairs=15, together=True, min_fidelity=0.8, deadline_ms=45_000)
 def main():
     with Network(link(emitters=1, success_prob=2e-5, decay_ms=1e6)) as net:
         net.receiver("b", lambda *_: None)
-        net.fault("delay", "a:b", 5)
+        net.fault("delay", "a:b", 20)
         alice, other = net.client("a", "alice"), net.client("a", "bob")
         time.sleep(1)
         order = alice.create_keep("b", "bob", **SET, hold_ms=10_000)
@@ -38,7 +38,7 @@ def main():
 
         def keep_asking():
             while not admitted:
-                time.sleep(0.01)
+                time.sleep(0.003)
                 if not quiet:
                     try:
                         admitted.append(other.create_keep("b", "bob", **SET, hold_ms=60_000))
