@@ -242,3 +242,8 @@ def test_a_backup_replaces_only_an_earlier_one_of_the_same_node(cluster, tmp_pat
         inode = path.stat().st_ino
         assert command(layout, "backup", "b", path) == 2
         assert path.stat().st_ino == inode
+
+
+def test_a_backup_does_not_replace_another_networks(cluster, make_cluster, tmp_path):
+    assert command(make_cluster(PAIR).layout, "backup", "b", tmp_path / "b") == 0
+    assert command(cluster.layout, "backup", "b", tmp_path / "b") == 2

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from threading import Thread
@@ -10,11 +11,12 @@ from threading import Thread
 import pytest
 
 from entlink import Client, EntlinkError, Reason, Refused
+from entlink.cli import steering
 from entlink.runtime.config.export import export_host
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
 from tests.runtime.test_revocation import move
-from tests.support.cluster import FAST, eventually
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.traffic import link_state
 
@@ -135,3 +137,11 @@ def test_a_restart_that_a_signal_ends_leaves_no_drain(cluster, number):
             eventually(lambda: operator.inspect().draining)
             restart.send_signal(number)
         assert (restart.returncode, operator.inspect().draining) == (128 + number, False)
+
+
+def test_a_restart_that_gives_up_leaves_a_drain_that_was_kept_meanwhile(cluster):
+    args = Namespace(node="b", dir=cluster.layout.directory, timeout=PATIENCE_S)
+    with suppress(KeyboardInterrupt), steering.drained(cluster.layout, args):
+        assert command(cluster.layout, "drain", "b", "--keep") == 0
+        raise KeyboardInterrupt
+    assert cluster.layout.hold("b", "drained").exists()

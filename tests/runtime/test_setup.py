@@ -338,3 +338,10 @@ def test_an_earlier_releases_file_gets_the_same_id_each_time_that_it_is_put_back
         changes.remove_application(layout, "bob")
         ids.add(load_network(layout).id)
     assert len(ids) == 1 and "" not in ids
+
+
+def test_a_count_of_removals_that_no_record_could_hold_is_refused(layout):
+    edited = json.loads(layout.network_file.read_text()) | {"removals": {"a:b": 2**64}}
+    layout.network_file.write_text(json.dumps(edited))
+    with pytest.raises(NetworkError, match="removals"):
+        load_network(layout)

@@ -235,6 +235,7 @@ ROW = "x,y,4,1,1,1e5,1e-4,0.98,"
         ROW + "2,000",
         ROW + "2,000,",
         ROW + "2,500,",
+        ROW + "1,500\nx,z,4,1,1,1e5,1e-4,0.98,300,spare",
         ROW + "689,3\nx,z,4,1,1,1e5,1e-4,0.98,300",
         "x,y,4,1,1,100,000,1e-4,0.98,300",
     ],
@@ -248,4 +249,9 @@ def test_a_number_that_spills_into_a_column_of_notes_is_refused(tmp_path, rows):
 @pytest.mark.parametrize("rows", ["300,101", "300,7\nx,z,4,1,1,1e5,1e-4,0.98,300,", "300.0,000,"])
 def test_notes_may_be_numbers(tmp_path, rows):
     (tmp_path / "links.csv").write_text(NOTED + ROW + rows)
+    assert read_links(tmp_path / "links.csv")[0].decay_ms == 300
+
+
+def test_names_that_are_numbers_are_not_joined(tmp_path):
+    (tmp_path / "links.csv").write_text(NOTED + "101,023,4,1,1,1e5,1e-4,0.98,300,2025")
     assert read_links(tmp_path / "links.csv")[0].decay_ms == 300

@@ -12,6 +12,7 @@ from entlink.cli import steering
 from entlink.cli.errors import CommandError
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, disk_swap
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.supervision import backups, disks
@@ -30,10 +31,8 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError(f"{args.file} is a folder: name the file to write")
     if path.resolve().is_relative_to(disk.resolve()):
         raise CommandError(f"{args.file} is on the disk that it would copy")
-    if not backups.is_replaceable(args.node, path):
-        raise CommandError(
-            f"{args.file} exists, and is no backup of {args.node}: name another file"
-        )
+    if not backups.is_replaceable(args.node, load_network(layout).owner_of_disk(args.node), path):
+        raise CommandError(f"{args.file} exists, and is no backup of this network's {args.node}")
     with steering.alone(layout, args):
         snapshot = _copy(layout, args.node, max(args.timeout, steering.LEAST_WAIT_S))
     files.make_private_directory(path.parent)

@@ -140,7 +140,7 @@ def drain(client: Client, timeout_s: float, complaint: str) -> int:
             client.drain()
         if in_use := _in_use(found):
             return in_use
-        standing = sum(link.standing_qubits for link in found.links)
+        standing = sum(_standing_qubits(link) for link in found.links)
         if standing and gap_by_s is None:
             gap_by_s = min(time.monotonic() + _longest_period_s(client, found), give_up_s)
         return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
@@ -161,7 +161,8 @@ def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
             drain(client, args.timeout, f"{args.node} runs on, as it still has")
             yield
         except BaseException:
-            if not was_draining and locks.is_running(layout, args.node):
+            is_kept = layout.hold(args.node, "drained").exists()  # by another command, meanwhile
+            if not (was_draining or is_kept) and locks.is_running(layout, args.node):
                 with suppress(EntlinkError):
                     client.drain(False)
             raise
@@ -245,6 +246,10 @@ def _in_use(found: Report) -> list[str]:
     ]
 
 
+def _standing_qubits(link: LinkReport) -> int:
+    return max(link.standing_qubits, link.far_standing_qubits)
+
+
 def _far_qubits(link: LinkReport) -> int | str:
     if link.far_qubits is None:
         return "an unknown number of"
@@ -252,7 +257,7 @@ def _far_qubits(link: LinkReport) -> int | str:
 
 
 def _longest_period_s(client: Client, found: Report) -> float:
-    peers = [link.peer for link in found.links if link.standing_qubits]
+    peers = [link.peer for link in found.links if _standing_qubits(link)]
     orders = (
         order for peer in peers for link in client.inspect(peer).links for order in link.queue
     )

@@ -6,6 +6,8 @@ from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Held
 
 _ASK_EVERY_NS = SECOND // 50
+_PATIENCE_NS = 2 * SECOND
+"""For a silent peer that has yet to answer. One that has is waited for until its holds end."""
 
 
 class FarHolds:
@@ -14,26 +16,30 @@ class FarHolds:
         self._channel = channel
         self._asked_at = -NEVER
         self._wanted_since = NEVER
-        self._count: int | None = None
+        self._answer: Held | None = None
+        self._held_until = 0
 
-    def count(self, now: int) -> int | None:
-        """Without standing orders'. None until the peer has answered since `forget`."""
-        channel = self._channel
-        if not channel.session or channel.is_silent(now):
-            return 0
+    def count(self, now: int) -> tuple[int | None, int]:
+        """Those of stored orders, or None until the peer has answered, and of standing orders."""
+        channel, answer = self._channel, self._answer
         self._wanted_since = min(self._wanted_since, now)
-        if now >= self._asked_at + _ASK_EVERY_NS:
+        is_silent = not channel.session or channel.is_silent(now)
+        if not is_silent and now >= self._asked_at + _ASK_EVERY_NS:
             self._asked_at = now
             channel.send(Held(now))
-        return self._count
+        if is_silent and now > (self._held_until if answer else self._wanted_since + _PATIENCE_NS):
+            return 0, 0
+        return (answer.qubits, answer.standing) if answer else (None, 0)
 
     def forget(self) -> None:
         """There may be new holds."""
-        self._wanted_since, self._count = NEVER, None
+        self._wanted_since, self._answer = NEVER, None
 
     def peer_says(self, held: Held, now: int) -> None:
         if held.qubits is None:
             holds = self._qubits.by_pair.values()
-            self._channel.send(Held(held.asked_at, sum(not hold.order.standing for hold in holds)))
+            standing = sum(hold.order.standing for hold in holds)
+            for_ns = max((hold.since + hold.hold_ns - now for hold in holds), default=0)
+            self._channel.send(Held(held.asked_at, len(holds) - standing, standing, for_ns))
         elif held.asked_at >= self._wanted_since:
-            self._count = held.qubits
+            self._answer, self._held_until = held, now + held.for_ns

@@ -37,6 +37,7 @@ class Table:
         """Of the `columns`, those that are `optional` read as empty cells if they are missing."""
         self.path = path
         self._row_numbers: list[int] = []
+        self._split: dict[str, dict[int, str]] = {}  # by column and index, if that is of numbers
         self._lengths: list[int] = []  # as written, with empty cells at the end
         self._problems: dict[int, dict[str, str]] = {}  # by row number and column
         text = _read_text(path)
@@ -64,6 +65,9 @@ class Table:
         for index, cell in enumerate(cells if problems else ()):
             if cell in problems:
                 self.complain(index, name, problems[cell])
+        for index, doubt in self._split.get(name, {}).items():
+            if type(values.get(cells[index])) in (int, float):
+                self.complain(index, name, doubt)
         return cast(list[Value], [values.get(cell) for cell in cells])
 
     def sound(self, index: int, *columns: str) -> bool:
@@ -179,14 +183,18 @@ class Table:
         is_read = [name in columns for name in header]
         spills = [at for at in range(1, len(header)) if is_read[at - 1] and not is_read[at]]
         usual = min([len(header), *self._lengths]) if spills else 0
-        for row, length, number in zip(rows, self._lengths, self._row_numbers, strict=True):
-            for spill in (at for at in spills if numerals.is_numeral(numerals.digits_of(row[at]))):
+        has_words = {
+            at: any(row[at].strip() and not _is_number(row[at]) for row in rows) for at in spills
+        }
+        for index, (row, length) in enumerate(zip(rows, self._lengths, strict=True)):
+            for spill in (at for at in spills if _is_number(row[at])):
                 for at in filter(is_read.__getitem__, range(spill)):
                     whole = f"{row[at].strip()},{row[at + 1].strip()}"
                     split = _DECIMAL_COMMA if at + 1 == spill else _THOUSANDS
-                    if _PADDED.fullmatch(whole) or (length > usual and split.fullmatch(whole)):
-                        self._problems.setdefault(number, {})[header[at]] = (
-                            f", column {header[at]}: {whole!r} may be one number or two cells; "
+                    unusual = _THOUSANDS if has_words[spill] else _PADDED
+                    if unusual.fullmatch(whole) or (length > usual and split.fullmatch(whole)):
+                        self._split.setdefault(header[at], {})[index] = (
+                            f"begins {whole!r}, which may be one number or two cells; "
                             f"put quotes around it, or write {row[at].strip()}.0"
                         )
 
@@ -214,6 +222,10 @@ def _read_text(path: Path) -> str:
 
 def _rows(text: str, delimiter: str) -> Iterator[list[str]]:
     return csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True)
+
+
+def _is_number(cell: str) -> bool:
+    return numerals.is_numeral(numerals.digits_of(cell))
 
 
 def _looks_like_data(row: list[str], width: int) -> bool:

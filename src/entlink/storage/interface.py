@@ -73,6 +73,9 @@ class Ledger(Protocol):
     def has_unreadable_entries(self) -> bool:
         """Whether a catch-up is waiting for any that `keep_house` may yet read."""
 
+    def is_log_intact(self) -> bool:
+        """It reads the log again. If not, a checkpoint mends it."""
+
     def keep_house(self, now: int) -> None:
         """Count the time, and try again what could not be read."""
 

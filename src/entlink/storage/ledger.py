@@ -138,6 +138,11 @@ class DiskLedger:
     def has_unreadable_entries(self) -> bool:
         return self._archive.has_unreadable_entries
 
+    def is_log_intact(self) -> bool:
+        with suppress(DiskError):
+            return self._current_log.is_intact()
+        return False
+
     def keep_house(self, now: int) -> None:
         self._count_time(now)
         self._archive.recheck()

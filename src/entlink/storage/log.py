@@ -74,6 +74,13 @@ class Log:
         self._erase_tail()
         return Recovered(records, damaged_at)
 
+    def is_intact(self) -> bool:
+        """Whether a start would find all that has been written."""
+        self._found = read_patiently(self._disk, self._name, 0, self.end)
+        found_end = sum(_FRAME.size + len(payload) for payload in self._frames())
+        self._found = b""
+        return found_end == self.end
+
     def begin(self, generation: int, records: Iterable[bytes]) -> None:
         """Durably replace the contents with a checkpoint."""
         self.generation, self._mark = generation, _MARK.pack(b"\xe7LOG", generation)

@@ -550,6 +550,7 @@ class LinkReport(Struct):
     """Of `peer`, `station` and `device`, those that do not answer this end."""
     far_qubits: int | None = 0
     """In a drain: those held at the other end, not for standing orders. None means ask again."""
+    far_standing_qubits: int = 0
     trouble: Reason | None = None
     """Why this end would refuse any order now."""
 

@@ -64,7 +64,7 @@ class Log:
         self._has_unsynced = False
         self._followers: list[Callable[[], None]] = []
         self._followers_taken = 0
-        self._counted_at = now
+        self._counted_at = self._checked_at = now
         self._paused_ns = 0
         """The ledger's time leaves this out, so that nothing expires while the node is paused."""
 
@@ -187,6 +187,8 @@ class Log:
         ledger.keep_house(self._running_ns(now))
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
         is_stale |= ledger.has_expired_entries and now - self._expired_at >= CHECKPOINT_NS
+        if not is_stale and now - max(self._checkpointed_at, self._checked_at) >= CHECKPOINT_NS:
+            self._checked_at, is_stale = now, not ledger.is_log_intact()  # An idle one can rot.
         if self.trouble:  # It may free the space that a sync needs.
             self._checkpoint_at = self._checkpoint_by = now
         elif self._checkpoint_at == NEVER and (is_stale or ledger.wants_checkpoint):

@@ -70,7 +70,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     if report.stored_orders:
         end.far_holds.forget()
     elif end.host.draining:
-        report.far_qubits = end.far_holds.count(now)
+        report.far_qubits, report.far_standing_qubits = end.far_holds.count(now)
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [
             Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)

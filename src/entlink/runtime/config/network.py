@@ -62,7 +62,7 @@ class NetworkSettings(files.Versioned, kw_only=True):
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
-    removals: dict[str, int] = {}  # noqa: RUF012
+    removals: dict[str, Annotated[int, Meta(ge=0, le=1 << 31)]] = {}  # noqa: RUF012
     """How often each link has been removed. By this a node that was down, or is restored, knows."""
 
     def owner_of_disk(self, node: str) -> str:

@@ -29,14 +29,17 @@ def save(snapshot: Snapshot, node: str, path: Path) -> None:
     files.write_all({path: data.getvalue()}, files.PRIVATE, for_owner=False)
 
 
-def is_replaceable(node: str, path: Path) -> bool:
-    """Whether it is missing, empty, or an earlier backup of this node."""
+def is_replaceable(node: str, owner: str, path: Path) -> bool:
+    """Whether it is missing, empty, or an earlier backup of this node of this network."""
     if not path.exists() or (path.is_file() and not path.stat().st_size):
         return True
     if not (path.is_file() and zipfile.is_zipfile(path)):
         return False
     with suppress(zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
-        return archive.comment == _label(node)
+        if archive.comment == _label(node):
+            with suppress(NetworkError):  # A damaged one is of no use to anybody.
+                return check(load(node, path), path, path.parent) in ("", owner)
+            return True
     return False
 
 

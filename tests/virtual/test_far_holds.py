@@ -1,0 +1,39 @@
+"""A draining node knows what is held at its links' other ends."""
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
+from tests.support.virtual import delivered, link
+
+
+def draining_beside(terms):
+    cluster = Cluster([link(decay_ms=1e6)])
+    cluster.app("b").habits = Habits(hoard=1)
+    cluster.app("a").order("b", terms)
+    cluster.run_until(lambda: delivered(cluster, "b"))
+    cluster.inject("drain", "a", for_s=100)
+    return cluster
+
+
+def polled(cluster, for_s):
+    for _ in range(round(for_s * 10)):
+        cluster.run(0.1)
+        (report,) = cluster.inspect("a").links
+    return report
+
+
+def test_a_standing_orders_set_counts():
+    cluster = draining_beside(Terms.standing(2, 0.8, 10_000, 3, hold_ms=6000))
+    assert polled(cluster, 0.5).far_standing_qubits == 2
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_pause_of_the_peer_hides_no_hold_and_its_silence_outlasts_none(has_answered):
+    cluster = draining_beside(Terms("keep", 2, 0.8, 1000, together=True, hold_ms=5000))
+    if has_answered:
+        assert polled(cluster, 0.5).far_qubits == 2
+    cluster.inject("pause", "b", for_s=60)
+    assert polled(cluster, 1.5).far_qubits == (2 if has_answered else None)
+    assert polled(cluster, 5).far_qubits == 0
