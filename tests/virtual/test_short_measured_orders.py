@@ -46,8 +46,15 @@ def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, f
     assert fulfilled + 0.1 > stated > 0.7
 
 
-@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 195), ("b", 150)])
-def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms):
+@pytest.mark.parametrize(
+    ("slow", "deadline_ms", "leeway"),
+    [
+        ("ab", 195, 0.25),
+        ("b", 150, 0.25),
+        pytest.param("ab", 170, 0.05, marks=pytest.mark.xfail(reason="a low chance is too high")),
+    ],
+)
+def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms, leeway):
     cluster = Cluster([FAST, link("a", "c"), link("b", "c")], ("app", "other"))
     for node in slow:
         cluster.inject("disk_slow", node, for_s=100, value=30)
@@ -55,7 +62,7 @@ def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline
         cluster.at(tick / 30, cluster.app("ab"[tick % 2], "other").order, "c", ONE_PAIR)
     cluster.run(1)
     fulfilled, stated = play(cluster, deadline_ms, 25)
-    assert stated < fulfilled + 0.25 < 1
+    assert stated < fulfilled + leeway < 1
 
 
 @pytest.mark.xfail(reason="the spread of its syncs and messages is taken to be wider than it is")

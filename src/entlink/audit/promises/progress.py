@@ -172,8 +172,8 @@ class ProgressChecker:
             < story.terms.min_fidelity
         ):
             return 0
-        # The first leaves the reserve, and each newcomer that part of what it found.
-        left = self._reserve ** sum(spells.touch(start, end) for spells in self._standing)
+        # The first leaves the reserve, and a newcomer that part of it.
+        left = self._reserve ** min(sum(spells.touch(start, end) for spells in self._standing), 2)
         return left * self._disruptions.rate_factor(story.link, start, end) * self._setting
 
     def _error(self, story: Story, start: int, end: int) -> float:
