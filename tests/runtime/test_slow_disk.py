@@ -1,5 +1,7 @@
 """The fault `disk_slow` on real disks and real processes."""
 
+import signal
+import threading
 import time
 from contextlib import closing
 
@@ -7,6 +9,8 @@ from entlink import Client
 from entlink.cli import main
 from entlink.model.orders import Terms
 from entlink.runtime.faults import Fault, Timeline
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import Filed
@@ -40,3 +44,19 @@ def test_an_acknowledgement_waits_for_the_slow_disk(cluster):
         began = time.monotonic()
         alice.create("b", "bob", PATIENT)
         assert time.monotonic() - began >= 0.15
+
+
+def test_a_signal_does_not_end_the_wait_for_a_slow_sync():
+    waiter, errors = threading.get_ident(), []
+
+    def sync():
+        for _ in range(20):
+            time.sleep(0.002)
+            signal.pthread_kill(waiter, signal.SIGUSR2)
+
+    syncer = Syncer(Loop(), lambda error, _now: errors.append(error))
+    handler = signal.signal(signal.SIGUSR2, lambda *_: None)
+    syncer.start(sync)
+    syncer.finish()
+    signal.signal(signal.SIGUSR2, handler)
+    assert errors == [None]

@@ -36,7 +36,7 @@ class Syncer:
 
     def finish(self, _events: int = 0) -> None:
         """Waits for the sync that was started."""
-        os.eventfd_read(self._finished)
+        os.read(self._finished, 8)  # Unlike `eventfd_read`, it goes on after a signal.
         self.is_busy = False
         self._done(self._error, now_ns())
 
