@@ -5,7 +5,6 @@ import gc
 import os
 import sys
 from functools import cache
-from importlib import import_module
 from typing import Any
 
 from entlink.libc import libc
@@ -44,7 +43,7 @@ def prepare_to_share() -> None:
 
 @cache
 def _policy_caches() -> list[Any]:
-    import_module("entlink.policy.policies")
+    """None in a process that has not loaded the policy, such as a lone station."""
     modules = [m for name, m in sys.modules.items() if name.startswith("entlink.policy.")]
     return [*{f for module in modules for f in vars(module).values() if hasattr(f, "cache_clear")}]
 
