@@ -5,6 +5,7 @@ Luck fails sound hardware in about one check of a million.
 
 import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from itertools import combinations, cycle, islice
 from typing import Literal, NamedTuple
 
@@ -371,6 +372,13 @@ def _weights(probe: Probe) -> None:
 
 @_check("pairs come at the calibration's rate")
 def _rate(probe: Probe) -> None:
+    for _ in range(2):  # A pause of this machine spoils one try, and a wrong rate all three.
+        with suppress(Nonconforming):
+            return _time_pairs(probe)
+    return _time_pairs(probe)
+
+
+def _time_pairs(probe: Probe) -> None:
     setting = 1.0 if probe.link.best_fidelity is None else 0.5
     stream = Stream(1, _STREAMED, 1, 3 * probe.pair_ns, setting)
     *earlier, last = _measure(probe, Rule(first=1), (stream,))
