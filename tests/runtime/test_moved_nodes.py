@@ -8,7 +8,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from tests.runtime.test_revocation import move
-from tests.support.cluster import FAST
+from tests.support.cluster import CHAIN, FAST
 from tests.support.commands import command
 
 HERE, THERE = "127.0.0.1", "127.0.0.2"
@@ -46,3 +46,15 @@ def test_a_former_host_does_not_watch_a_node_that_has_moved(first, tmp_path, cap
     assert watched_nodes(first, load_network(first)) == ["a", "b"]
     assert command(former, "status", "b") == 2
     assert f"moved to {THERE}" in capsys.readouterr().err
+
+
+def test_a_reload_drops_the_hold_of_a_node_that_was_removed_elsewhere(tmp_path):
+    first = create_network(tmp_path / "first", CHAIN)
+    there = export_host(first, HERE, tmp_path / "there")
+    with Supervisor(there, HERE) as supervisor:
+        supervisor.wait_ready()
+        assert command(there, "stop", "a") == command(there, "stop", "c", "--now") == 0
+        assert command(first, "remove", "c") == 0
+        export_host(first, HERE, there.directory)
+        assert command(there, "reload") == 0
+    assert [there.hold(node, "stopped").exists() for node in "ac"] == [True, False]

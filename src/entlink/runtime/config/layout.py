@@ -57,6 +57,9 @@ class Layout:
         """While this file exists, the node stays so across restarts."""
         return self.directory / "holds" / f"{node}.{state}"
 
+    def holds(self) -> list[Path]:
+        return sorted(self.directory.glob("holds/*"))
+
     @property
     def nature(self) -> Path:
         """The simulator's clocks and stored halves, which outlive its processes."""
