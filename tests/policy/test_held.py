@@ -26,3 +26,14 @@ def test_a_release_counts_though_it_overtakes_its_herald(overtakes, left):
     policy.freed(5, 0, 0, 2 * MS)
     quote = policy.quote(Job("a/other", 1, WHOLE, 3 * SECOND, 20, Delays()), SECOND)
     assert quote.cause == ("qubits" if left else None)
+
+
+def test_a_hold_gets_no_grant_until_the_measured_order_in_front_has_its_stream():
+    policy = policies.create("entlink", link(decay_ms=2000).calibration, 0.25)
+    policy.begin(1, 0)
+    measured = Job("a/app", 1, Terms("measure", 100, 0.8, 900), 900 * MS, 100, Delays())
+    holder = Job("a/app", 1, Terms("keep", 10, 0.8, 8000, True, 2000), 8 * SECOND, 10, Delays())
+    assert not (policy.admit(measured, 0).reason or policy.admit(holder, 0).reason)
+    assert policy.grant(holder, 0)[0] == 0
+    policy.streams(measured)
+    assert policy.grant(holder, MS)[0] == 10

@@ -1,5 +1,7 @@
 """An order that is planned anew has what it was admitted with, and nothing that others were."""
 
+import pytest
+
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
 from tests.support.virtual import key, link, run_to_end
@@ -38,3 +40,47 @@ def test_a_holder_that_was_away_waits_for_the_order_that_was_promised_its_qubits
     cluster.run(1)
     cluster.app("b", "holder").revive()
     assert run_to_end(cluster, later, holder) == ["fulfilled"] * 2
+
+
+def restart_in_the_dark(cluster, node):
+    """So that no pair is lost."""
+    cluster.inject("dark", "a:b", for_s=0.6)
+    cluster.run(0.3)
+    cluster.inject("kill", node, for_s=0.05)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_hold_that_was_held_back_still_waits_after_a_restart(node):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e5)], ["first", "later"])
+    cluster.inject("delay", "a:b", for_s=100, value=5)
+    cluster.run(1)
+    first = cluster.app("a", "first").order("b", keep(1500, 16_000, hold_ms=1))
+    cluster.run(0.1)
+    later = cluster.app("a", "later").order("b", keep(15, 45_000, hold_ms=60_000))
+    cluster.run(2)
+    restart_in_the_dark(cluster, node)
+    assert run_to_end(cluster, first, later) == ["fulfilled"] * 2
+
+
+def test_a_newcomer_is_not_given_the_qubits_of_an_order_that_is_being_restored():
+    cluster = Cluster([link(emitters=1, success_prob=2e-5, decay_ms=1e6)], ["first", "later"])
+    cluster.inject("delay", "a:b", for_s=100, value=5)
+    cluster.run(1)
+    first = cluster.app("a", "first").order("b", keep(15, 45_000, together=True, hold_ms=10_000))
+    cluster.run(0.5)
+    cluster.inject("kill", "b", for_s=0.05)
+    for _ in range(300):
+        cluster.app("a", "later").order("b", keep(15, 45_000, together=True, hold_ms=60_000))
+        cluster.run(0.005)
+    assert run_to_end(cluster, first) == ["fulfilled"]
+
+
+def test_an_order_whose_reader_does_not_return_after_a_restart_soon_loses_its_place():
+    cluster = Cluster([LINK], ["gone", "later"])
+    cluster.app("a", "gone").order("b", keep(3000, 40_000))
+    cluster.run(0.5)
+    restart_in_the_dark(cluster, "b")
+    cluster.app("b", "gone").kill()
+    cluster.run(3)
+    later = cluster.app("a", "later").order("b", keep(2, 60_000, hold_ms=1000))
+    assert run_to_end(cluster, later, within_s=1) == ["fulfilled"]

@@ -1,6 +1,7 @@
 """Chances allow for what a link can know, and give way to its record where they have been wrong."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.audit.promises.chances import tail
 from entlink.model.orders import Terms
@@ -136,7 +137,7 @@ def test_a_noisy_link_s_chances_leave_out_its_test_pairs():
         if order.chance:
             orders.append(order)
         pairs += 100 if order.chance else -20
-    assert likelihood(orders) > 0.001 and max(order.terms.pairs for order in orders) > 2900
+    assert likelihood(orders) > 0.01 and max(order.terms.pairs for order in orders) > 3500
 
 
 @pytest.mark.parametrize("pairs", [21, 22])
@@ -155,3 +156,16 @@ def test_an_order_that_waits_for_a_noisy_link_does_not_hold_up_the_next():
     assert first.chance and not first.is_over and loss(cluster)
     later = cluster.app("a", "later").order("b", Terms("keep", 60, 0.3, 300_000, False, 900))
     assert run_to_end(cluster, later) == ["fulfilled"]
+
+
+def test_no_hold_takes_the_qubits_of_a_set_that_waits_for_a_noisy_link():
+    cluster = Cluster([link(success_prob=2e-3, decay_ms=1e5)], ["first", "later"])
+    poor = Terms("keep", 10, 0.4, 1000, True, 8000)
+    run_to_end(cluster, cluster.app("a", "later").order("b", poor))
+    first = cluster.app("a", "first").order("b", Terms("keep", 15, 0.9, 30_000, True, 5))
+    cluster.inject("noisy", "a:b", for_s=10, value=0.2)
+    cluster.run(9)
+    assert first.chance and loss(cluster) and not first.is_over
+    later = cluster.app("a", "later").order("b", replace(poor, deadline_ms=50_000, hold_ms=60_000))
+    assert run_to_end(cluster, first, later)[0] == "fulfilled"
+    assert later.declined or later.outcome.fulfilled

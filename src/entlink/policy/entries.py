@@ -43,7 +43,7 @@ class Entry:
     most: int = 0
     """A measured job has its place until it has had so many pairs."""
     ungranted: int = 0
-    """A stored job's pairs that still need a grant. The station serves others until each comes."""
+    """Its pairs that still need a grant, or a stream. The station serves others until then."""
 
     @property
     def fullest(self) -> Holds:

@@ -152,6 +152,9 @@ class Policy(Protocol):
         None at all if it must wait until its `grant_at`, or its last period is over.
         """
 
+    def streams(self, job: Job) -> None:
+        """A measured job is in the devices' table."""
+
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         """The station has bound these to a stored job, and had `spare` left."""
 

@@ -98,12 +98,18 @@ class Plan:
         assert self.recipe is not None
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
 
+    @property
+    def taking_over_ns(self) -> int:
+        """Until the job that it passes is no longer served. A stream's table takes a trip more."""
+        return self.opening_ns if self.recipe else 2 * self.opening_ns + self.regrant_ns
+
     def outlasts_a_pause_of(self, other: "Plan") -> bool:
-        """Whether it would still have qubits that it took between two of the other's grants.
+        """Whether it would still have qubits that it took before the other's next grant.
 
         A rationed order is meant to leave the link to others between its rounds.
         """
-        return self.kept_ns > other.regrant_ns and not other.is_rationed
+        pause_ns = other.regrant_ns if other.recipe else other.opening_ns + other.closing_ns
+        return self.kept_ns > pause_ns and not other.is_rationed
 
     def work(self, pairs: int, holds: Holds) -> Work:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone

@@ -107,7 +107,7 @@ class Queue:
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
         if position and self.must_wait(plan, position):
-            waits += plan.opening_ns
+            waits = max(waits, self._suspended_until(plan, position) - now) + plan.opening_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
             holds = sorted(holds + self._slipping(plan, position))
@@ -150,9 +150,16 @@ class Queue:
     def must_wait(self, plan: Plan, position: int) -> bool:
         """For its grant, until the jobs before `position` have had their last ones."""
         for entry in self.entries[:position]:
-            if entry.ungranted and plan.outlasts_a_pause_of(entry.plan):
+            is_harmless = entry.job.is_suspended and plan.kept_ns <= BRIEF_HOLD_NS
+            if entry.ungranted and plan.outlasts_a_pause_of(entry.plan) and not is_harmless:
                 return True
         return False
+
+    def _suspended_until(self, plan: Plan, position: int) -> int:
+        """A slow hold behind a job that waits for a noisy link may wait until that one's end."""
+        ahead = self.entries[:position] if plan.kept_ns > BRIEF_HOLD_NS else ()
+        ends = [e.job.deadline for e in ahead if e.job.is_suspended and not e.plan.is_rationed]
+        return max(ends, default=-NEVER)
 
     def _slipping(self, plan: Plan, position: int) -> Holds:
         """What the jobs from `position` on may take between its grants, as they have their own."""
@@ -169,7 +176,7 @@ class Queue:
         """
         heard_at, passed_rank, chance, holds = self._passed
         if now >= heard_at and self.entries and rank < self.entries[0].rank:
-            heard_at, passed_rank, chance, holds = self._about_to_take(plan.opening_ns, now)
+            heard_at, passed_rank, chance, holds = self._about_to_take(plan.taking_over_ns, now)
         if now >= heard_at or rank >= passed_rank:
             return 0.0, []
         holds = [(at - now - waits, count) for at, count in holds if at > now + waits]
@@ -307,7 +314,7 @@ class Queue:
             filled_ns = max(now - self.since, 0) + self._warm_ns if is_filling else 0.0
             if self.entries:
                 if now >= self._passed[0]:
-                    self._passed = self._about_to_take(new.plan.opening_ns, now)
+                    self._passed = self._about_to_take(new.plan.taking_over_ns, now)
                 self.entries[0].served_ns += now - self.since
                 self.entries[0].time = self.entries[0].work.time
             self.since, self._warm_ns = now + int(new.plan.opening_ns), warm_ns

@@ -151,6 +151,7 @@ class Schedule:
         job = entry.job
         job.rank, job.batch_ns, job.setting = entry.rank, batch_ns(job, now), entry.plan.setting
         self._entries[job], entry.most = entry, job.made + job.remaining
+        entry.ungranted = job.remaining
         self.queue.insert(entry, changes, now, is_warm=not self.bookings.active)
 
     def booking_costs(self, job: Job, line: Line, is_light: bool, now: int) -> list[Change] | None:
@@ -207,6 +208,10 @@ class Schedule:
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             recipe = replace(recipe, batch=1)
         return count, Slot(entry.rank, entry.expires, recipe, self.discards)
+
+    def streams(self, job: Job) -> None:
+        if entry := self._entries.get(job):
+            entry.ungranted = 0
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         if (entry := self._entries.get(job)) is None:

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from entlink.link.end import End
-from entlink.link.history import rules
+from entlink.link.history import deadlines, rules
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
@@ -35,6 +35,7 @@ _ACK_WITHIN_NS = 250 * MS
 _PREPARE_WITHIN_NS = 850 * MS
 _PLANNED_AT_ONCE = 16
 _UNUSED_NS = 5 * SECOND
+_RETURN_WITHIN_NS = 2 * SECOND
 _REMEMBERED_ABSENCES = 256
 _log = logging.getLogger("entlink.policy")
 _Step = Callable[[Order, int], None]
@@ -57,6 +58,7 @@ class Admissions:
         self._held_back: dict[Order, Job] = {}  # until the orders in front need no more grants
         self._admitted = self._admitted_before_epoch = 0
         self._left = Recent[str, int | None](_REMEMBERED_ABSENCES)  # `_admitted` when each did
+        self._kept: set[Order] = set()  # those that have a place, and have yet to use it
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
         self._unplanned: dict[Order, None] = {}  # standing orders, left for the next turn
         self._planned_at, self._planned = 0, set[str]()
@@ -124,6 +126,33 @@ class Admissions:
                 job.not_before, job.leaves_search = self._end.clock.at_most(now), True
             self._judge(request, job, now)
 
+    def keep_places(self, now: int) -> None:
+        """As an epoch starts, the queue is as it was, before anyone is granted or admitted.
+
+        Stored orders keep those places while their grants are closed and their readers return.
+        """
+        end = self._end
+        self._kept.clear()
+        if not (self._epochs.is_equipped() and end.clock.known):
+            return
+        for order in sorted(end.book.open.values(), key=lambda order: order.record.opened):
+            record = order.record
+            if record.ended or record.verdict or order.failing or order.standing:
+                continue
+            if rules.missing(record) <= 0 or deadlines.is_outdated(order, end.clock):
+                continue
+            if now < end.clock.local_after(order.due) and self.may_serve(order, now):
+                self._plan_again(order, self.policy.restore, now)
+            if order.stored and order.name in self.jobs:
+                self._kept.add(order)
+                end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
+
+    def _give_up_places(self, _: None, now: int) -> None:
+        kept, self._kept = self._kept, set()
+        for order in sorted(kept, key=lambda order: order.record.opened):
+            if not ((job := self.jobs.get(order.name)) and job.is_suspended):
+                self.remove(order, now)
+
     def may_serve(self, order: Order, now: int) -> bool:
         """On the link as it is now. If not, the order fails, or waits for the link to recover.
 
@@ -161,7 +190,15 @@ class Admissions:
         if needs_plan and not self._may_plan(order, now):
             return None
         job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
+        if order in self._kept:  # Its old grant has been closed.
+            self._kept.remove(order)
+            job.remaining = max(rules.missing(order.record), 0)
         return None if order.failing else job
+
+    def streams(self, job: Job, now: int) -> None:
+        self.policy.streams(job)
+        if self._held_back:
+            self._end.alarms[self._let_go, None] = now
 
     def _plan_again(self, order: Order, take_on: Callable[[Job, int], None], now: int) -> Job:
         record = order.record
@@ -241,6 +278,8 @@ class Admissions:
         self.policy.holds(job, herald.halves, herald.bound_at)
 
     def remove(self, order: Order, now: int) -> None:
+        if order in self._kept and not (order.failing or order.record.ended):
+            return
         if job := self.jobs.pop(order.name, None):
             if job.remaining and not (order.failing or order.record.ended):
                 self._left.put(order.name, -1 if job.has_lapsed else self._admitted, now)

@@ -123,6 +123,7 @@ class Lead:
         self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
+        self._admissions.keep_places(now)
 
     def new_calibration(self, old: Calibration) -> None:
         self._findings.recalibrated(old)
@@ -233,6 +234,7 @@ class Lead:
             is_announced = order.side == records.REQUESTER or order.announced_there
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
                 self._streams.update(order, job, now, attended=attended)
+                admissions.streams(job, now)
             return
         if order.standing:
             self._standing.regranting(order, job, now)
