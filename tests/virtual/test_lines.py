@@ -279,7 +279,7 @@ def test_a_dim_link_does_not_blame_the_application():
     assert causes == {None, "dim"}
 
 
-@pytest.mark.parametrize("seed", [0, 1, 13, 1098])
+@pytest.mark.parametrize("seed", [0, 1, 13, 1098, 50425])
 def test_random_mixes_keep_their_promises(seed):
     assert violations_of(seed) == []
 

@@ -111,8 +111,14 @@ class Booking:
         period, share = self.job.period, self.job.share
         missed = max(period - 1 - (self.served_through or period), 0)
         earns = max(1 - share - 2 * self.rhythm.plan.miss, 0) * (1 + missed) * _LENT
-        self.earned, self.served_through = min(self.earned + earns - missed, _MOST_EARNED), period
+        self.earned = min(max(self.earned + earns - missed, -1), _MOST_EARNED)
+        self.served_through = period
         self.lent *= at < self.lent_until
+
+    def is_behind(self, now: int) -> bool:
+        """Whether it has really missed more periods than its share allows, by now."""
+        missed = self.cadence.turn(self.job.period, now).period - self.job.period
+        return self.earned < missed * (self.served_through is not None)
 
     def pay(self, cost: float, until: int, now: int) -> None:
         """Out of what it has earned, or else out of its slack."""

@@ -131,6 +131,8 @@ def before_the_turns(
     queue, terms, plan = schedule.queue, job.terms, schedule.plan(job, TIGHT)
     if not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS or plan.kept_ns > BRIEF_HOLD_NS:
         return None
+    if any(booking.is_behind(now) for booking in schedule.standing.bookings.values()):
+        return None
     entry = queue.forecast(job, plan, BEFORE_THE_TURNS, 0.0, now)
     chance = min((1 - entry.risk) * (1 - plan.miss), MOST_CONFIDENT)
     if chance < terms.confidence or (changes := queue.passing(entry, 0.0, True, now)) is None:
