@@ -29,6 +29,10 @@ clock, vouches for a fifth of its time at most, and is tested at once.
 back with a wall clock that is behind by about as long. To the service that run is the same as a short reboot. Poor pairs
 then flow until the first tests show it. It is an expected failure in the same file.
 
+A wall clock that jumps ahead looks like a long stop, so a sound slow link then stands still until it is tested: 20 s in
+`standing` 30617, which the audit calls a standstill. That is an expected failure too. Its second sample took 15 s, so shorter
+samples for an untested link would about halve that. They were not tried.
+
 Saving every 2 s with no hurry lost the last sample at each kill, and a healthy link that restarted every 5 s lapsed.
 Hurrying every one gave a busy node syncs that nobody waited for, so only one that replaces old evidence is hurried.
 An untested link first gave its tests only 5% beside an order for any fidelity, and another stood still for 8 s (`turmoil` 21517).

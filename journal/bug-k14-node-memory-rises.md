@@ -18,4 +18,29 @@ tables of refusals. A link still keeps the lag of each removed application until
 
 **Test.** tests/virtual/test_removed_applications.py. checks/open_bugs/clients/k14-node-memory-rises.py shows the rise.
 
-**Not tried.** Emptying the policy's caches each minute. The first orders after it would each pay for a new plan.
+## The second attempt
+
+A census of real nodes and stations, minute by minute, found three fillers. All are mended, and test_growth.py no longer exempts them.
+
+| Table | Took | Now |
+|---|---|---|
+| The policy's caches | up to about 1 MB a node | emptied each minute |
+| `Grants.withdrawn`, with whole orders | 5 kB a minute | forgotten after 4 to 6 s |
+| A station's counts of grants and streams | 2 kB a minute for each link | packed, 16 bytes each |
+
+`tidewater --scale 0.06 --seconds 2700` with `--retention 60` then ran on one core, with its own copies of the libraries.
+It was short of CPU, and fulfilled about 30% of its orders.
+
+| kB a node a minute, in each third | |
+|---|---|
+| Nodes' memory | 18.49, 5.97, **2.81** |
+| Stations' memory | 5.76, 1.49, **1.17** |
+| Nodes' disks | 3.30, -0.09, 0.01 |
+
+**It still fails.** The nodes' anonymous memory rose by 7.4, 4.0 and 2.8 kB a minute in the tens of minutes from the 10th, and by 1.1 in the
+last five. Around minute 20, three quarters of the rise was in anonymous mappings, where pymalloc's arenas are, and two fifths was
+pages shared since the fork. That fits the high-water mark of soak.md, but no run was long enough to see it stop.
+
+Emptying the caches every 10 s saved 0.3 MB a node, and left the slope as it was. Looking for the caches in each node
+copied 1 MB of shared pages, so that is now done before the fork; the long run predates that. The cost is about 0.3 MB a
+node, and a new plan for the first orders of each minute.

@@ -200,6 +200,15 @@ def test_a_long_stop_is_noticed_though_the_wall_clock_comes_back_as_far_behind(s
     assert answer(cluster) == Reason.LINK_NOISY
 
 
+@pytest.mark.xfail(reason="to every clock it is a long stop", raises=AssertionError)
+def test_a_slow_link_serves_at_once_after_a_reboot_with_its_wall_clock_ahead():
+    cluster = Cluster([link(success_prob=1e-5)], seed=1)
+    cluster.inject("power_cut_station", "a:b", 0.3, 2_000_000)
+    cluster.inject("kill", "a", 0.3)
+    cluster.run(2)
+    assert not loss(cluster)
+
+
 def test_a_new_length_of_fibre_does_not_count_as_a_test():
     cluster = metro_link(1)
     cluster.inject("dark", "a:b", 200)

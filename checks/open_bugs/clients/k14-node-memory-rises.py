@@ -3,7 +3,7 @@
 Steps: with a retention time of 2 s, four small orders a second, each with terms of its own.
 The nodes' memory is read after 70 s and after 130 s, since they tidy their heaps once a minute.
 Control: no orders after the first 5 s.
-Cause: the policy's caches are bounded by their length alone, and the heap keeps its high-water mark.
+Cause: the heap keeps its high-water mark, and pages that were shared at the fork are copied late.
 This is the first two minutes of `benchmarks/soak.py`, which is the full test and has the same limit.
 """
 
