@@ -101,6 +101,7 @@ def test_a_restarted_end_does_not_wait_for_ever_for_a_dead_station(
     assert [told.state for told in recorded(cluster, records.Outcome, order=order)] == [
         "failed"
     ] * 2
+    assert order.outcome.at_ns <= order.submitted_ns + PATIENT.deadline_ns
 
 
 @ENDS

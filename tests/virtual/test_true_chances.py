@@ -83,13 +83,21 @@ def test_a_link_whose_slow_spells_fail_too_many_orders_refuses_between_them():
     assert any(order.declined and order.declined.retry_after_ms > 1000 for order in orders)
 
 
-def test_an_order_that_waits_for_a_noisy_link_keeps_its_place():
+@pytest.mark.parametrize(
+    ("first", "change_s"),  # While the loss changes, stored pairs on their way keep orders out.
+    [
+        (Terms("measure", 63_000, 0.9, 45_000), 0),
+        (Terms("keep", 30_000, 0.9, 45_000, False, 0), 0.2),
+    ],
+)
+def test_an_order_that_waits_for_a_noisy_link_keeps_its_place(first, change_s):
     cluster = Cluster([link(success_prob=1e-3, decay_ms=2000)], ["first", "later"])
-    first = cluster.app("a", "first").order("b", Terms("measure", 63_000, 0.9, 45_000))
+    first = cluster.app("a", "first").order("b", first)
     while not 0 < loss(cluster) < 0.45:  # The noise ends once the link has measured it.
         assert cluster.now_s < 20
         cluster.inject("noisy", "a:b", for_s=0.5, value=0.17)
         cluster.run(0.5)
+    cluster.run(change_s)
     later = cluster.app("a", "later").order("b", Terms("measure", 30_000, 0.5, 25_000))
     run_to_end(cluster, first, later)
     assert first.outcome.fulfilled and later.declined.cause == "queue"
