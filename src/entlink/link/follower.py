@@ -27,6 +27,7 @@ class Follower:
         self._timing = peer.Timing()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
+        self._untold: dict[int, peer.Freed] = {}  # by first half, of the holds that it had
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
@@ -54,6 +55,8 @@ class Follower:
         end = self._end
         if end.replica.state is SERVING:
             end.peer.send(notice, Pace.TWICE if type(notice) is peer.Freed else Pace.URGENT)
+        elif type(notice) is peer.Freed:  # which no open order shows
+            self._untold[notice.first_half] = notice
 
     def advance(self, order: Order, now: int) -> None:
         """Only the lead moves an order on."""
@@ -70,6 +73,9 @@ class Follower:
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
+        untold, self._untold = self._untold, {}
+        for freed in untold.values():
+            self.tell(freed, now)
 
     def new_calibration(self, old: Calibration) -> None:
         """The lead hears that this end's hardware has started afresh."""

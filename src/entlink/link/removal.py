@@ -120,7 +120,7 @@ class Removal:
             end.replica.save(Noted(order.name, Notes(removed=True)), urgent=True)
         self._note_removal()
         self._had = {o.record.opened for o in orders} if end.book.removed.is_whole else None
-        end.operations.fail_all()
+        end.operations.fail_all(now)
         end.qubits.stop_handing_over(now)
         for order in orders:
             end.changed(order, now)

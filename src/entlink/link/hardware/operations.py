@@ -124,11 +124,12 @@ class Operations:
             self._qubits.forget(operation.app, measured, now)
             _finish(operation, done.results)
 
-    def fail_all(self) -> None:
-        """The link is being removed, so the device's answers will not come."""
+    def fail_all(self, now: int) -> None:
+        """The link is being removed, so the device's answers will not come. Their qubits go."""
         timed = [operation for account in self._accounts.values() for operation in account.timed]
         for operation in (*self._started.values(), *timed):
             self._alarms.pop((self._start, operation), None)
+            self._qubits.release(operation.app, [a.pair for a in operation.actions], now)
             _finish(operation, [None] * len(operation.actions))
         self._started.clear()
         self._accounts.clear()

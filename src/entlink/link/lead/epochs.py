@@ -122,7 +122,7 @@ class Epochs:
         number, nonce = end.book.next_epoch, int.from_bytes(end.host.random_bytes(8))
         if not (loss := found.fidelity_loss):
             return Epoch(number, nonce, cold)
-        return Epoch(number, nonce, cold, loss, end.config.calibration.fidelity, found.fidelity)
+        return Epoch(number, nonce, cold, loss, self.findings.calibration.fidelity, found.fidelity)
 
     def _generations(self) -> tuple[int, int, int]:
         return self._end.hardware.generation, self.follower.hardware, self.findings.generation

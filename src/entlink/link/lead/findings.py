@@ -37,6 +37,12 @@ class Findings:
         self._has_recalled = False
         self._unanswered: Light | None = None  # until then
         self._saved_at = -NEVER
+        self._before_removal: Calibration | None = None
+
+    @property
+    def calibration(self) -> Calibration:
+        """What the findings were made against. A removed link has none of its own."""
+        return self._before_removal or self._end.config.calibration
 
     def recall(self, now: int) -> None:
         """Call when both disks are merged, and before an epoch. Only the first call counts."""
@@ -46,6 +52,7 @@ class Findings:
         if found := book.found:
             self._known = Light(measurements=found.measurements, evidence=found.evidence)
             self._known_on, self._found_by = found.clock, found.run
+            self._before_removal = None
             self.recalibrated(found.calibration)
         elif (epoch := book.noisy) and epoch.calibrated == self._end.config.calibration.fidelity:
             loss = Measurements(None, epoch.measured, 0, epoch.fidelity_loss * bool(epoch.measured))
@@ -56,7 +63,9 @@ class Findings:
 
     def recalibrated(self, old: Calibration) -> None:
         """Findings against the old values are void, but for a fidelity that still stands."""
-        known, new = self._known, self._end.config.calibration
+        old = self._before_removal or old
+        self._before_removal = old if self._end.config.is_removed else None
+        known, new = self._known, self.calibration
         if new == old:
             return
         self._known, self._unanswered = Light(known.lit, run=known.run), None
@@ -84,7 +93,7 @@ class Findings:
         end, known, last = self._end, self._known, self._end.book.found
         if not (self.generation and known.evidence):
             return
-        where = end.config.calibration, self._known_on, self._found_by
+        where = self.calibration, self._known_on, self._found_by
         found = Found(last.number if last else 0, *where, known.measurements, known.evidence)
         if last is None or replace(found, measurements=last.measurements) != last:
             self._saved_at = now
@@ -118,9 +127,9 @@ class Findings:
         again_at = NEVER
         if known.evidence and self._known_on == end.clock.name:
             if end.clock.known:
-                vouched_until = known.evidence.tested_at + end.config.calibration.vouching_ns
+                vouched_until = known.evidence.tested_at + self.calibration.vouching_ns
                 self._lapses_at = end.clock.local_before(max(vouched_until, 0))
-            else:
+            elif not end.config.is_removed:
                 again_at = now + _CLOCK_RETRY_NS
         if now < self._lapses_at:
             self.light, again_at = known, min(again_at, self._lapses_at)
@@ -136,7 +145,7 @@ class Findings:
 
     def _on_this_clock(self, known: Light, evidence: Evidence, now: int) -> Light:
         """A lead that has kept running has timed the lapse on its own clock."""
-        clock, calibration = self._end.clock, self._end.config.calibration
+        clock, calibration = self._end.clock, self.calibration
         if self._known_on == clock.name:
             return known
         if not clock.known:

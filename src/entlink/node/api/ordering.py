@@ -54,7 +54,7 @@ class Ordering:
 
     def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
-        if link is None:
+        if link is None or link.end.config.is_removed:  # Unlike an order, it is never a repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
         elif reason := link.end.trouble(now):
             connection.send(client.Quoted(request.ref, refusal(reason)))

@@ -250,6 +250,8 @@ class Requests:
         if others:
             connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
         elif (link := self._links.use(name)) is None or link.end.config.is_removed:
+            if link:  # What is called gone must be gone, should the link be back.
+                link.end.qubits.release(connection.app, [a.pair for a in request.actions], now)
             connection.send(client.Results(ref, [None] * len(request.actions)))
         elif error := link.end.operations.operate(
             (connection.app, connection.client, ref),
