@@ -9,6 +9,9 @@ grants were on disk, and held them for 50 ms. The expected failure blamed a canc
 
 **Fix.** A chance allows for what the first in line may take until the new order is armed.
 
+At first that counted qubits which were already held. Tight orders were then refused behind a long order of brief holds,
+which seed 50997 of the random mixes showed.
+
 **Cost.** An order that passes a long hold just as it starts is refused more often.
 
 **Test.** tests/virtual/test_true_chances.py.

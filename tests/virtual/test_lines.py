@@ -284,6 +284,10 @@ def test_random_mixes_keep_their_promises(seed):
     assert violations_of(seed) == []
 
 
+def test_tight_orders_pass_a_long_one_that_holds_the_whole_memory_briefly():
+    assert violations_of(50997, unruly=True) == []
+
+
 @pytest.mark.parametrize("held", [3, 8])
 @pytest.mark.parametrize("hold_ms", [900, 10_000])
 @pytest.mark.parametrize("holder_s", [0, 0.7])

@@ -9,7 +9,6 @@ SEEDS = {
     50734: "single pairs cannot pass a queue that later deadlines have filled",
     50876: "tight single pairs of a slow reader are refused beside holds on four qubits",
     50953: "a standing order misses periods beside holds of 900 ms",
-    50997: "tight orders cannot pass a long order of 50 ms holds",
 }
 
 

@@ -195,11 +195,11 @@ class Queue:
             chance = 1 - gathering.risk(within_ns, elapsed_ns, filled_ns)
             chance *= first.work.shift <= served_ns + within_ns
         else:
-            made = plan.source.rate_beside(0) * min(filled_ns, plan.recipe.cutoff_ns)
-            made += plan.source.rate_beside(0) * (
-                min(served_ns, plan.recipe.patience_ns) + within_ns
-            )
-            granted, chance = min(granted, plan.source.qubits, math.ceil(made)), min(made, 1)
+            held = sum([count for _, count in self.holds(until)])  # Those cannot be taken again.
+            for_ns = min(filled_ns, plan.recipe.cutoff_ns) + min(served_ns, plan.recipe.patience_ns)
+            made = plan.source.rate_beside(held) * (for_ns + within_ns)
+            granted = min(granted, plan.source.qubits - held, math.ceil(made))
+            chance = min(made, 1)
         return until, first.rank, chance, [(until + plan.kept_ns, granted)]
 
     def passing(self, new: Entry, keep: float, is_light: bool, now: int) -> list[Change] | None:
