@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost together
 
-Each bug's file has its own cost. [performance.md](../docs/performance.md#this-release-beside-020) has the ranges of these runs, at b34a283.
-They were in turn on a 32-core machine that ran nothing else, and all twelve were audited with no violation.
+Each bug's file has its own cost. The first runs, with the seed 7101,
+were in turn on a 32-core machine that ran nothing else, and all twelve were audited with no violation.
 
 | Run | `overload`: fulfilled | cores | `tidewater`: fulfilled | cores | one-sided pairs | Waits for the host's CPUs, s |
 |---|---|---|---|---|---|---|
@@ -28,3 +28,26 @@ Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 
 | refused | 4,300 | 4,398 | 4,600 |
 
 Part of the rise goes to [remembering each outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
+
+[performance.md](../docs/performance.md#this-release-beside-020) has the ranges of the seed 7201. All twelve of its runs passed the audit.
+With the seed 7202 the host withheld the machine's CPUs from most runs, so only the row of 031aace with a wait of 1 s compares.
+
+| Seed | Run | `overload`: fulfilled | cores | `tidewater`: fulfilled | cores | one-sided pairs | Waits for the host's CPUs, s | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 7201 | 0.2.0 | 5,835 | 1.87 | 9,448 | 3.81 | 16 | 9.8 | 0 |
+| | 2d405c5 | 5,736 | 2.41 | 9,439 | 4.65 | 46 | 0.9 | 0 |
+| | 0.2.0 | 5,843 | 1.85 | 9,499 | 3.54 | 0 | 0.9 | 0 |
+| | 2d405c5 | 5,714 | 2.34 | 9,440 | 4.76 | 47 | 5.3 | 0 |
+| | 0.2.0 | 5,844 | 2.06 | 9,495 | 3.75 | 15 | 14 | 0 |
+| | 2d405c5 | 5,698 | 2.54 | 9,418 | 5.08 | 29 | 17 | 0 |
+| 7202 | 0.2.0 | 754 | 1.46 | 9,448 | 4.02 | 19 | 384 | 0 |
+| | 031aace | 5,666 | 2.57 | 9,348 | 5.13 | 19 | 1.4 | 0 |
+| | 0.2.0 | 5,778 | 2.05 | 9,453 | 3.87 | 172 | 53 | 1 in `tidewater` |
+| | 031aace | 1,850 | 2.56 | 1,601 | 10.19 | 621 | 908 | 2 in `overload`, 89 in `tidewater` |
+| | 0.2.0 | 5,605 | 2.42 | 5,660 | 5.98 | 1,020 | 422 | 1 in `tidewater` |
+| | 031aace | 5,603 | 2.70 | 6,359 | 5.54 | 423 | 254 | 0 |
+
+Only the number of violations was kept, not their kinds. The audit of 031aace is stricter, and excuses no refusal for CPU.
+Whether any of the 91 is a wrong answer is not known: repeat it on a throttled machine.
+
+`tidewater` delivers 2.5 to 4% fewer pairs than 0.2.0, and takes 0.7 GB more. Neither was traced in full.

@@ -1,0 +1,38 @@
+# Leads that are not settled
+
+Model-run testing raised these. None has a script or a test yet. Each is from reading the code, unless it says that it was seen.
+
+**Removed links**
+- A finished rotation that is repeated after a quick removal and return may be applied twice, as `fail_all` clears the results.
+- Seen once: a standing order's last set reached one end and was never voided. It took reloads at different times, an emptied
+  receiver's disk and a retention time of 3 s.
+- Seen: after both nodes restart, a resumed standing order says `unconfirmed (history_lost)`, though no disk was lost.
+- A `network.json` that is put back with an older count of removals should cancel a live link's orders.
+- A lead that restarts during a removal, on a disk of 0.2.0 with a noisy epoch, should forget the loss.
+
+**Outcomes**
+- Seen once: `resume` just after a deadline raised "already has", and worked 50 ms later.
+- Seen three times, under faults: the two ends gave different reasons for one failure.
+- Blocks that are taken after `close` are never acknowledged. A reconnect sends all waiting `accept` calls at once, and can be dropped as `too_fast`.
+- `LatePairs` goes on counting pairs that were since resumed and saved.
+
+**Qubits and stations**
+- A `Freed` that is lost as a session ends is not sent again, so the lead counts those qubits until the hold ends.
+- With over 256 open grants, a restart may overflow the station's `REMEMBERED_GRANTS`, and put pairs in doubt.
+- Seen twice on a busy machine: 3 s after a node's restart, the truth record still had one of its halves.
+- On a noisy link, an order whose memory takes over 5 s to warm may stay refused as `cold`.
+
+**Shares**
+- Seen at times: a follower's flood of quotes cost a modest application 10 to 60% of its orders.
+- Seen: equal floods that order in step split 252 to 139. Measured orders of 100 ms are refused on a disk with 7 ms syncs.
+- Seen once: after the policy was changed to `wfq`, a key order stood still for 12 s.
+- An idle link may refuse its own offers as `delay` or `cold`.
+
+**The machine**
+- CPU pinning has never been tried, and threads that start while pinned may stay so.
+- Without `close_range` a start may be slow. A full copy-on-write disk may give the station SIGBUS.
+- `is_placed_here` may refuse `start` or `restore` when another host's `up` runs from the same folder.
+- A dark link may keep its `RATE/S`, and waits may read 7 ms too long.
+
+**Checks**
+- With three busy loops on its core, a real-process test's first order was refused as `link_down` in 1 to 3 runs of 14.
