@@ -37,3 +37,21 @@ def test_a_pause_of_the_peer_hides_no_hold_and_its_silence_outlasts_none(has_ans
     cluster.inject("pause", "b", for_s=60)
     assert polled(cluster, 1.5).far_qubits == (2 if has_answered else None)
     assert polled(cluster, 5).far_qubits == 0
+
+
+def test_the_last_set_of_a_standing_order_counts_like_stored_pairs():
+    cluster = draining_beside(Terms.standing(2, 0.8, 10_000, 1, hold_ms=6000))
+    near = polled(cluster, 0.5)
+    (far,) = cluster.inspect("b").links
+    assert (near.far_qubits, near.far_standing_qubits) == (2, 0)
+    assert (far.held_qubits, far.standing_qubits) == (2, 0)
+
+
+def test_a_second_drain_asks_anew_and_still_waits_for_the_holds_that_it_knew_of():
+    cluster = draining_beside(Terms("keep", 2, 0.8, 1000, together=True, hold_ms=5000))
+    assert polled(cluster, 0.5).far_qubits == 2
+    cluster.inject("pause", "b", for_s=60)
+    cluster.run(0.1)
+    cluster.inject("drain", "a", for_s=100)
+    assert polled(cluster, 3).far_qubits is None
+    assert polled(cluster, 3).far_qubits == 0

@@ -127,22 +127,24 @@ def operator(args: argparse.Namespace) -> Iterator[Client]:
 
 
 def drain(client: Client, timeout_s: float, complaint: str) -> int:
-    """Returns the qubits that standing orders still hold.
+    """Returns the qubits that running standing orders still hold.
 
     Their sets go on coming, so it waits a period for a moment with none, and no longer.
     """
     give_up_s = time.monotonic() + timeout_s
     gap_by_s, standing = None, 0
+    client.drain()  # even if it is drained, so that it asks its neighbours anew
 
     def obstacles() -> list[str]:
         nonlocal gap_by_s, standing
-        while not (found := client.inspect()).draining:  # at first, and after a restart
+        while not (found := client.inspect()).draining:  # after a restart
             client.drain()
         if in_use := _in_use(found):
             return in_use
         standing = sum(_standing_qubits(link) for link in found.links)
         if standing and gap_by_s is None:
-            gap_by_s = min(time.monotonic() + _longest_period_s(client, found), give_up_s)
+            period_s = _longest_period_s(client, found) or timeout_s  # the order has just ended
+            gap_by_s = min(time.monotonic() + period_s, give_up_s)
         return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
 
     wait_for(obstacles, timeout_s + 2 * POLL_S, complaint)

@@ -27,18 +27,23 @@ class FarHolds:
         if not is_silent and now >= self._asked_at + _ASK_EVERY_NS:
             self._asked_at = now
             channel.send(Held(now))
-        if is_silent and now > (self._held_until if answer else self._wanted_since + _PATIENCE_NS):
+        patient_until = 0 if answer else self._wanted_since + _PATIENCE_NS
+        if is_silent and now > max(self._held_until, patient_until):
             return 0, 0
         return (answer.qubits, answer.standing) if answer else (None, 0)
 
-    def forget(self) -> None:
-        """There may be new holds."""
+    def ask_again(self) -> None:
+        """There may be new holds, as well as those that the peer has told of."""
         self._wanted_since, self._answer = NEVER, None
+
+    def forget(self) -> None:
+        self.ask_again()
+        self._held_until = 0
 
     def peer_says(self, held: Held, now: int) -> None:
         if held.qubits is None:
             holds = self._qubits.by_pair.values()
-            standing = sum(hold.order.standing for hold in holds)
+            standing = sum(hold.recurs for hold in holds)
             for_ns = max((hold.since + hold.hold_ns - now for hold in holds), default=0)
             self._channel.send(Held(held.asked_at, len(holds) - standing, standing, for_ns))
         elif held.asked_at >= self._wanted_since:

@@ -64,6 +64,11 @@ class Hold:
     forgotten_refs: dict[str, range] = field(default_factory=dict)
     """By client, a range with the `ref` of each operation on them that is no longer remembered."""
 
+    @property
+    def recurs(self) -> bool:
+        """Its standing order still runs, so another set may come before this one is gone."""
+        return bool(self.order.standing) and not self.order.record.ended
+
 
 def hold_ns_of(terms: Terms) -> int:
     return int(terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS

@@ -40,6 +40,8 @@ class Console:
             )
             for link in self._links:
                 link.end.far_holds.forget()
+        for link in self._links:
+            link.end.far_holds.ask_again()
         host.draining = request.draining
         self._links.tell_condition(now)
         return Ok(request.ref)

@@ -59,9 +59,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         link.tally.waits.sum_ms,
         held_qubits=len(end.qubits.by_pair),
         stored_orders=len(_stored_orders(link, now)),
-        standing_qubits=sum(
-            hold.order.record.ticket.terms.is_resumable for hold in end.qubits.by_pair.values()
-        ),
+        standing_qubits=sum(hold.recurs for hold in end.qubits.by_pair.values()),
         measured=link.lead.measurements if link.lead else None,
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
