@@ -543,13 +543,13 @@ class LinkReport(Struct):
     stored_orders: int = 0
     """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
     standing_qubits: int = 0
-    """Of `held_qubits`, those of standing orders."""
+    """Of `held_qubits`, those of standing orders that still run."""
     station_run: int = 0
     """At the lead: it changes when the station restarts. 0 until one has been heard."""
     unreached: list[str] = []
     """Of `peer`, `station` and `device`, those that do not answer this end."""
     far_qubits: int | None = 0
-    """In a drain: those held at the other end, not for standing orders. None means ask again."""
+    """In a drain: those held at the other end, but for `far_standing_qubits`. None: ask again."""
     far_standing_qubits: int = 0
     trouble: Reason | None = None
     """Why this end would refuse any order now."""

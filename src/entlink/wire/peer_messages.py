@@ -60,7 +60,7 @@ class Held(Struct, frozen=True, array_like=True, tag=35):
 
     asked_at: int
     qubits: int | None = None
-    """Those that the sender holds, but not for standing orders."""
+    """Those that the sender holds, but not for standing orders that still run."""
     standing: int = 0
     for_ns: int = 0
     """Until the last of those holds ends."""
