@@ -127,6 +127,11 @@ class Order(Struct, eq=False):
         return not self.holder
 
     @property
+    def is_left(self) -> bool:
+        """It is released, and no client has read on since, not even the one that let go."""
+        return self.is_released and (self.side == RECEIVER or not self.record.notes.successor[0])
+
+    @property
     def holder(self) -> str:
         """Empty once it has let go. To hold the order again, it must take it over."""
         record = self.record

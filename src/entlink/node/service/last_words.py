@@ -64,8 +64,7 @@ class LastWords:
         last, lifeline = record.last_client(order.side)
         connection = self._readers.connection_of(order) or self._clients.find(order.app, last)
         if connection is None:
-            has_let_go = order.is_released and (order.side == RECEIVER or last == record.holder)
-            return has_let_go or not self._end.host.is_alive(lifeline)
+            return order.is_left or not self._end.host.is_alive(lifeline)
         answers = self._pulses.take((order, through), connection, now) or 0
         if answers == 1:
             self._readers.tell_of_expiry(order)

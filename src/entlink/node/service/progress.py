@@ -104,7 +104,7 @@ class Progress:
             )
             _answer(connection, request, client.Status(order.name, "unknown"))
             return
-        if order.side == RECEIVER and self._only_watches(order, connection, request):
+        if self._only_watches(order, connection, request):
             self.acknowledge(order, connection, request, now)
             self._readers.watch(order, connection, now, request.claim)
             self._end.changed(order, now)
@@ -159,9 +159,25 @@ class Progress:
         return reads_on or outcome(self._end, order)[0] != "running"
 
     def _only_watches(self, order: Order, connection: Connection, request: client.Resume) -> bool:
-        """A receiver that merely reconnects does not displace the client that has replaced it."""
-        is_reconnecting = request.claim > 0 and not request.take_over
-        return is_reconnecting and self._is_read_by_another(order, connection)
+        """A client that merely reconnects does not displace the one that has read on after it."""
+        record = order.record
+        if request.take_over or not request.claim:
+            return False
+        if order.side == REQUESTER:
+            is_decided = outcome(self._end, order)[0] in ("fulfilled", "failed")
+            if not (is_decided and record.verdict and connection.client == order.holder):
+                return False  # A holder may yet have to speak. Others: `_may_read_the_rest`.
+        if order in self._readers:
+            return self._is_read_by_another(order, connection)
+        last, lifeline = record.last_client(order.side)
+        has_left = order.left_at or order.is_released or order.name not in self._end.book.open
+        if has_left or last in ("", connection.client):
+            return False
+        # The node has restarted. Its disk may lack the note of a receiver that came later still.
+        is_alive = self._end.host.is_alive(lifeline)
+        if request.watching or order.side == REQUESTER:
+            return is_alive is not False
+        return bool(is_alive) and not record.doubted
 
     def answer_claim(self, order: Order, now: int) -> None:
         """Answer a resumption, once it is sure who holds the order, and where it goes on."""

@@ -190,10 +190,8 @@ class Readers:
 
     def _note_successor(self, order: Order, connection: Connection) -> None:
         record = order.record
-        if (
-            record.last_client(REQUESTER)[0] != connection.client
-            and order.name in self._end.book.open
-        ):
+        is_new = order.is_left or record.last_client(REQUESTER)[0] != connection.client
+        if is_new and order.name in self._end.book.open:
             successor = record.notes.successor[0] + 1, connection.client, connection.lifeline
             self._end.replica.publish(Noted(order.name, Notes(successor=successor)), Pace.URGENT)
 

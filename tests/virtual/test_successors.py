@@ -1,0 +1,61 @@
+"""The client that last read an order keeps its place across its node's restart."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.client.stream import Cursor
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import Timing
+from entlink.wire.records import RECEIVER, REQUESTER
+from tests.support.disks import acknowledged
+from tests.support.virtual import key, link, recorded
+
+
+def resumed_by(cluster, client, order, peer):
+    client.player.handle = lambda _: None
+    resumed = client.session.resume(Cursor(order.name, peer), client.now())
+    client.nudge()
+    cluster.run_until(lambda: resumed.stream.seen)
+    cluster.run(0.1)
+
+
+def last_client(cluster, node, order, side):
+    book = cluster.nodes[node].node.links.get("a:b").end.book
+    return book.find(order.name).record.last_client(side)[0]
+
+
+@pytest.mark.parametrize("lifelines", [False, True])
+@pytest.mark.parametrize(("node", "peer", "side"), [("a", "b", REQUESTER), ("b", "a", RECEIVER)])
+def test_an_earlier_client_that_is_back_first_only_watches(node, peer, side, lifelines):
+    cluster = Cluster([link()], seed=1, timing=Timing(lifelines=lifelines))
+    first = cluster.app(node)
+    order = acknowledged(cluster, "a", "b", key(3000, 20_000))
+    first.player.handle = lambda _: None
+    cluster.run_until(lambda: order.stream.seen)
+    if side == REQUESTER:
+        first.session.cancel(order, first.now())
+        first.nudge()
+        cluster.run(0.5)
+    heir = first.second_client(lambda _: None)
+    resumed_by(cluster, heir, order, peer)
+    named = last_client(cluster, node, order, side)
+    heir.pause()
+    cluster.inject("kill", node, for_s=0.1)
+    cluster.run(2)
+    assert last_client(cluster, node, order, side) == named
+
+
+def test_a_holder_that_let_go_and_reads_the_rest_is_waited_for():
+    cluster = Cluster([link()], seed=1, retention_s=10, timing=Timing(lifelines=True))
+    holder = cluster.app("a")
+    order = acknowledged(cluster, "a", "b", key(400, 3000))
+    holder.player.handle = lambda _: None
+    cluster.run_until(lambda: order.stream.seen)
+    holder.session.detach(order, holder.now())
+    holder.nudge()
+    cluster.run(6)
+    resumed_by(cluster, holder, order, "b")
+    holder.pause()
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(100)
+    assert not recorded(cluster, records.Void, "b")
