@@ -231,3 +231,19 @@ def test_a_successor_that_is_paused_while_it_reads_the_rest_is_waited_for():
     cluster.inject("kill", "a", for_s=0.1)
     cluster.run(FORGOTTEN_S)
     assert resumed.stream.seen == 400 and not recorded(cluster, records.Void, "b")
+
+
+def test_another_clients_backlog_does_not_crowd_out_an_unheard_outcome(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    cluster = forgetful(lifelines=False)
+    order = unheard(cluster, "a", "b")
+    second = cluster.app("b").second_client(lambda _: None)
+    second.accept_orders(accepting=True)
+    cluster.run(0.1)
+    large = acknowledged(cluster, "a", "b", key(400, 3000))
+    second.pause()
+    cluster.run(4)
+    second.disconnect(0)
+    cluster.run(FORGOTTEN_S / 2)
+    assert [record.opened for record in kept(cluster, "b")] == [order.opened, large.opened]
+    assert sum(len(commit.seqs) for commit in kept(cluster, "b")[1].commits) <= 4

@@ -6,6 +6,8 @@ They outlast the archive, so a client that is cut off for any time still learns 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from msgspec.structs import replace
+
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import REQUESTER, Record
 
@@ -14,8 +16,6 @@ MAX_UNTOLD = 1024
 
 Past this, those of the earliest such client go first.
 """
-_PAIRS_AN_ORDER = 64
-"""So many unacknowledged pairs take as much room as one more order."""
 
 Client = tuple[str, str]
 """An application, and one of its clients."""
@@ -43,9 +43,9 @@ class UntoldOrders:
         if not client[1] or (record.verdict and record.verdict.refused):
             return
         self.drop(client, (record.opened,))
-        self._make_room(self._group(client), size := _size(record))
-        self.by_client.setdefault(client, {})[record.opened] = record
-        self._sizes[self._group(client)] += size
+        self._make_room(self._group(client), 1)
+        self.by_client.setdefault(client, {})[record.opened] = _slim(record)
+        self._sizes[self._group(client)] += 1
 
     def size(self, client: Client) -> int:
         """Of all that shares its room with this client's."""
@@ -54,7 +54,7 @@ class UntoldOrders:
     def note_away(self, client: Client, is_away: bool) -> None:
         """Outcomes that connected clients have most likely heard must not crowd out its own."""
         if is_away != (client in self._away) and (records := self.by_client.get(client)):
-            size = sum(map(_size, records.values()))
+            size = len(records)
             self._sizes[self._group(client)] -= size
             self._make_room((client[0], is_away), size)
             self._away ^= {client}
@@ -68,8 +68,8 @@ class UntoldOrders:
         if (records := self.by_client.get(client)) is None:
             return
         for opened in openings:
-            if record := records.pop(opened, None):
-                self._sizes[self._group(client)] -= _size(record)
+            if records.pop(opened, None):
+                self._sizes[self._group(client)] -= 1
         if not records:
             del self.by_client[client]
             self._away.discard(client)
@@ -89,5 +89,15 @@ def _has_losses(record: Record) -> bool:
     return bool(far.lost) or min(own.through, far.through) < record.committed
 
 
-def _size(record: Record) -> int:
-    return 1 + sum(len(commit.seqs) for commit in record.commits) // _PAIRS_AN_ORDER
+def _slim(record: Record) -> Record:
+    """Of its unacknowledged pairs, only those that name the ends of a forsaken run are needed."""
+    if not record.commits:
+        return record
+    ends = {each.through for each in record.cursors} | {end - 1 for end in record.notes.forsaken}
+    commits = (
+        replace(commit, position=at, seqs=[commit.seqs[at - commit.position]], bells=b"")
+        for at in sorted(ends)
+        for commit in record.commits
+        if commit.position <= at < commit.end
+    )
+    return replace(record, commits=tuple(commits))
