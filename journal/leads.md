@@ -14,6 +14,8 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - Seen once: `resume` just after a deadline raised "already has", and worked 50 ms later.
 - Seen three times, under faults: the two ends gave different reasons for one failure.
 - Blocks that are taken after `close` are never acknowledged. A reconnect sends all waiting `accept` calls at once, and can be dropped as `too_fast`.
+- A successor that has hung up can still be displaced by an earlier client that reconnects. A receiver that never heard that it was
+  replaced can take its order back after a restart, if its successor is on another machine.
 - `LatePairs` goes on counting pairs that were since resumed and saved.
 
 **Qubits and stations**

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-SCRIPTS = sorted(Path(__file__).parent.glob("*/*-*.py"))
+SCRIPTS = sorted(Path(__file__).parent.glob("*-*.py"))
 RIGHT, BUG = 0, 1
 LIMIT_S = 400
 
@@ -43,7 +43,7 @@ def run(script, output):
 
 @pytest.mark.timeout(0)
 @pytest.mark.xfail(reason="an open bug", strict=False)
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: f"{path.parent.name}/{path.stem}")
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
 def test_the_bug_is_gone(script, tmp_path):
     log = tmp_path / "output"
     with log.open("w") as output:
