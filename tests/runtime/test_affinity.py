@@ -1,5 +1,7 @@
 import math
 import os
+import subprocess
+import sys
 from collections import Counter
 from contextlib import closing
 
@@ -118,6 +120,40 @@ def test_parts_are_not_pinned_if_unwanted_or_under_a_quota(
     with closing(Loop()) as loop:
         fleet = Fleet(loop, create_network(tmp_path, CHAIN), None, PartOptions(), pin=pin)
         assert (fleet.tend() != NEVER) == reviewed
+
+
+STARTS_A_THREAD_AND_A_WORKER = """
+import subprocess, sys, threading
+sys.stdin.readline()
+worker = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+thread = threading.Thread(target=sys.stdin.read)
+thread.start()
+print(thread.native_id, worker.pid, flush=True)
+thread.join()
+"""
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two CPUs")
+def test_what_a_part_starts_while_it_is_pinned_is_unpinned_with_it():
+    cpus, machine = os.sched_getaffinity(0), Machine()
+    idle_ns = Counter()
+    affinity = CpuAffinity(sorted(cpus), idle_ns.copy, machine.waits)
+
+    def run(seconds, busy):
+        for _ in range(round(seconds * 1e9 / REVIEW_EVERY_NS)):
+            machine.run(REVIEW_EVERY_NS / 1e9)
+            idle_ns.update(dict.fromkeys(cpus, (1 - busy) * REVIEW_EVERY_NS))
+            affinity.review(machine.now)
+
+    command, pipe = [sys.executable, "-c", STARTS_A_THREAD_AND_A_WORKER], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as part:
+        affinity.assign("a", part.pid)
+        run(3, busy=0)
+        print(file=part.stdin, flush=True)
+        tasks = [part.pid, *map(int, part.stdout.readline().split())]
+        assert list(map(os.sched_getaffinity, tasks)) == [{min(cpus)}] * 3
+        run(1, busy=1)
+        assert list(map(os.sched_getaffinity, tasks)) == [cpus] * 3
 
 
 def test_the_kernel_counts_idle_time_for_every_cpu():

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import time
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -71,6 +72,24 @@ def cpu_waits(pid: int) -> tuple[int, int]:
     return int(waited_ns), int(runs)
 
 
+def set_affinity(pid: int, cpus: Iterable[int]) -> None:
+    """Widening it also frees the threads and workers that had inherited the narrow one."""
+    old, new = os.sched_getaffinity(pid), set(cpus)
+    os.sched_setaffinity(pid, new)
+    for thread in _threads_under(pid) if old < new else ():
+        with suppress(OSError):  # It has just ended.
+            if os.sched_getaffinity(thread) == old:
+                os.sched_setaffinity(thread, new)
+
+
+def close_files_except(kept: int) -> None:
+    """And the standard three. Before Linux 5.9, `os.closerange` tries every possible descriptor."""
+    for fd in map(int, os.listdir("/proc/self/fd")):
+        if fd > 2 and fd != kept:
+            with suppress(OSError):  # The listing's own is closed already.
+                os.close(fd)
+
+
 def stands_still(pid: int) -> bool:
     """Whether the process is stopped, or has ended."""
     return _read_proc(pid, "stat").rpartition(b") ")[2][:1] in (b"T", b"t", b"Z", b"X", b"")
@@ -95,6 +114,15 @@ def pss_bytes(pid: int) -> int:
     """Proportional set size; 0 for a process that is gone."""
     lines = _read_proc(pid, "smaps_rollup").splitlines()
     return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(b"Pss:"))
+
+
+def _threads_under(pid: int) -> Iterator[int]:
+    """Of a process and of its descendants."""
+    with suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            yield int(task.name)
+            for child in _read_proc(pid, f"task/{task.name}/children").split():
+                yield from _threads_under(int(child))
 
 
 def _read_proc(pid: int, file: str) -> bytes:

@@ -5,13 +5,13 @@ then waits for the last step's process to finish its turn. Other kernels, and an
 do better by themselves. journal/cpu-affinity.md has the measurements.
 """
 
-import os
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from itertools import cycle
 from statistics import fmean
 
 from entlink.model.time import MS, SECOND, US
+from entlink.runtime import linux
 from entlink.runtime.config.network import is_hardware
 
 REVIEW_EVERY_NS = 250 * MS
@@ -63,7 +63,7 @@ class CpuAffinity:
         cpus: list[int],
         idle_ns: Callable[[], Mapping[int, int]],
         waits: Callable[[int], tuple[int, int]],
-        set_affinity: Callable[[int, Iterable[int]], None] = os.sched_setaffinity,
+        set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus

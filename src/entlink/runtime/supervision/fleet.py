@@ -4,7 +4,6 @@ import logging
 import mmap
 import os
 import random
-import resource
 import select
 import signal
 import socket
@@ -250,8 +249,7 @@ class Fleet:
     def _become(self, part: str, reports: socket.socket) -> None:
         if is_hardware(part):
             os.setpgid(0, 0)  # so that a driver's workers can be ended with it
-        os.closerange(3, reports.fileno())
-        os.closerange(reports.fileno() + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+        linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._late_ns)
         if machine.is_crowded and not is_hardware(part):
