@@ -31,10 +31,7 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - An idle link may refuse its own offers as `delay` or `cold`.
 
 **The machine**
-- CPU pinning has never been tried, and threads that start while pinned may stay so.
-- Without `close_range` a start may be slow. A full copy-on-write disk may give the station SIGBUS.
-- `is_placed_here` may refuse `start` or `restore` when another host's `up` runs from the same folder.
-- A dark link may keep its `RATE/S`, and waits may read 7 ms too long.
+- A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
 
 **Checks**
 - With three busy loops on its core, a real-process test's first order was refused as `link_down` in 1 to 3 runs of 14.

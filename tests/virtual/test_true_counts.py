@@ -11,7 +11,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.monitor.test_overview import PAIR
 from tests.support.scripted_node import MEASURE, Script
-from tests.support.virtual import ONE_PAIR, link, run_to_end
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 
 @pytest.fixture
@@ -110,3 +110,17 @@ def test_a_numpy_deadline_is_kept_in_full():
     script.acknowledged(replace(MEASURE, deadline_ms=np.int32(10_000)))
     script.wait(9 * 10**9)
     assert script.outcomes() == []
+
+
+def test_a_dark_link_shows_no_rate_until_it_is_lit(cluster):
+    def shown():
+        return cluster.inspect("a").links[0].measured.pairs_per_s
+
+    run_to_end(cluster, cluster.app("a").order("b", key(2000)))
+    cluster.run(12)
+    assert shown() == pytest.approx(400, rel=0.2)
+    cluster.inject("dark", "a:b", for_s=5)
+    cluster.run(3)
+    assert shown() == 0
+    cluster.run(5)
+    assert shown() == pytest.approx(400, rel=0.2)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from entlink.hardware.device import Occupied
 from entlink.link.end import End, Handler
@@ -145,7 +145,10 @@ class Lead:
 
     @property
     def measurements(self) -> Measurements:
-        return self._findings.light.measurements
+        light = self._findings.light
+        if light.measurements.pairs_per_s and not light.lit:
+            return replace(light.measurements, pairs_per_s=0.0)
+        return light.measurements
 
     @property
     def is_untested(self) -> bool:
