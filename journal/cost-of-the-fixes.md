@@ -48,6 +48,7 @@ With the seed 7202 the host withheld the machine's CPUs from most runs, so only 
 | | 031aace | 5,603 | 2.70 | 6,359 | 5.54 | 423 | 254 | 0 |
 
 Only the number of violations was kept, not their kinds. The audit of 031aace is stricter, and excuses no refusal for CPU.
-Whether any of the 91 is a wrong answer is not known: repeat it on a throttled machine.
+Runs on a throttled machine gave [no wrong answer](bug-thawed-applications-held-late.md), and mostly late outcomes that the audit
+should have left undecided.
 
 `tidewater` delivers 2.5 to 4% fewer pairs than 0.2.0, and takes 0.7 GB more. Neither was traced in full.

@@ -8,6 +8,7 @@ import pytest
 
 from entlink.bench.load import pool
 from entlink.cli import main
+from entlink.runtime.faults import Fault
 from entlink.scenario import Link, Order, Scenario, write_scenario
 from tests.support import hold_ups
 from tests.support.hold_ups import HOLD_UP_S
@@ -40,3 +41,15 @@ def test_a_busy_loop_in_the_client_library_fails_the_audit(tmp_path, monkeypatch
     figures = json.loads((tmp_path / "out" / "report.json").read_text())
     assert any("late_outcome" in detail for detail in figures["violation_details"])
     assert figures["late_while_frozen"] == 0
+
+
+def test_thawed_applications_that_wait_for_each_other_are_not_held_to_be_late(
+    tmp_path, monkeypatch
+):
+    run_generator = hold_ups.run_generator_that_is_stopped_once_it_has_ordered
+    monkeypatch.setattr(pool, "run_generator", run_generator)
+    link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
+    orders = [Order(0.2, f"app{n}", "a", "b", "keep", 2, 0.9, 300, True, 2) for n in range(20)]
+    write_scenario(Scenario([link], orders, [Fault(0, "pause", "a", 1.5)]), tmp_path / "in")
+    out = tmp_path / "out"
+    assert main(["bench", str(tmp_path / "in"), "--out", str(out), "--generators", "1"]) == 0

@@ -6,6 +6,7 @@ import time
 
 from entlink.bench.load.freezes import FreezeWatch
 from entlink.bench.load.generator import run_generator
+from entlink.bench.load.player import Player
 from entlink.client import events
 from entlink.client.connection import Connection
 from entlink.runtime import linux
@@ -13,8 +14,8 @@ from entlink.runtime import linux
 HOLD_UP_S = 0.5
 
 
-def busy_loop():
-    until = time.thread_time() + HOLD_UP_S
+def busy_loop(for_s=HOLD_UP_S):
+    until = time.thread_time() + for_s
     while time.thread_time() < until:
         pass
 
@@ -45,13 +46,26 @@ def watch(hold_up):
     return frozen_ns / 1e9, (linux.cpu_waits(os.getpid())[0] - waited_ns) / 1e9
 
 
-def run_generator_with_a_busy_client(*arguments):
+def run_generator_that_is_stopped_once_it_has_ordered(assignment, *arguments):
+    """Each of its applications takes 2 ms over an outcome."""
+    submit, last_row = Player.submit, assignment.orders[-1][0]
+
+    def submit_and_stop(player, row, order):
+        submit(player, row, order)
+        if row == last_row:
+            stopped()
+
+    Player.submit = submit_and_stop
+    run_generator_with_a_busy_client(assignment, *arguments, busy_s=0.002)
+
+
+def run_generator_with_a_busy_client(*arguments, busy_s=HOLD_UP_S):
     create = Connection.__init__
 
     def create_slow(connection, credential, on_event):
         def slowly(event):
             if isinstance(event, events.OrderEnded | events.OrderRefused):
-                busy_loop()
+                busy_loop(busy_s)
             on_event(event)
 
         create(connection, credential, slowly)

@@ -2,11 +2,15 @@
 
 Once the event loop is overdue, an alarm signal comes twice a millisecond. Python handles it in the
 middle of a busy loop or a blocking call too, so only a process that cannot run misses any.
+
+A thawed process has a backlog, and each of its applications waits while the others work off theirs.
 """
 
+import asyncio
 import signal
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Self
 
 from entlink.audit.records import Frozen
@@ -25,6 +29,8 @@ class FreezeWatch:
 
     def __init__(self, record: Callable[[Frozen], object]) -> None:
         self.count = self.longest_ns = 0
+        self.loop: asyncio.AbstractEventLoop | None = None
+        """The one that its applications share."""
         self._record = record
         self._since = NEVER, 0
         """From when the process should be running, and the CPU time that it had used before."""
@@ -56,3 +62,11 @@ class FreezeWatch:
             self._record(Frozen(ran_until, "*", "*", now))
             self.count += 1
             self.longest_ns = max(self.longest_ns, now - ran_until)
+            if (loop := self.loop) and not loop.is_closed():
+                caught_up = partial(self._caught_up, now, 2 * now - ran_until)
+                loop.call_soon_threadsafe(lambda: loop.call_soon(caught_up))  # a whole turn later
+
+    def _caught_up(self, thawed_at: int, limit: int) -> None:
+        """Work that has piled up in a freeze takes no longer than that did."""
+        if (until := min(linux.now_ns(), limit)) - thawed_at > SHORTEST_NS:
+            self._record(Frozen(thawed_at, "*", "*", until, doubtful=True))

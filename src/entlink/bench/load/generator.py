@@ -93,7 +93,7 @@ async def _serve(
     generator = _Generator(assignment, recorder, freezes)
     generator.connect(assignment)
     commands: asyncio.Queue[Command] = asyncio.Queue()
-    loop = asyncio.get_running_loop()
+    loop = freezes.loop = asyncio.get_running_loop()
     loop.add_reader(pipe.fileno(), lambda: commands.put_nowait(pipe.recv()))
     gc.collect()
     gc.freeze()
