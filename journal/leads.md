@@ -32,6 +32,3 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 
 **The machine**
 - A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
-
-**Checks**
-- With three busy loops on its core, a real-process test's first order was refused as `link_down` in 1 to 3 runs of 14.

@@ -2,7 +2,7 @@
 
 from entlink.link.history.book import Book
 from entlink.link.history.log import Log
-from entlink.model.delays import Samples
+from entlink.link.load import Load
 from entlink.model.limits import LAZY_SYNC_NS
 from entlink.model.time import SECOND
 from entlink.storage.archive import Archive
@@ -30,7 +30,7 @@ def test_a_quiet_node_still_syncs_in_time():
     cluster.inject("power_cut", "a", for_s=60)
     ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
     book = Book("a:b", "a", ledger, {})
-    for name, entry in Log(ledger, Samples(), 0).recover():
+    for name, entry in Log(ledger, Load(), 0).recover():
         if name == book.link:
             book.apply(entry)
     assert book.find(order.name).record.verdict.state == "fulfilled"
@@ -49,7 +49,7 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
         record = records.Record(ticket, 0.99, stamp, stamp + 1, 0, "gone", 1, (), True)
         record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
         book.apply(records.Filed(stamp + 2, record))
-    Log(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+    Log(ledger, Load(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
 
     sizes, add = [], Archive.add
     monkeypatch.setattr(Archive, "add", lambda own, rows: sizes.append(len(rows)) or add(own, rows))

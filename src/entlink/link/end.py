@@ -99,7 +99,7 @@ class End:
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
         )
-        self.hardware = Hardware(self.link, node, config, random_bytes)
+        self.hardware = Hardware(self.link, node, config, host.load.stalls, random_bytes)
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
@@ -245,7 +245,8 @@ class End:
             return Reason.DISK_TROUBLE
         if not self.replica.caught_up:
             return Reason.CATCHING_UP if self.peer.session else Reason.LINK_DOWN
-        if self.replica.state is not SERVING or self.peer.is_silent(now):
+        stalls = self.host.load.stalls
+        if self.replica.state is not SERVING or self.peer.is_silent(now - stalls.trip_ns):
             return Reason.LINK_DOWN
         if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.
             return Reason.CATCHING_UP

@@ -113,8 +113,8 @@ class Follower:
         grace_ns = coarse(end.hardware.grace_ns)
         busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
-        saves = end.host.log.saves.delay
-        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, {}, keeping, saves)
+        waits = keeping, end.host.log.saves.delay, load.stalls.delay
+        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, {}, *waits)
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news

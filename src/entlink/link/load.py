@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 
+from entlink.link.stalls import Stalls
 from entlink.model.delays import Samples
 from entlink.model.machine import Machine
 from entlink.model.recent import Recent
@@ -38,6 +39,7 @@ class Load:
 
     def __init__(self) -> None:
         self.syncs = Samples(in_spells=True)
+        self.stalls = Stalls()
         self.machine = Machine(1.0, 1, [0.0])
         self._spared_until = 0
         self._late_ns = 0.0

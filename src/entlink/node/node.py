@@ -52,7 +52,7 @@ class Node:
     ) -> None:
         self._clients = clients = Clients(config)
         self.load = load = Load()
-        self._log = Log(ledger, load.syncs, now)
+        self._log = Log(ledger, load, now)
         settings = config.name, config.policy, config.reserve
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes)
         self._host.draining = config.starts_drained
@@ -60,7 +60,7 @@ class Node:
         console = Console(self._links, clients, self._host, now)
         self._requests = Requests(self._links, clients, console)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
-        self._timers_at = self._disk_done_at = now
+        self._timers_at = self._timers_set_at = self._disk_done_at = now
         self._syncing: list[Link] = []
         self._heralded: Link | None = None  # whose end has an `unnoted` herald
         self._links.recover(config, now)
@@ -139,8 +139,9 @@ class Node:
                 self._take_lines(output, now)
         if now >= (disk_at := log.due_at(now)):
             disk_at = self._use_the_disk(output, now)
-        own_at = min(self._housekeeping_at, disk_at, clients.wake_at)
+        own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self.load.stalls.look_at)
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
+        self._timers_set_at = now
         if turns.unarmed or turns.new:
             output.wake_at = max(min(turns.wake_at, output.wake_at), now + _NEXT_TURN_NS)
         return output
@@ -160,6 +161,7 @@ class Node:
             self._links.tell_condition(now)
 
     def checkpoint(self, now: int) -> None:
+        self.load.stalls.note_blocked()
         try:
             self._log.checkpoint(self._links.snapshot(), now)
         except DiskError as error:
@@ -242,8 +244,10 @@ class Node:
         return NEVER
 
     def _run_timers(self, now: int) -> None:
-        links = self._links
-        self._host.load.waited(now - max(self._timers_at, self._disk_done_at), now)
+        links, load = self._links, self.load
+        load.waited(late_ns := now - max(self._timers_at, self._disk_done_at), now)
+        if load.stalls.waited(min(late_ns, now - self._timers_set_at), now):
+            links.tell_condition(now)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None

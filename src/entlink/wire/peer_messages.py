@@ -155,6 +155,8 @@ class Timing(Struct, frozen=True, array_like=True, tag=47):
     keeping: Delay = Delay()
     """Until its device answers `Keep`."""
     saves: Delay = Delay()
+    stalls: Delay = Delay()
+    """Its waits for a CPU. They hold until it says otherwise."""
 
 
 # From the lead

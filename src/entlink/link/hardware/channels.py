@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from entlink.hardware.device import FromDevice
+from entlink.link.stalls import Stalls
 from entlink.model.config import LinkEnd
 from entlink.model.time import MS, NEVER, US
 from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
@@ -21,8 +22,14 @@ _log = logging.getLogger("entlink.link")
 
 class Hardware:
     def __init__(
-        self, link: str, node: str, end: LinkEnd, random_bytes: Callable[[int], bytes]
+        self,
+        link: str,
+        node: str,
+        end: LinkEnd,
+        stalls: Stalls,
+        random_bytes: Callable[[int], bytes],
     ) -> None:
+        self._stalls = stalls
         self.clock = RemoteClock()
         self.station = Channel(
             station_channel_name(link, node),
@@ -97,4 +104,5 @@ class Hardware:
         self._unanswered_bytes = backlog
 
     def is_silent(self, now: int) -> bool:
+        now -= self._stalls.trip_ns
         return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)

@@ -5,7 +5,8 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
-from entlink.model.delays import Samples, Saves, coarse
+from entlink.link.load import Load
+from entlink.model.delays import Saves, coarse
 from entlink.model.limits import (
     ANSWER_PATIENCE_NS,
     CHECKPOINT_NS,
@@ -38,8 +39,8 @@ _decode = msgpack.Decoder(tuple[str, Entry]).decode
 
 
 class Log:
-    def __init__(self, ledger: Ledger, times: Samples, now: int) -> None:
-        """`times` gets how long each sync takes."""
+    def __init__(self, ledger: Ledger, load: Load, now: int) -> None:
+        """`load` gets how long each sync takes."""
         self.ledger = ledger
         self.links: dict[str, None] = {}
         """Those with records that no sync has taken."""
@@ -52,7 +53,7 @@ class Log:
         self.syncs = 0
         self.saves = Saves()
         self._urgent_since = self._waited_ns = self._told_saves_ns = 0
-        self._times = times
+        self._times, self._stalls = load.syncs, load.stalls
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first is only to be timed.
         self._began_at: int | None = None
@@ -101,7 +102,8 @@ class Log:
         return f"the disk is too slow: a sync takes {self.disk.sync_ns / SECOND:.2g} s"
 
     def is_stuck(self, now: int) -> bool:
-        return self._began_at is not None and now - self._began_at >= _DELAYS_ORDERS_NS
+        patience_ns = _DELAYS_ORDERS_NS + self._stalls.trip_ns
+        return self._began_at is not None and now - self._began_at >= patience_ns
 
     def hurry(self) -> None:
         self._sync_at = 0
@@ -163,6 +165,7 @@ class Log:
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
+        sync_ns -= self._stalls.trip_ns
         self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
         if complaint and not self.complaint:
             _logger.warning("the disk works again")

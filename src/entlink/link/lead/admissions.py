@@ -5,6 +5,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.backlogs import Backlogs
@@ -490,6 +492,8 @@ class Admissions:
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
+        if quote.cause in _FOR_DELAYS and self.timings.is_stalling:  # which makes all of them long
+            quote = replace(quote, cause=Cause.CPU)
         if origin_of(ticket.name) == end.config.peer:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)
         end.applications.answered(ticket.name, quote, now)

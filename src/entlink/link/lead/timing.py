@@ -41,6 +41,11 @@ class Timings:
         gap_ns = self._follower.gap_ns
         return gap_ns and gap_ns >> min((now - self._heard_at) // _GAP_HALVES_NS, 63)
 
+    @property
+    def is_stalling(self) -> bool:
+        """Whether either end keeps waiting for a CPU."""
+        return bool(self._end.host.load.stalls.delay.slow_ns or self._follower.stalls.slow_ns)
+
     def delays(self, ticket: Ticket, now: int) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
@@ -64,6 +69,8 @@ class Timings:
         # The station's answers show a slow spell before its heralds do.
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = Delay(*map(max, herald, [coarse(trip_ns / 2)] * 2))
+        if is_stalling := self.is_stalling:
+            herald = Delay(*map(max, herald, load.stalls.delay, follower.stalls))
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
@@ -75,7 +82,7 @@ class Timings:
             Delay(*map(max, load.syncs.delay, follower.sync)),
             queueing_ns,
             self._grace_ns,
-            bool(load.gap_ns(now) or (follower.gap_ns and is_recent)),
+            bool(is_stalling or load.gap_ns(now) or (follower.gap_ns and is_recent)),
             self._keeping(ticket, is_recent, now),
             *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )

@@ -11,7 +11,7 @@ from entlink.link.order import Order
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
-from entlink.model.orders import Quote, Reason
+from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.node.connection import Connection
 from entlink.node.service.readers import Readers
@@ -67,8 +67,7 @@ class Placing:
         ):
             self._tell(asked, refusal(Reason.TOO_MANY_ORDERS), now)
         else:
-            patience_ns = min(ANSWER_PATIENCE_NS, 3 * ticket.terms.deadline_ns // 4)
-            end.alarms[self._give_up, ticket.name] = now + patience_ns
+            end.alarms[self._give_up, ticket.name] = now + _patience_ns(request)
             self.asked[ticket.name] = asked
             self._by_flow[flow] += not earlier
             end.host.link_of_request[ticket.name] = end.link
@@ -135,8 +134,10 @@ class Placing:
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
-        quote = replace(refusal(Reason.LINK_DOWN), cause=self._end.disks.cause_of_delay(now))
-        self._tell(asked, quote, now, final=False)
+        cause = self._end.disks.cause_of_delay(now)
+        if not cause and self._end.host.load.stalls.explain(_patience_ns(asked.request)):
+            cause = Cause.CPU
+        self._tell(asked, replace(refusal(Reason.LINK_DOWN), cause=cause), now, final=False)
         asked.connection = None
         if asked.ref is not None:
             self._close(name)
@@ -158,6 +159,10 @@ class Placing:
             self._tally.refuse(asked.connection, asked.request.ticket, quote, now, final=final)
         else:
             asked.connection.send(Quoted(asked.ref, quote))
+
+
+def _patience_ns(request: Request) -> int:
+    return min(ANSWER_PATIENCE_NS, 3 * request.ticket.terms.deadline_ns // 4)
 
 
 def _is_retry(request: Request, earlier: Request) -> bool:

@@ -1,0 +1,89 @@
+"""Nodes that wait for a CPU at every turn, while their stations and applications run."""
+
+from random import Random
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.model.time import MS
+from entlink.scenario.blocks import arrivals
+from entlink.virtual.cluster import Cluster
+from entlink.virtual.cpus import Cpus
+from tests.support.virtual import SENSING, key, link, run_to_end
+
+HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
+IDLE_TIMERS_S = 4
+
+
+def starved(nodes, turn_ms):
+    cluster = Cluster([link()], seed=1)
+    for name in nodes:
+        cluster.nodes[name].cpus = Cpus(1, turn_ms * MS)
+    cluster.run(IDLE_TIMERS_S)
+    return cluster
+
+
+def offer(cluster, terms, per_s, for_s):
+    random, orders = Random(1), []
+
+    def place(node, peer):
+        orders.append(cluster.app(node).order(peer, terms))
+
+    for at_s in arrivals(random, for_s, per_s):
+        cluster.at(cluster.now_s + at_s, place, *random.sample("ab", 2))
+    cluster.run(for_s)
+    run_to_end(cluster, *orders)
+    return orders
+
+
+def refusals(orders):
+    return {(order.declined.reason, order.declined.cause) for order in orders if order.declined}
+
+
+@pytest.mark.parametrize("nodes", ["a", "b", "ab"])
+def test_chances_are_true_for_as_long_as_it_lasts(nodes):
+    cluster = starved(nodes, turn_ms=50)
+    offer(cluster, HASTY_PAIR, per_s=4, for_s=40)
+    cluster.finish()
+    assert {str(each.kind) for each in cluster.audit().violations} <= {"share_denied"}
+
+
+@pytest.mark.parametrize("nodes", ["a", "b", "ab"])
+def test_refusals_blame_neither_the_disk_nor_the_messages(nodes):
+    orders = offer(starved(nodes, turn_ms=30), SENSING, per_s=4, for_s=20)
+    assert refusals(orders) == {("overloaded", "cpu")}
+
+
+def test_a_link_whose_parts_all_answer_late_is_not_down():
+    orders = offer(starved("ab", turn_ms=50), key(10, 20_000), per_s=2, for_s=60)
+    assert not [reason for reason, _ in refusals(orders) if reason == "link_down"]
+    assert {str(order.outcome) for order in orders if order.chance} == {"fulfilled"}
+
+
+def test_syncs_that_wait_for_a_cpu_are_no_disk_trouble():
+    orders = offer(starved("ab", turn_ms=700), key(10, 20_000), per_s=1, for_s=60)
+    assert {cause for _, cause in refusals(orders)} == {"cpu"}
+
+
+def test_a_dead_peer_is_still_found_out():
+    cluster = starved("a", turn_ms=30)
+    cluster.inject("kill", "b", for_s=600)
+    offer(cluster, key(10, 5000), per_s=1, for_s=15)
+    assert refusals(offer(cluster, key(10, 5000), per_s=4, for_s=5)) == {("link_down", None)}
+
+
+def test_so_is_a_slow_disk():
+    cluster = starved("a", turn_ms=30)
+    cluster.inject("disk_slow", "a", for_s=600, value=2000)
+    offer(cluster, key(10, 5000), per_s=1, for_s=15)
+    assert refusals(offer(cluster, key(10, 5000), per_s=4, for_s=5)) == {("disk_trouble", None)}
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_the_link_serves_again_soon_after(node):
+    cluster = starved(node, turn_ms=50)
+    offer(cluster, SENSING, per_s=4, for_s=5)
+    cluster.nodes[node].cpus = None
+    cluster.run(2)
+    orders = offer(cluster, HASTY_PAIR, per_s=10, for_s=1)
+    assert {str(order.outcome) for order in orders} == {"fulfilled"}
