@@ -14,12 +14,16 @@ ORDER = "a/key/unsaved"
 IN_TURN = pytest.mark.parametrize("turns", ["ab", "ba"])
 
 
-@pytest.fixture
-def cluster():
+def with_raw_clients():
     cluster = Cluster([link(), link("a", "c"), link("b", "c")], ("app", "key"), seed=1)
     for node in "ab":
         cluster.app(node, "key").kill()  # Raw clients stand in, which acknowledge nothing.
     return cluster
+
+
+@pytest.fixture
+def cluster():
+    return with_raw_clients()
 
 
 def restore(cluster, backups, nodes):
@@ -72,7 +76,7 @@ def test_running_ends_that_have_lost_their_disks_get_back_unsaved_outcomes(clust
     for node in "ab":
         assert len(unsaved[node]) >= 100
         assert resumed(cluster, node)[: len(unsaved[node])] == unsaved[node]
-        assert not cluster.nodes[node].node.links.get("a:b").end.replica.forgone
+        assert not forgone(cluster, node)
     assert cluster.operator("a").ask(wire.LookUp, order=ORDER).state != "fulfilled"
 
 
@@ -160,17 +164,79 @@ def test_an_order_that_had_reached_only_the_disk_that_is_restored_goes_on(cluste
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
-def test_a_node_names_an_order_that_has_ended_without_its_backups_outcomes(cluster):
+def backups_of_two_ages(cluster):
+    """Then both disks are lost. Also returns the pairs that each application had been sent."""
     ends = begin_unsaved(cluster, 10_000)
-    earlier = copy_disks(cluster)
-    so_far = len(pairs_read(ends["b"]))
-    cluster.run_until(lambda: len(pairs_read(ends["b"])) > so_far)
-    hang_up(cluster, ends)
-    later = copy_disks(cluster)
+    earlier, so_far = copy_disks(cluster), len(pairs_read(ends["b"]))
+    cluster.run_until(lambda: all(len(pairs_read(end)) > so_far + 50 for end in ends.values()))
+    unsaved, later = hang_up(cluster, ends), copy_disks(cluster)
     lose_both_disks(cluster)
-    restore(cluster, earlier, "a")
-    restore(cluster, later, "b")
-    assert cluster.nodes["b"].node.links.get("a:b").end.replica.forgone == {ORDER}
+    return earlier, later, unsaved
+
+
+def forgone(cluster, node):
+    return cluster.nodes[node].node.links.get("a:b").end.replica.forgone
+
+
+def run_until_catching_up(cluster, name):
+    process = cluster.nodes[name]
+    cluster.run_until(lambda: process.node and process.node.links.get("a:b").end.replica.catch_up)
+
+
+def committed(cluster, node):
+    return cluster.operator(node).ask(wire.LookUp, order=ORDER).committed
+
+
+@IN_TURN
+@pytest.mark.parametrize("restarts", [False, True])
+def test_ends_get_back_the_outcomes_that_only_the_later_backup_has(cluster, turns, restarts):
+    first, second = turns
+    earlier, later, unsaved = backups_of_two_ages(cluster)
+    restore(cluster, earlier, first)
+    if restarts:
+        cluster.inject("kill", first, for_s=0.1)
+    restore(cluster, later, second)
+    assert committed(cluster, first) == committed(cluster, second) >= len(unsaved[second])
+    assert resumed(cluster, second)[: len(unsaved[second])] == unsaved[second]
+    assert not forgone(cluster, second)
+
+
+@IN_TURN
+@pytest.mark.parametrize("killed", "ab")
+def test_no_kill_during_the_second_restore_loses_its_outcomes(turns, killed):
+    first, second = turns
+    for after_us in range(0, 3000, 250):
+        cluster = with_raw_clients()
+        earlier, later, unsaved = backups_of_two_ages(cluster)
+        restore(cluster, earlier, first)
+        cluster.nodes[second].is_restored = True
+        restart(cluster, {second: later[second]})
+        run_until_catching_up(cluster, second)
+        cluster.run(after_us / 1e6)
+        cluster.inject("kill", killed, for_s=0.1)
+        cluster.run(2)
+        assert resumed(cluster, second)[: len(unsaved[second])] == unsaved[second], after_us
+
+
+@IN_TURN
+def test_a_node_names_an_order_whose_outcomes_were_reported_lost_before_its_restore(cluster, turns):
+    first, second = turns
+    earlier, later, unsaved = backups_of_two_ages(cluster)
+    restore(cluster, earlier, first)
+    so_far = committed(cluster, first)
+    lost = [{"position": 0, "count": so_far, "first_pair": "", "last_pair": ""}]
+    for node in "ab":
+        heir = RawClient(cluster, node, "key", "early")
+        about = {"order": ORDER, "peer": "ab".replace(node, "")}
+        heir.send("resume", **about, through=0, take_over=True, claim=1)
+        cluster.run(1)
+        heir.send("ack", order=ORDER, through=so_far, lost=lost if node == second else [])
+        cluster.run(1)
+        heir.close()
+    restore(cluster, later, second)
+    assert forgone(cluster, second) == {ORDER}
+    rest = unsaved[second][so_far:]
+    assert rest and resumed(cluster, second)[: len(rest)] == rest
 
 
 def test_a_backup_from_before_both_ends_restarted_keeps_its_unsaved_outcomes(cluster):

@@ -115,7 +115,7 @@ def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
     answer = _await_catch_up(layout, args)
     if answer.forgone:
         raise CommandError(
-            f"{node} has caught up, but {', '.join(answer.forgone)} had already ended without some "
+            f"{node} has caught up, but {', '.join(answer.forgone)} had already given up some "
             f"of the unsaved outcomes in {args.file}. To get those back, stop both ends of their "
             "links, restore both, and then start them"
         )

@@ -21,7 +21,7 @@ from entlink.link.order import Order
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Backlog, Merged, Summary
-from entlink.wire.records import Entry, Filed, Forgotten, Known, Lacks, Marks, Record
+from entlink.wire.records import Entry, Filed, Forgotten, Known, Lacks, Marks, Outcomes, Record
 
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384
@@ -168,11 +168,12 @@ class CatchUp:
         for entry in filed:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
-            self.left.give_way(entry.record)
+            kept = self.left.give_way(entry.record)
             if self._gives_way_to(entry.record) and (
                 entry.name in book.open or book.filed(entry.name) != entry
             ):
                 self._save(entry)
+            self._keep(kept)
         if book.marks.filed_through < filed[-1].position:
             self._save(Marks(0, filed[-1].position, 0))
 
@@ -183,7 +184,7 @@ class CatchUp:
             if self._they_are_left and book.find(name):  # They take this end's in place of theirs.
                 continue
             self.their_revisions.setdefault(name, record.revision)
-            outcomes = self.left.give_way(record)
+            kept = self.left.give_way(record)
             is_wanted, mine = self._gives_way_to(record), book.find(name)
             if mine is None:
                 self._take_unknown(record)
@@ -193,8 +194,13 @@ class CatchUp:
                     self._corrections.append(filed)  # whatever its position
                 if is_wanted and not _adds_nothing(record, mine.record):
                     self._save(entry)
-            for each in outcomes:
-                self._save(each)
+            self._keep(kept)
+
+    def _keep(self, entries: list[Known | Outcomes]) -> None:
+        for entry in entries:
+            self._save(entry)
+            if isinstance(entry, Known):
+                self._corrections.append(entry)
 
     def _take_unknown(self, record: Record) -> None:
         """An open order that only the peer has is over, or else this end had lost it."""

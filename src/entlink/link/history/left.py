@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from entlink.link.history import rules
 from entlink.link.history.book import Book
 from entlink.model.runs import count_between
 from entlink.wire.records import BOTH_SIDES, Entry, Forgotten, Known, Outcomes, Record
@@ -30,24 +31,28 @@ class LeftOrders:
         self.names: set[str] = set()
         """Those of which the peer has yet to send a copy."""
         self.forgone: set[str] = set()
-        """Those that ended, after a loss of both disks, without outcomes that this disk had."""
+        """Those that, after a loss of both disks, have given up outcomes that this disk had."""
         self._book = book
         self._save = save
 
-    def give_way(self, theirs: Record) -> list[Outcomes]:
-        """Drop this end's copy. Returns its outcomes, which the peer's copy may have a use for."""
+    def give_way(self, theirs: Record) -> list[Known | Outcomes]:
+        """Drop this end's copy. Returns what it adds to the peer's, to be saved after that."""
         name = theirs.ticket.name
         if name not in self.names:
             return []
         self.names.remove(name)
         order = self._book.open[name]
-        is_same, outcomes = order.record.opened == theirs.opened, list(order.outcomes.values())
-        if outcomes and is_same and theirs.notes.restored == BOTH_SIDES:
-            mine, lost = order.record.committed, theirs.cursors[order.side].lost
-            if mine > theirs.committed or count_between(lost, order.cursor.through, mine):
-                self.forgone.add(name)
+        mine, outcomes = order.record, list(order.outcomes.values())
         self._save(Forgotten(name))
-        return outcomes if is_same else []
+        if mine.opened != theirs.opened:
+            return []
+        merged = rules.with_later_pairs(theirs, mine)
+        if outcomes and merged.notes.restored == BOTH_SIDES:
+            lost = merged.cursors[order.side].lost
+            is_reported_lost = count_between(lost, order.cursor.through, mine.committed) > 0
+            if is_reported_lost or mine.committed > merged.committed:
+                self.forgone.add(name)
+        return [*outcomes] if merged is theirs else [Known(merged), *outcomes]
 
     def finish(self) -> None:
         """The peer has sent all that it has. It will say which of those that stay have expired."""

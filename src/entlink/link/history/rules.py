@@ -9,6 +9,7 @@ from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.model.runs import count_between, is_long, reaching, room_in, union
 from entlink.wire.records import (
+    BOTH_SIDES,
     RECEIVER,
     Accepted,
     Acked,
@@ -100,7 +101,31 @@ def merge(one: Record, other: Record) -> Record:
     if one.revision == other.revision:  # a record of disk format 1 may lack these
         merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
     _trim(merged)
-    return merged
+    return with_later_pairs(merged, older)
+
+
+def with_later_pairs(record: Record, backup: Record) -> Record:
+    """A measured order that backups have ended gets the pairs that only a later one has.
+
+    Its ends may have handed those over, so no decision since can take them back.
+    """
+    is_cut_short = record.notes.restored == BOTH_SIDES and record.committed < backup.committed
+    is_sealed = record.ended and not record.failure
+    if not is_cut_short or is_sealed or record.ticket.terms.mode != "measure":
+        return record
+    shared = (commit for commit in record.commits if commit.end > acknowledged(backup))
+    if not all(commit in backup.commits for commit in shared):  # It went on from older disks.
+        return record
+    requester, receiver = map(_join_cursors, record.cursors, backup.cursors)
+    record = replace(
+        record,
+        committed=backup.committed,
+        commits=backup.commits,
+        cursors=(requester, receiver),
+        settled=max(record.settled, backup.settled),
+    )
+    _trim(record)
+    return record
 
 
 def acknowledged(record: Record) -> int:
