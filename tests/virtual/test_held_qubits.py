@@ -194,3 +194,15 @@ def test_operations_keep_their_order_across_a_new_session():
         cluster.run_until(lambda c=cluster: c.stations["a:b"].alive)
         cluster.run(gap_us / 1e6)
         assert flipped(cluster, pairs) == [1] * 4
+
+
+def test_the_lead_hears_of_a_release_that_was_lost_with_a_session():
+    cluster = Cluster([link(qubits=4)])
+    cluster.app("a").habits = cluster.app("b").habits = Habits(hoard=1)
+    pairs = hold_set(cluster, 3)
+    measure(cluster, "a", pairs)
+    cluster.inject("loss", "b>a", for_s=0.2, value=1)
+    measure(cluster, "b", pairs)
+    cluster.inject("rekey", "b", for_s=0)
+    cluster.run(2)
+    hold_set(cluster, 3, hold_ms=5)

@@ -19,6 +19,9 @@ from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire.channel import Pace
 
+_MAX_UNHEARD = 1024
+"""No link has more qubits."""
+
 
 class Follower:
     def __init__(self, end: End) -> None:
@@ -27,7 +30,7 @@ class Follower:
         self._timing = peer.Timing()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
-        self._untold: dict[int, peer.Freed] = {}  # by first half, of the holds that it had
+        self._unheard: dict[int, peer.Freed] = {}  # by first half, those that the lead may lack
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
@@ -53,10 +56,15 @@ class Follower:
     def tell(self, notice: peer.Notice, now: int) -> None:
         """Out of step, it is told again when the next epoch is safe."""
         end = self._end
-        if end.replica.state is SERVING:
-            end.peer.send(notice, Pace.TWICE if type(notice) is peer.Freed else Pace.URGENT)
-        elif type(notice) is peer.Freed:  # which no open order shows
-            self._untold[notice.first_half] = notice
+        is_serving, pace = end.replica.state is SERVING, Pace.URGENT
+        if type(notice) is peer.Freed:  # which no open order shows
+            if is_serving and end.peer.session and not end.peer.backlog:
+                self._unheard.clear()
+            self._unheard[notice.first_half], pace = notice, Pace.TWICE
+            if len(self._unheard) > _MAX_UNHEARD:
+                del self._unheard[next(iter(self._unheard))]
+        if is_serving:
+            end.peer.send(notice, pace)
 
     def advance(self, order: Order, now: int) -> None:
         """Only the lead moves an order on."""
@@ -73,8 +81,8 @@ class Follower:
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
-        untold, self._untold = self._untold, {}
-        for freed in untold.values():
+        unheard, self._unheard = self._unheard, {}
+        for freed in unheard.values():
             self.tell(freed, now)
 
     def new_calibration(self, old: Calibration) -> None:
