@@ -30,7 +30,6 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 
 | Bug | Why |
 |---|---|
-| After both nodes restart, a cancelled order for stored pairs that has no holder runs to its deadline | The station counts stored pairs by grant, and old disks could lack a later grant. Counting by order would add to every `Arm`. It was not built. |
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. |
 | Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. |
 | With 150 unsettled runs, good pairs are reported lost | A request is bounded. [Waiting for room can deadlock](outcomes.md#any-number-of-lost-runs). |

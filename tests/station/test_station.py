@@ -7,6 +7,7 @@ from entlink.audit.records import Born
 from entlink.hardware.device import Release, Rule
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, SECOND
+from entlink.policy import admission, standing_admission
 from entlink.station.station import REMEMBERED_GRANTS
 from entlink.wire.channel import Pace
 from entlink.wire.station_messages import (
@@ -121,6 +122,14 @@ def test_a_grant_keeps_its_place_however_many_others_pass_it():
     for _ in range(REMEMBERED_GRANTS + 10):
         rig.command(Release(rig.next_herald(rig.order(1)).halves, True))
     assert bound_after(rig, patient) == 8
+
+
+def test_a_new_session_loses_the_count_of_no_grant_that_a_link_can_have_open():
+    rig = Rig()
+    rig.impair(lit=False)
+    arms = [rig.order(1) for _ in range(3 * (admission.PLACES + standing_admission.PLACES))]
+    rig.redial("station", LEAD)
+    assert [count_of(rig, arm) for arm in (arms[0], arms[-1])] == [0, 0]
 
 
 def test_an_expired_grant_gives_way_at_once():

@@ -52,17 +52,10 @@ def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     assert run_to_end(cluster, heir) != ["fulfilled"]
 
 
-@pytest.mark.parametrize(
-    ("ordered", "station_too"),
-    [(key(3000), True), (Terms("keep", 3000, 0.9, 60_000, hold_ms=0), False)],
-)
-def test_a_cancel_ends_an_order_with_no_holder_that_may_have_been_fulfilled(
-    cluster, ordered, station_too
-):
-    order = acknowledged(cluster, "a", "b", ordered)
+def test_a_cancel_ends_an_order_with_no_holder_that_may_have_been_fulfilled(cluster):
+    order = acknowledged(cluster, "a", "b", key(3000))
     restart_applications(cluster)
-    if station_too:
-        cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
     cluster.inject("kill", "*", for_s=0.1)
     cluster.run(1)
     cluster.operator("a").ask(wire.Cancel, order=order.name)

@@ -143,6 +143,10 @@ def test_a_holder_is_asked_again_for_a_verdict_that_both_disks_lost(cluster, req
     assert states(cluster, order) == {"fulfilled"}
 
 
+def stored(pairs):
+    return Terms("keep", pairs, 0.9, 60_000, hold_ms=0)
+
+
 def abandon(cluster):
     for node in "ab":
         cluster.app(node).habits = Habits(resumes=False)
@@ -150,7 +154,7 @@ def abandon(cluster):
 
 
 @ENDS
-@pytest.mark.parametrize("ordered", [key(3000), Terms.standing(1, 0.9, 100, 600)])
+@pytest.mark.parametrize("ordered", [key(3000), stored(3000), Terms.standing(1, 0.9, 100, 600)])
 def test_a_cancel_ends_an_order_that_has_no_holder_after_both_nodes_restart(
     cluster, requester, receiver, ordered
 ):
@@ -167,15 +171,18 @@ def test_a_cancel_ends_an_order_that_has_no_holder_after_both_nodes_restart(
 
 @ENDS
 @pytest.mark.parametrize("station", ["runs", "restarts", "forgets"])
-def test_but_not_one_that_was_fulfilled_before_two_old_disks(cluster, requester, receiver, station):
-    order = acknowledged(cluster, requester, receiver, key(400))
+@pytest.mark.parametrize("kind", [key, stored])
+def test_but_not_one_that_was_fulfilled_before_two_old_disks(
+    cluster, requester, receiver, station, kind
+):
+    order = acknowledged(cluster, requester, receiver, kind(400))
     disks = copy_disks(cluster)
     if station == "restarts":
         cluster.run(0.7)
         cluster.inject("kill_station", "a:b", for_s=0.1)
     assert run_to_end(cluster, order) == ["fulfilled"]
     for _ in range(REMEMBERED_STREAMS * (station == "forgets")):
-        run_to_end(cluster, cluster.app("a").order("b", key(1)))
+        run_to_end(cluster, cluster.app("a").order("b", kind(1)))
     abandon(cluster)
     restart(cluster, disks)
     cluster.run(1)

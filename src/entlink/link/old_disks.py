@@ -1,7 +1,7 @@
 """Keeps two old disks from reviving an order that had ended, where anything else still knows.
 
 The station is a third witness of the failures of resumable orders, which no client may be left to
-recall, and of how many pairs they have had. And a catch-up marks the orders that only backups have.
+recall, and of how many pairs any order has had. And a catch-up marks those that only backups have.
 """
 
 from collections.abc import Callable
@@ -29,7 +29,7 @@ class OldDisks:
         self._station = station
         self._cancel = cancel
         self._failed = FailedOrders()
-        self._totals: Totals | None = None
+        self._totals: dict[bool, Totals] = {}  # by whether they are of stored pairs
 
     def bear_witness(self, order: Order) -> None:
         """At the lead, of an order that has failed, once applications may be told so."""
@@ -51,14 +51,21 @@ class OldDisks:
             self.review(order, now)
 
     def station_counted(self, totals: Totals, _: int) -> None:
-        self._totals = totals
+        self._totals[totals.are_stored] = totals
+
+    def keep_house(self) -> None:
+        """Call once caught up."""
+        if self._totals and not any(o.record.doubted for o in self._replica.book.open.values()):
+            self._totals.clear()
 
     def had_too_few(self, record: Record) -> bool:
         """Whether the station shows that it was not fulfilled before this process started."""
-        if (totals := self._totals) is None or totals.run != record.run:
+        terms = record.ticket.terms
+        totals = self._totals.get(terms.mode == "keep")
+        if totals is None or totals.run != record.run or terms.periods:
             return False
         unlisted = 0 if record.opened > totals.forgotten_through else NEVER
-        return totals.counts.get(record.opened, unlisted) < record.ticket.terms.pairs
+        return totals.counts.get(record.opened, unlisted) < terms.pairs
 
     def review(self, order: Order, now: int) -> None:
         record = order.record

@@ -11,24 +11,26 @@ class LastCounts:
         self.forgotten_through = 0
         """No later stamp has been crowded out."""
         self._limit = limit
+        self._latest = 0  # Most stamps are later still, and need no search.
         self._stamps, self._counts = array("q"), array("q")  # oldest first
 
     def __contains__(self, stamp: int) -> bool:
-        return stamp in self._stamps
+        return stamp <= self._latest and stamp in self._stamps
 
     def items(self) -> Iterator[tuple[int, int]]:
         return zip(self._stamps, self._counts, strict=True)
 
     def get(self, stamp: int) -> int | None:
-        return self._counts[self._stamps.index(stamp)] if stamp in self._stamps else None
+        return self._counts[self._stamps.index(stamp)] if stamp in self else None
 
     def put(self, stamp: int, count: int) -> None:
         stamps, counts = self._stamps, self._counts
-        if stamp in stamps:
+        if stamp <= self._latest and stamp in stamps:
             at = stamps.index(stamp)
             del stamps[at], counts[at]
         elif len(stamps) >= self._limit:
             self.forgotten_through = max(self.forgotten_through, stamps[0])
             del stamps[0], counts[0]
+        self._latest = max(self._latest, stamp)
         stamps.append(stamp)
         counts.append(count)

@@ -37,8 +37,8 @@ from entlink.wire.station_messages import (
 )
 
 LEAD = 0
-REMEMBERED_GRANTS = 256
-"""Twice a link's queue. An end that has restarted asks how far its grants got."""
+REMEMBERED_GRANTS = 1024
+"""More than a link can have open. An end that has restarted asks how far its grants got."""
 _GONE_NS = 300 * MS
 """An end that has been silent for so long gets no more sets, and nor does its peer."""
 
@@ -104,7 +104,7 @@ class Station:
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = LastCounts(REMEMBERED_GRANTS)  # by stamp, the positions bound
         self._failed = FailedOrders()
-        self._measured = StreamCounts()
+        self._measured, self._stored = StreamCounts(), StreamCounts()
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
@@ -180,6 +180,7 @@ class Station:
             self._finish(stamp, now)
         self._light, self.serve_at = None, now
         if end == LEAD:  # Both its nodes may have come back with old disks.
+            self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
             if self._failed.reasons:
                 self.channels[LEAD].send(Failures(self._failed.reasons))
@@ -256,6 +257,7 @@ class Station:
                 self._drop(now)
             self._queue.remove((slot.rank, stamp))
         self._finished.put(stamp, grant.bound)
+        self._stored.add(grant.arm.opened, grant.bound)
 
     def _number(self, nonce: int, count: int) -> int:
         before = self._numbered[1] if self._numbered[0] == nonce else 0

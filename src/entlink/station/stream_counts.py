@@ -1,4 +1,4 @@
-"""How many pairs this run of the station has measured for each order.
+"""How many pairs this run of the station has measured, or bound, for each order.
 
 Two nodes that have restarted cannot trust their disks. A count that is short of an order's number
 shows them that no disk can have lost its fulfilment.
@@ -22,5 +22,5 @@ class StreamCounts:
             so_far = NEVER if stream <= self._counts.forgotten_through else 0
         self._counts.put(stream, min(so_far + count, NEVER))
 
-    def totals(self, run: int) -> Totals:
-        return Totals(run, dict(self._counts.items()), self._counts.forgotten_through)
+    def totals(self, run: int, *, are_stored: bool = False) -> Totals:
+        return Totals(run, dict(self._counts.items()), self._counts.forgotten_through, are_stored)

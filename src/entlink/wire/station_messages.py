@@ -17,6 +17,8 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
     slot: Slot
     fidelity_loss: float = MAX_LOSS
     """That its plan and its bounds allow for. It waits while the link may have lost more."""
+    opened: int = 0
+    """Its order's, by which the station counts its pairs."""
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):
@@ -112,12 +114,13 @@ class Failures(Struct, frozen=True, array_like=True, tag=13):
 
 
 class Totals(Struct, frozen=True, array_like=True, tag=20):
-    """To the lead, when a session starts: the pairs that this run has measured, by stream."""
+    """To the lead, when a session starts: the pairs that this run has made, by order's opening."""
 
     run: int
     counts: dict[int, int]
     forgotten_through: int
-    """A later stream that is not listed has had none."""
+    """A later order that is not listed has had none."""
+    are_stored: bool = False
 
 
 ToStation = Arm | Withdraw | Remind | Sampled | Failures

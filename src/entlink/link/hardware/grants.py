@@ -106,7 +106,8 @@ class Grants:
         if (queued := self.queue.get(stamp)) is None:
             return None
         queued.armed = True
-        self._hardware.station.send(Arm(queued.grant, queued.slot, self._fidelity_loss), _TWICE)
+        arm = Arm(queued.grant, queued.slot, self._fidelity_loss, queued.order.record.opened)
+        self._hardware.station.send(arm, _TWICE)
         return queued.slot
 
     def heralded(self, herald: Herald) -> tuple[Order, Grant] | None:

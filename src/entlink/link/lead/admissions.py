@@ -432,7 +432,7 @@ class Admissions:
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
-        record.run = 0 if is_stored else self._epochs.findings.light.run
+        record.run = self._epochs.findings.light.run
         record.clock, record.allotted = request.clock, job.allotted
         self._admitted += 1
         record.submitted, record.lifeline = request.submitted, request.lifeline
