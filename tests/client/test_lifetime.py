@@ -407,8 +407,8 @@ def test_each_of_two_overlapping_accepts_has_its_answer():
     script = Script()
     refs = [script.session.accept([sender], script.now) for sender in ("a/x", "a/y")]
     script.disconnect()
-    assert [line.senders for line in script.connect()] == [("a/x",), ("a/y",)]
-    script.say(*map(wire.Ok, refs))
+    assert [line.senders for line in script.connect()] == [("a/y",)]
+    script.say(wire.Ok(refs[-1]))
     assert [event.ref for event in script.told(events.Answered)] == refs
 
 

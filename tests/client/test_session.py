@@ -230,3 +230,27 @@ def test_it_remembers_only_so_many_orders_however_they_end(monkeypatch):
         script.say(wire.Refused(refused.name, Quote(0, Reason.OVERLOADED)))
         session.detach(detached, script.now)
     assert list(session._orders.known) == [f"a/alice/e{number}" for number in (17, 18, 19)]
+
+
+def test_a_new_connection_is_sent_only_the_last_of_the_waiting_accepts():
+    script = Script(connect=False)
+    refs = [script.session.accept([f"*/app{n}"], script.now) for n in range(200)]
+    (accept,) = script.connect()
+    assert accept.senders == ("*/app199",) and not script.told(events.Answered)
+    script.say(wire.Ok(accept.ref))
+    assert sorted(each.ref for each in script.told(events.Answered)) == refs
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_an_accept_stands_on_a_new_connection_that_refuses_the_next(is_answered):
+    script = Script()
+    first = script.session.accept(["*/bob"], script.now)
+    if is_answered:
+        script.say(wire.Ok(first))
+    script.disconnect()
+    second = script.session.accept(["*/eve"], script.now)
+    said = script.connect()
+    script.say(wire.Error("invalid", "too many wildcards", second))
+    assert first in [line.ref for line in said + script.sent()]
+    script.say(wire.Ok(first))
+    assert script.session.is_accepting

@@ -88,3 +88,18 @@ def test_a_repeat_of_a_stored_order_has_its_voids(alice):
         order = first.create_keep("b", "bob", **wanted)  # which bob never reads
         assert list(order) and eventually(lambda: order.void)
         assert second.create_keep("b", "bob", **wanted).void == order.void
+
+
+def test_a_holder_can_fetch_the_rest_as_soon_as_its_order_has_failed(cluster, alice):
+    with alice() as client:
+        order = client.create_measure("b", "bob", **KEY | {"pairs": 10, "deadline_ms": 3000})
+        cluster.supervisor.kill("b")  # so that the verdict waits
+        assert str(order.outcome()) == "failed: deadline"
+        client.timeout_s = 0.2
+        with pytest.raises(entlink.NodeUnreachable):
+            client.resume(order.cursor)
+        client.timeout_s = 30
+        cluster.supervisor.start("b")
+        again = client.resume(order.cursor)
+        list(again)
+        assert str(again.outcome()) == "failed: deadline"

@@ -122,13 +122,11 @@ class Session:
         orders.verdicts.restart(orders.unrecorded.values())
         self._work_off_backlogs(now)
         for question in self._questions.values():
-            if question is not self._accepting:
+            if type(question) is not wire.Accept:
                 self._send(question, now)
         releases, self._releases = self._releases, deque(maxlen=MAX_UNSENT_RELEASES)
         self.release(releases, now)
-        if self._accepting:
-            self._accepting.again |= self._accepting.ref not in self._questions
-            self._send(self._accepting, now)
+        self._repeat_accept(now)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
@@ -208,6 +206,11 @@ class Session:
     def knows(self, order: Order) -> bool:
         return self._orders.known.get(order.name) is order
 
+    def is_recording(self, name: str) -> bool:
+        """Whether its verdict on the order is on its way. It cannot resume it until then."""
+        decided = self._orders.unrecorded.get(name)
+        return decided is not None and decided.chance is not None and not decided.detached
+
     def peer_of(self, name: str) -> str | None:
         """Where this client has placed or received the order, if it remembers."""
         order = self._orders.known.get(name)
@@ -259,9 +262,7 @@ class Session:
         deadline, last_seen, settled = cursor.deadline, cursor.last_seen, cursor.settled
         past = last_seen, settled, cursor.period or 0
         check(wire.Resume(*place, 0, False, deadline, *past, opened=cursor.opened, now=now))
-        decided = self._orders.unrecorded.get(cursor.order)
-        is_decided = decided and decided.chance is not None and not decided.detached
-        if cursor.order in self._orders.open or is_decided:
+        if cursor.order in self._orders.open or self.is_recording(cursor.order):
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
@@ -420,12 +421,31 @@ class Session:
                 self._orders.failures.add(name, peer, terms, answer.reason, now, answer.opened)
         elif isinstance(answer, wire.Results) and isinstance(question, wire.Operate):
             self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
+        if type(question) is wire.Accept:
+            self._accept_answered(question, answer, now)
+        elif self._accepting and answer == wire.Ok(self._accepting.ref):  # Its call has given up.
+            self._accept_answered(self._accepting, answer, now)
         if question:
-            if question is self._accepting and isinstance(answer, wire.Error):
-                self._accepting = self._accepted  # which still stands at the node
-            elif type(question) is wire.Accept and isinstance(answer, wire.Ok):
-                self._accepted = question
             self.events.append(events.Answered(now, answer.ref, answer))
+
+    def _accept_answered(self, accept: wire.Accept, answer: events.Answer, now: int) -> None:
+        """A new connection is sent only the last. Unless refused, that replaces the others."""
+        earlier = [
+            q for q in self._questions.values() if type(q) is wire.Accept and q.ref < accept.ref
+        ]
+        if isinstance(answer, wire.Ok):
+            self._accepted = accept
+            for replaced in earlier:
+                del self._questions[replaced.ref]
+                self.events.append(events.Answered(now, replaced.ref, wire.Ok(replaced.ref)))
+        elif accept is self._accepting:
+            self._accepting = earlier[-1] if earlier else self._accepted
+            self._repeat_accept(now)
+
+    def _repeat_accept(self, now: int) -> None:
+        if accept := self._accepting:
+            accept.again |= accept.ref not in self._questions
+            self._send(accept, now)
 
     def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:
         if welcome.node != self.credential.node:

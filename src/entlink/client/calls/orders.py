@@ -39,6 +39,8 @@ from entlink.wire import client_messages as wire
 
 HANG_UP_S = 0.5
 """A node gets this long to see that an order's earlier client has hung up."""
+RECORDING_S = 0.01
+"""About how long both nodes take to record a verdict."""
 ACCEPT_GAP_NS, ACCEPT_BURST = 2 * SECOND // ACCEPTS_PER_S, ACCEPTS_PER_S // 4
 """Well within the limit past which the node hangs up."""
 
@@ -235,16 +237,20 @@ def _resume(
 ) -> Steps[Reader[Any]]:
     session, cursor = client.session, _on_this_clock(cursor)
     session.show_life()
+    give_up_at = after(client.timeout_s)
+    while session.is_recording(cursor.order):
+        if now_ns() >= give_up_at:
+            raise _no_answer_from_both(client)
+        yield from pause(client, RECORDING_S)
     order = session.resume(cursor, now := now_ns(), if_gone=if_gone, report_gap=report_gap)
     reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
-    give_up_at, deadline = after(client.timeout_s), order.cursor.deadline
+    deadline = order.cursor.deadline
     if deadline is not None and deadline > now:
         give_up_at = min(give_up_at, deadline)
     try:
         while order.resuming and not order.is_over:
             if now_ns() >= give_up_at:
-                node = client.credential.node
-                raise NodeUnreachable(f"node {node} did not answer in time: it or its peer is down")
+                raise _no_answer_from_both(client)
             yield reader.wait()[0], give_up_at
     finally:
         if order.resuming and not order.is_over:
@@ -334,6 +340,11 @@ def _caught_up_status(client: BaseClient, order: str) -> Steps[wire.Status]:
         return status
 
     return patiently(client, question)
+
+
+def _no_answer_from_both(client: BaseClient) -> NodeUnreachable:
+    node = client.credential.node
+    return NodeUnreachable(f"node {node} did not answer in time: it or its peer is down")
 
 
 def _start_of(name: str, peer: str, terms: Terms | None) -> Cursor:
