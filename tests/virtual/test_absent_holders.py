@@ -99,3 +99,15 @@ def test_one_that_runs_and_never_gives_its_verdict_is_given_up(cluster):
     sealed_for_a_raw_holder(cluster, "raw", {"first": True}).answer_pings()
     cluster.run(61)
     assert look_up(cluster, "b", "a/app/k").state == "unconfirmed"
+
+
+def test_a_restarted_node_lets_a_holder_that_timed_out_give_its_own_reason():
+    cluster = Cluster([link(emitters=1)], seed=1)
+    order = acknowledged(cluster, "a", "b", Terms("keep", 8, 0.9, 1500, hold_ms=0))
+    cluster.inject("kill", "a", for_s=2)
+    cluster.run(0.001)
+    RawClient(cluster, "b", "app").send("cancel", ref=1, order=order.name)
+    cluster.run(1.9)
+    cluster.inject("pause_app", "a", for_s=0.4)
+    cluster.run(3)
+    assert [told.reason for told in recorded(cluster, records.Outcome)] == ["deadline"] * 2

@@ -179,6 +179,9 @@ class Verdicts:
             due = max(self._holder_lost_at(order, deadline), deadline + DEADLINE_SLACK_NS)
         elif end.replica.is_safe(order) and order.name in end.book.open:
             told_at = (order.quiet_since or now) if order in self._readers else order.left_at
+            if not order.acknowledged and self._holder_lives(order) is not False:
+                # It may have given up while this node was down, and has yet to find it and say why.
+                deadline = max(deadline, self.listening_since + VERDICT_GRACE_NS)
             due = min(self._failure_told_at(order, told_at), deadline)
         else:
             return
