@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink import lifeline
-from entlink.client import events, late
+from entlink.client import events
 from entlink.client.errors import InvalidRequest
 from entlink.client.reader import Reader
 from entlink.client.stream import Cursor
@@ -41,7 +41,7 @@ def script():
 def reading(script, monkeypatch):
     """Makes a reader that goes by the script's clock."""
     monkeypatch.setattr("entlink.client.reader.now_ns", lambda: script.now)
-    return lambda order: Reader(script.session, order, auto_ack=True)
+    return lambda order, auto_ack=True: Reader(script.session, order, auto_ack=auto_ack)
 
 
 def next_block(reader):
@@ -102,27 +102,29 @@ def test_pairs_that_come_after_the_loop_has_ended_are_not_acknowledged(script, r
     script.wait(SECOND)
     assert next_block(reader) is None
     script.say(measured(OWN, 0, 4))
-    late.LatePairs().collect(reader)
+    reader.collect_late()
     assert wire.Ack not in map(type, script.sent()) and reader.cursor.through == 0
     assert len(next_block(reader)) == reader.cursor.through == 4
 
 
-@pytest.mark.parametrize(("limit", "size"), [("MAX_LATE_ORDERS", 2), ("MAX_LATE_PAIRS", 8)])
-def test_the_oldest_are_given_up_before_they_lock_the_application_out(
-    script, reading, monkeypatch, limit, size
-):
-    monkeypatch.setattr(late, limit, size)
-    kept = late.LatePairs()
-    for number in range(3):
-        order = script.session.place("b", "bob", MEASURE, script.now, id=str(number))
-        script.say(wire.Acknowledged(order.name, 0.99))
-        script.wait(SECOND)
-        reader = reading(order)
-        assert next_block(reader) is None
-        script.say(measured(order.name, 0, 4))
-        kept.collect(reader)
-    (ack,) = [line for line in script.sent() if isinstance(line, wire.Ack)]
-    assert (ack.order, ack.through, ack.lost[0].position, ack.lost[0].end) == ("a/alice/0", 4, 0, 4)
+def asked_for_room(script, reader):
+    """Returns the runs that the client gives up."""
+    script.say(wire.Void(OWN, (), crowded=True))
+    reader.collect_late()
+    acks = [line for line in script.sent() if isinstance(line, wire.Ack)]
+    return [(run.position, run.end) for ack in acks for run in ack.lost]
+
+
+def test_late_pairs_are_given_up_for_room_once_all_before_them_are_read_and_saved(script, reading):
+    reader = reading(script.acknowledged(MEASURE), auto_ack=False)
+    script.say(measured(OWN, 0, 2))
+    script.wait(SECOND)
+    assert asked_for_room(script, reader) == []
+    assert len(next_block(reader)) == 2 and next_block(reader) is None
+    script.say(measured(OWN, 2, 3))
+    assert asked_for_room(script, reader) == []
+    reader.acknowledge(None)
+    assert asked_for_room(script, reader) == [(2, 5)]
 
 
 def test_a_cursor_stops_short_of_lost_blocks_that_were_not_given(script, reading):

@@ -4,6 +4,7 @@ import pytest
 
 from entlink.link.lead import admissions
 from entlink.model.limits import MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
+from entlink.node.service import crowding
 from entlink.virtual.cluster import Cluster
 from tests.support.backlogs import idle_reader
 from tests.support.raw_client import RawClient, terms
@@ -84,3 +85,28 @@ def test_a_backlog_is_sent_as_fast_as_it_is_read(cluster):
         sent.append(sum(len(event.get("outcomes", ())) for event in later.events))
         later.send("pong")
     assert sent[0] < 3 * WINDOW and sent[-1] == 4 * WINDOW
+
+
+@pytest.mark.parametrize(("limit", "size"), [("MAX_LATE_ORDERS", 2), ("MAX_LATE_PAIRS", 20)])
+def test_all_clients_of_an_application_share_the_room_for_late_pairs(
+    cluster, monkeypatch, limit, size
+):
+    monkeypatch.setattr(crowding, limit, size)
+    clients = [
+        RawClient(cluster, "a", app, str(n)) for n, app in enumerate(["other"] + 4 * ["app"])
+    ]
+    for number, (client, app) in enumerate(zip(clients, ["other"] + 4 * ["app"], strict=True)):
+        placing = {"id": str(number), "receiver": app, "submitted": cluster.loop.now}
+        client.send("order", peer="b", terms=terms(pairs=10, deadline_ms=500), **placing)
+        cluster.run(0.1)
+
+    def asked():
+        for client in clients:
+            client.events.clear()
+        cluster.run(3)
+        return [any(void.get("crowded") for void in each.of_type("void")) for each in clients]
+
+    assert asked() == asked() == [False, True, True, False, False]
+    clients[-1].send("ack", order="a/app/4", through=10)
+    cluster.run(0.01)
+    assert asked() == [False, True, False, False, False]

@@ -8,7 +8,7 @@ from entlink.virtual.cluster import Cluster
 from entlink.virtual.timing import Timing
 from entlink.wire.records import RECEIVER, REQUESTER
 from tests.support.disks import acknowledged
-from tests.support.virtual import key, link, recorded
+from tests.support.virtual import key, link, recorded, run_to_end
 
 
 def resumed_by(cluster, client, order, peer):
@@ -59,3 +59,34 @@ def test_a_holder_that_let_go_and_reads_the_rest_is_waited_for():
     cluster.inject("kill", "a", for_s=0.1)
     cluster.run(100)
     assert not recorded(cluster, records.Void, "b")
+
+
+def replaced_unawares(cluster):
+    """The first receiver was cut off when the heir came. Both are paused and disconnected."""
+    first = cluster.app("b")
+    order = acknowledged(cluster, "a", "b", key(3000, 20_000))
+    cluster.run(0.5)
+    first.disconnect(0)
+    first.pause()
+    heir = first.second_client(lambda _: None)
+    resumed_by(cluster, heir, order, "a")
+    heir.disconnect(0)
+    heir.pause()
+    return first, heir, order
+
+
+@pytest.mark.parametrize("restarted", ["", "b", "*"])
+@pytest.mark.parametrize("lifelines", [False, True])
+def test_a_receiver_that_never_heard_of_its_successor_leaves_it_time_to_return(
+    lifelines, restarted
+):
+    cluster = Cluster([link()], seed=1, timing=Timing(lifelines=lifelines))
+    first, heir, order = replaced_unawares(cluster)
+    if restarted:
+        cluster.inject("kill", restarted, for_s=0.1)
+    first.resume()
+    cluster.run(1 if restarted else 0.3)
+    assert first.session.connected
+    assert last_client(cluster, "b", order, RECEIVER) == heir.session.client_id
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    assert last_client(cluster, "b", order, RECEIVER) == first.session.client_id

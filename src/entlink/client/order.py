@@ -294,6 +294,9 @@ class Order(OrderState, eq=False):
         self._add_voids(message.lost, now)
         if message.expired:
             self._report_losses(now, barred=True)
+        if message.crowded and self.is_over:
+            self.is_crowded = True
+            self._out.events.append(events.PairsReady(now, self))
 
     def _add_voids(self, runs: Runs, now: int) -> None:
         if not self.is_resumable and self.outcome and self.outcome.fulfilled:

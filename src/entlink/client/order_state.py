@@ -57,6 +57,8 @@ class OrderState(Struct, eq=False):
     detached: bool = False
     is_forfeited: bool = False
     """Whether no client will ever save its measured pairs."""
+    is_crowded: bool = False
+    """Whether its node has just asked for the room that its unread pairs take."""
     unrecorded: bool = False
     """Whether the nodes have yet to record this client's verdict."""
     is_asking: bool = False

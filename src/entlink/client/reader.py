@@ -77,20 +77,16 @@ class Reader(Generic[B]):
         through = self._given if through is None else through
         self.session.acknowledge(self.order, through, now_ns())
 
-    @property
-    def late_pairs(self) -> int:
-        return self._late[-1].end - self._late[0].position if self._late else 0
+    def collect_late(self) -> None:
+        """Those that come after the loop has ended go to `on_event`, and stay on the node.
 
-    def collect_late(self) -> bool:
-        """Those that come after the loop has ended go to `on_event`. Returns whether any wait."""
-        while self._finished and (block := self.session.take(self.order, now_ns())) is not None:
+        They are given up if it needs the room, unless earlier pairs have yet to be saved.
+        """
+        order, is_crowded, self.order.is_crowded = self.order, self.order.is_crowded, False
+        while self._finished and (block := self.session.take(order, now_ns())) is not None:
             self._late.append(block)
-        return bool(self._late) and self.order.stream.acknowledged < self._late[-1].end
-
-    def give_up_late(self) -> None:
-        """Not if another reader has the order, or the application has yet to save earlier pairs."""
-        order = self.order
-        if self.session.knows(order) and order.stream.acknowledged >= self._given:
+        is_left = self._finished and order.stream.acknowledged >= self._given
+        if is_crowded and is_left and self.session.knows(order):
             self._late.clear()
             order.forfeit(now_ns())
 

@@ -47,6 +47,8 @@ MAX_UNSAVED_PAIRS = 4 * WINDOW
 """An application with so many unacknowledged on a link gets no new measured order there."""
 MAX_UNSAVED_ORDERS = 256
 """A receiver with so many finished ones to acknowledge gets no more from their senders."""
+MAX_LATE_ORDERS, MAX_LATE_PAIRS = MAX_OPEN_PER_APPLICATION // 4, MAX_UNSAVED_PAIRS // 2
+"""Of its ended orders. Past either, its clients are asked to give up the oldest that are unread."""
 MAX_REPLACED_HOLDERS = 8
 MAX_RECORDED_LOST_RUNS = 512
 """More than fit in one request of a client that lists all its losses, as it must."""

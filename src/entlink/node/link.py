@@ -15,6 +15,7 @@ from entlink.model.names import is_quote
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
+from entlink.node.service.crowding import ask_for_room
 from entlink.node.service.holders import Holders
 from entlink.node.service.last_words import LastWords
 from entlink.node.service.losses import forsake
@@ -144,6 +145,7 @@ class Link:
         self.removal.keep_house(retention_ns, now)
         if end.replica.caught_up:
             self.last_words.keep_house(now)
+            end.old_disks.keep_house()
         if not (end.book.open and end.replica.caught_up):
             return end.config.is_removed
         for order in end.book.open.values():
@@ -154,6 +156,7 @@ class Link:
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)
         self.receiving.adopt_orphans(now)
+        ask_for_room(end.book, self.readers)
         self.holders.cancel_for_removed_applications(now)
         self.verdicts.recall(now)
         self.verdicts.note_missing(now)

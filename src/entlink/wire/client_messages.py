@@ -387,6 +387,8 @@ class Void(_Event):
     """As in `lost_pairs`."""
     expired: bool = False
     """The retention time is up. Pairs that have yet to be handed over are lost."""
+    crowded: bool = False
+    """The application is short of room. If it has stopped reading the order, the rest is lost."""
 
 
 class Complete(_Event):

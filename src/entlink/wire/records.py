@@ -128,6 +128,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A bit for each side that has since stopped waiting for its own client."""
     successor: tuple[int, str, str] = (0, "", "")
     """How often another client than the holder has read on at its end; the last; its lifeline."""
+    earlier: tuple[str, ...] = ()
+    """The last few receiving clients before that in `reader`, with which they change."""
 
 
 class Record(Struct, array_like=True):
@@ -175,7 +177,7 @@ class Record(Struct, array_like=True):
     taken_over: int = 0
     """The stamp at which the holder last changed."""
     run: int = 0
-    """Of a measured order: the station's, when it was admitted. No earlier run has served it."""
+    """The station's, when it was admitted. No earlier run has served it."""
     allotted: float | None = None
     """The part of the link that it was admitted with: of a booking's time, or a hold's qubits."""
 

@@ -9,7 +9,6 @@ from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
-from entlink.client.late import LatePairs
 from entlink.client.order import Order
 from entlink.client.session import Session
 from entlink.clock import now_ns
@@ -40,7 +39,6 @@ class BaseClient(ABC):
         self._answers: dict[int, events.Answer | None] = {}
         self._incoming: deque[Order] = deque(maxlen=MAX_UNRECEIVED)
         self._accepting = False
-        self._late = LatePairs()
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._waiters: dict[object, list[Callable[[], object]]] = {}
@@ -90,7 +88,7 @@ class BaseClient(ABC):
                 self._connection.leave_timer()
                 self._wake(order)
             if order.is_over and order.context:
-                self._late.collect(order.context)
+                order.context.collect_late()
         elif type(event) is events.OrderIncoming:
             self._incoming.append(event.order)
             self._wake(self)

@@ -234,15 +234,17 @@ def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
 
 def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.forsaken, other.forsaken)
-    reader, lifeline = max((one.reader, one.lifeline), (other.reader, other.lifeline))
+    reader, lifeline, earlier = max(
+        (one.reader, one.lifeline, one.earlier), (other.reader, other.lifeline, other.earlier)
+    )
     short, released = max(one.short, other.short), max(one.released, other.released)
     flags = one.restored | other.restored, one.cancelled or other.cancelled
     removal = one.removed or other.removed, one.abandoned or other.abandoned
     expiry = one.expired or other.expired, one.waived | other.waived
-    earlier = Notes(
+    joined = Notes(
         reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry
     )
-    return replace(earlier, successor=max(one.successor, other.successor))
+    return replace(joined, successor=max(one.successor, other.successor), earlier=earlier)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

@@ -67,7 +67,7 @@ class LastWords:
             return order.is_left or not self._end.host.is_alive(lifeline)
         answers = self._pulses.take((order, through), connection, now) or 0
         if answers == 1:
-            self._readers.tell_of_expiry(order)
+            self._readers.urge(order, expired=True)
         return answers >= 2
 
     def _waive(self, order: Order, now: int) -> None:

@@ -9,7 +9,7 @@ from entlink.link.end import End
 from entlink.link.history import deadlines, rules
 from entlink.link.old_disks import is_from_backups
 from entlink.link.order import Order
-from entlink.model.limits import WINDOW
+from entlink.model.limits import RECONNECT_GRACE_NS, WINDOW
 from entlink.model.orders import Lost, Reason
 from entlink.model.time import MS
 from entlink.node.connection import Connection
@@ -104,7 +104,7 @@ class Progress:
             )
             _answer(connection, request, client.Status(order.name, "unknown"))
             return
-        if self._only_watches(order, connection, request):
+        if self._only_watches(order, connection, request, now):
             self.acknowledge(order, connection, request, now)
             self._readers.watch(order, connection, now, request.claim)
             self._end.changed(order, now)
@@ -158,7 +158,9 @@ class Progress:
         reads_on = is_heir and record.ticket.terms.is_resumable
         return reads_on or outcome(self._end, order)[0] != "running"
 
-    def _only_watches(self, order: Order, connection: Connection, request: client.Resume) -> bool:
+    def _only_watches(
+        self, order: Order, connection: Connection, request: client.Resume, now: int
+    ) -> bool:
         """A client that merely reconnects does not displace the one that has read on after it."""
         record = order.record
         if request.take_over or not request.claim:
@@ -170,12 +172,14 @@ class Progress:
         if order in self._readers:
             return self._is_read_by_another(order, connection)
         last, lifeline = record.last_client(order.side)
-        has_left = order.left_at or order.is_released or order.name not in self._end.book.open
+        is_overdue = order.left_at and now >= order.left_at + RECONNECT_GRACE_NS
+        has_left = is_overdue or order.is_released or order.name not in self._end.book.open
         if has_left or last in ("", connection.client):
             return False
-        # The node has restarted. Its disk may lack the note of a receiver that came later still.
+        # After a restart, its disk may lack the note of a receiver that came later still.
+        is_earlier = order.left_at or request.watching or connection.client in record.notes.earlier
         is_alive = self._end.host.is_alive(lifeline)
-        if request.watching or order.side == REQUESTER:
+        if is_earlier or order.side == REQUESTER:
             return is_alive is not False
         return bool(is_alive) and not record.doubted
 

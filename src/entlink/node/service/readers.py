@@ -6,7 +6,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
 from entlink.link.order import Order
-from entlink.model.limits import VERDICT_GRACE_NS
+from entlink.model.limits import MAX_REPLACED_HOLDERS, VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import refusal
 from entlink.model.runs import Runs, covers
@@ -175,17 +175,21 @@ class Readers:
                 self._conclude(order, reader)  # It has forgotten it before that was safe.
             self._unlink(order.name)
 
-    def tell_of_expiry(self, order: Order) -> None:
+    def urge(self, order: Order, *, expired: bool = False, crowded: bool = False) -> None:
+        """Ask its reader to give up pairs."""
         if reader := self._readers.get(order.name):
             about = reader.void, reader.settled, reader.more
-            reader.connection.send(client.Void(order.name, *about, expired=True))
+            reader.connection.send(client.Void(order.name, *about, False, expired, crowded))
 
     def _note_reader(self, order: Order, connection: Connection) -> None:
         changes, last = order.record.notes.reader
         if self._watchers:
             self.stop_watching(order, connection)
         if last != connection.client and order.name in self._end.book.open:
-            notes = Notes(reader=(changes + 1, connection.client), lifeline=connection.lifeline)
+            earlier = (*order.record.notes.earlier, last)[-MAX_REPLACED_HOLDERS:]
+            notes = Notes(
+                (changes + 1, connection.client), lifeline=connection.lifeline, earlier=earlier
+            )
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
     def _note_successor(self, order: Order, connection: Connection) -> None:

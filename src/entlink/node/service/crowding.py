@@ -1,0 +1,22 @@
+"""Keeps the measured pairs of ended orders, which nobody may read, from locking an application out.
+
+Only its node sees all of its clients. Only a client knows whether its application is still reading.
+"""
+
+from collections import Counter
+
+from entlink.link.history.book import Book
+from entlink.model.limits import MAX_LATE_ORDERS, MAX_LATE_PAIRS
+from entlink.node.service.readers import Readers
+
+
+def ask_for_room(book: Book, readers: Readers) -> None:
+    """Tell the readers of all but each application's newest such orders."""
+    orders, pairs = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+    for order in reversed(book.open.values()):
+        unsaved, who = order.record.committed - order.cursor.through, (order.app, order.side)
+        if order.record.ended and unsaved > 0 and not order.stored:
+            orders[who] += 1
+            pairs[who] += unsaved
+            if orders[who] > MAX_LATE_ORDERS or pairs[who] > MAX_LATE_PAIRS:
+                readers.urge(order, crowded=True)
