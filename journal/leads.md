@@ -10,18 +10,7 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - A `network.json` that is put back with an older count of removals should cancel a live link's orders.
 - A lead that restarts during a removal, on a disk of 0.2.0 with a noisy epoch, should forget the loss.
 
-**Outcomes**
-- Seen once: `resume` just after a deadline raised "already has", and worked 50 ms later.
-- Seen three times, under faults: the two ends gave different reasons for one failure.
-- Blocks that are taken after `close` are never acknowledged. A reconnect sends all waiting `accept` calls at once, and can be dropped as `too_fast`.
-- A successor that has hung up can still be displaced by an earlier client that reconnects. A receiver that never heard that it was
-  replaced can take its order back after a restart, if its successor is on another machine.
-- `LatePairs` goes on counting pairs that were since resumed and saved.
-
 **Qubits and stations**
-- A `Freed` that is lost as a session ends is not sent again, so the lead counts those qubits until the hold ends.
-- With over 256 open grants, a restart may overflow the station's `REMEMBERED_GRANTS`, and put pairs in doubt.
-- Seen twice on a busy machine: 3 s after a node's restart, the truth record still had one of its halves.
 - On a noisy link, an order whose memory takes over 5 s to warm may stay refused as `cold`.
 
 **Shares**

@@ -30,6 +30,15 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 
 | Bug | Why |
 |---|---|
-| A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. |
-| Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. |
-| With 150 unsettled runs, good pairs are reported lost | A request is bounded. [Waiting for room can deadlock](outcomes.md#any-number-of-lost-runs). |
+| A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
+| Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. It could keep only its failures, and take the rest for fulfilled. That is still a bound, and a slip would turn `unconfirmed` into a false `fulfilled`. It was not built. |
+| A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
+| With 150 unsettled runs, good pairs are reported lost | A request is bounded. We built the other way: hand the good pairs over, and hold the `ack` at the 150th run until there is room. Orders then [stood still](outcomes.md#any-number-of-lost-runs) until they failed, in 3 of 300 seeds of the draw `attrition` that otherwise pass (7200065, 7200099, 7200287). Pairs that are given up are void at the other end, and are made up. |
+| A station that is silent past the deadline puts pairs in doubt (tests/link/test_grants.py) | It looks like a dead one, and a receiver is promised all of an order's pairs before its outcome. To wait for the count would hold that outcome back for as long as a station is dead. Any shorter wait only moves the limit. |
+
+## These turned out not to be bugs
+
+| Lead | Why |
+|---|---|
+| Blocks that are taken after `close` are never acknowledged | They are like any that an application has not acknowledged: a successor gets them again, or the other end is told to discard them. To withhold them would take pairs from a loop that another thread's `close` has ended. |
+| 3 s after a node's restart, the truth record still had one of its halves | An idle simulator writes a timer's reset only when it next wakes, with the true time. In 12 virtual runs the halves were reset after 0.55 s, and the record showed that after 3 to 6.4 s. |
