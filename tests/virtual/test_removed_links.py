@@ -114,26 +114,27 @@ def test_no_two_reports_differ_whenever_the_link_is_removed(requester, receiver,
         remove(cluster)
         run_to_end(cluster, order)
         cluster.run(1)
-        said = {state for state, _ in told(cluster, order)}
+        said = {state for state, _ in told(cluster, order, requester)}
+        said |= {state for state, _ in told(cluster, order, receiver)} - {"running"}
         add(cluster)
         said |= {state for state, _ in told(cluster, order)}
         own = order.outcome.state if order.outcome else "failed"
-        assert said - {"unknown", "unconfirmed"} <= {own}, delay_ms
+        assert said - {"unknown"} <= {own}, delay_ms
         outcomes.add(own)
     assert outcomes == {"failed", "fulfilled"}
 
 
 @ENDS
 def test_an_old_disk_does_not_fail_an_order_of_a_link_that_is_gone(requester, receiver):
-    cluster = network()
+    cluster = network(retention_s=30)
     order = acknowledged(cluster, requester, receiver, key(1000))
     old = copy_disks(cluster)
     assert run_to_end(cluster, order) == ["fulfilled"]
     cluster.run(3)
     remove(cluster)
     restart(cluster, {receiver: old[receiver]})
-    cluster.run(1)
-    assert told(cluster, order, receiver) == {("running", None)}  # Its client may yet tell.
+    cluster.run(29)
+    assert told(cluster, order, receiver) == {("running", None)}  # The other node may yet be back.
     cluster.run(3)
     assert told(cluster, order, receiver) == {("unconfirmed", None)}
 

@@ -73,6 +73,8 @@ class Order(Struct, eq=False):
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     saw_removal: bool = False
     """Whether this process served its link when that was removed."""
+    recalls_removal: bool = False
+    """Whether this end's disk said at its start that the order's link had been removed."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
     quiet_since: int | None = None

@@ -15,9 +15,9 @@ from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.left import from_backups
 from entlink.link.order import Order
-from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS, VERDICT_GRACE_NS
+from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS
 from entlink.wire.channel import Pace
 from entlink.wire.records import (
     RECEIVER,
@@ -38,9 +38,11 @@ _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 class Removal:
     def __init__(self, end: End) -> None:
         self._end = end
+        self._has_started = False
         self._removed_ns: int | None = None
         """For how long it has been removed, while this process ran. Pauses do not count."""
-        self._alone_at = NEVER
+        self._peer_gone_ns = 0
+        """And for how long it has been alone since the other node left the network."""
         self._decided_at: dict[Order, int] = {}  # by that count
         self._had: set[int] | None = None
         """The stamps of its open orders at the removal, if this end was sure to have them all."""
@@ -48,6 +50,9 @@ class Removal:
     def follow(self, now: int) -> None:
         """Call once the disk has been read, and after each change of the configuration."""
         end, book, config = self._end, self._end.book, self._end.config
+        is_first, self._has_started = not self._has_started, True
+        for order in book.open.values() if is_first else ():
+            order.recalls_removal = order.record.notes.removed
         is_news = config.removals != book.removed.count  # even if the link is back
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
@@ -58,7 +63,7 @@ class Removal:
             must_wait = self._is_placing() or not config.is_peer_gone
             end.alarms[self._look_for_peer, None] = now + must_wait * _PEER_PATIENCE_NS
         elif self._removed_ns is not None:
-            self._removed_ns, self._decided_at = None, {}
+            self._removed_ns, self._peer_gone_ns, self._decided_at = None, 0, {}
             if end.replica.is_alone:
                 end.replica.restart(now)
             end.replica.caught_up = end.replica.has_merged
@@ -91,12 +96,15 @@ class Removal:
         so_far_ns = self._removed_ns
         self._removed_ns += HOUSEKEEPING_NS
         if not end.replica.is_alone:
-            self._decided_at = {}
+            self._peer_gone_ns, self._decided_at = 0, {}
             if so_far_ns >= retention_ns:  # Any order that it lacks is past its time.
                 self._note_removal(is_whole=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
-        orders = end.book.open.values() if end.config.is_peer_gone else ()
+        orders = list(end.book.open.values()) if end.config.is_peer_gone else []
+        self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
+        if self._peer_gone_ns > retention_ns:
+            self._give_up_on_holders(orders)
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
         }
@@ -156,7 +164,6 @@ class Removal:
     def _go_alone(self, now: int) -> None:
         end, replica = self._end, self._end.replica
         self._hang_up(now)
-        self._alone_at = now
         if not (replica.has_merged or end.book.removed.is_whole):
             replica.cold_at = now
         for order in list(end.book.open.values()):
@@ -190,17 +197,15 @@ class Removal:
         if record.verdict and record.verdict.state != "unconfirmed":
             return
         is_short = order.seen_unfulfilled and not record.notes.reader[0]
-        due = self._alone_at + VERDICT_GRACE_NS  # for its client to come back, and show that
         if record.failure and (is_short or not record.doubted):
             verdict = Verdict("failed", _reason(order, record.failure, now))
-        elif record.verdict or not end.config.is_peer_gone:
-            return
-        elif record.failure and now < due:
-            end.alarms[self.review, order] = due
-            return
-        else:
-            verdict = Verdict("unconfirmed")
-        end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+            end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+
+    def _give_up_on_holders(self, orders: list[Order]) -> None:
+        """Their node could have come back with their verdicts, for as long as it keeps those."""
+        for order in orders:
+            if order.side == RECEIVER and not order.record.verdict:
+                self._end.replica.publish(Decided(order.name, Verdict("unconfirmed")), Pace.URGENT)
 
     def _forget(self, order: Order, now: int) -> None:
         """The peer's copy is then dropped too, should that node ever be back."""

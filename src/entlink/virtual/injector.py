@@ -8,7 +8,6 @@ from msgspec import Struct
 
 from entlink.audit import records
 from entlink.audit.records import HistoryRecord
-from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.simulator.midpoint import Conditions
@@ -165,7 +164,7 @@ class Injector:
             heal = victim.resume
         else:
             heal = self._hamper(fault, victim)
-        target = link_name(*fault.target.split(">")) if fault.action == "unlink" else victim.name
+        target = fault.target if fault.action == "unlink" else victim.name
         if isinstance(victim, ApplicationProcess):
             target, app, now = victim.credential.node, victim.credential.app, self._loop.now
             if fault.action == "pause_app":

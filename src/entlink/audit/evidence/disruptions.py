@@ -252,17 +252,15 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         blocked = self._on_link(story.link, faults.holds_up_news)
         a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
-        gone = self._on_link(story.link, faults.removes_peer).within(since, FOREVER)
-        for first, second in map(sorted, (*product(a, b), *product(a + b, gone))):
+        losses = list(product(a, b))
+        for fault, gone in self._faults_on(story.link):
+            if faults.removes_peer(fault):  # The end that it leaves has the only disk.
+                losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
+        for first, second in map(sorted, losses):
             calm = blocked.gaps(first[1], second[0])
             if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
                 return True
         return False
-
-    def peer_removed(self, story: Story, until: int) -> bool:
-        """Whether, by that stamp, one end had seen the other leave the network."""
-        span = self.clocks.earliest(story.submitted), self.clocks.latest(until)
-        return self._on_link(story.link, faults.removes_peer).touch(*span)
 
     def both_restarted(self, story: Story) -> bool:
         """Whether, since the order, each end has lost what it had not yet synced."""

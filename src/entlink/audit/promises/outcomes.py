@@ -110,8 +110,6 @@ def _check_single(
     for told in reports:
         if told.state == "failed" and not told.reason:
             findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
-        elif told.state == "unconfirmed" and disruptions.peer_removed(story, told.at):
-            continue  # The holder is lost with its node.
         elif told.state == "unconfirmed" and not (
             _holder_seemed_lost(story, told.at, disruptions) or disruptions.history_lost(story)
         ):

@@ -61,17 +61,20 @@ class LastWords:
         record, through = order.record, order.cursor.through
         if through >= record.committed:
             return True
-        last, lifeline = record.last_client(order.side)
-        connection = self._readers.connection_of(order) or self._clients.find(order.app, last)
-        if connection is None:
-            return order.is_left or not self._end.host.is_alive(lifeline)
+        if (connection := self._client_of(order)) is None:
+            return order.is_left or not self._end.host.is_alive(record.last_client(order.side)[1])
         answers = self._pulses.take((order, through), connection, now) or 0
         if answers == 1:
             self._readers.urge(order, expired=True)
         return answers >= 2
 
+    def _client_of(self, order: Order) -> Connection | None:
+        last, _ = order.record.last_client(order.side)
+        return self._readers.connection_of(order) or self._clients.find(order.app, last)
+
     def _waive(self, order: Order, now: int) -> None:
-        forsake(self._end, order, is_last_chance=True)
+        has_client = self._client_of(order) is not None
+        forsake(self._end, order, is_last_chance=True, has_client=has_client)
         notes = Notes(waived=1 << order.side)
         self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
         self._end.changed(order, now)

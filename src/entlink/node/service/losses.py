@@ -7,7 +7,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.records import REQUESTER, Noted, Notes
 
 
-def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
+def forsake(end: End, order: Order, *, is_last_chance: bool, has_client: bool = False) -> None:
     """Call for a stored order that has no reader, and for any that is about to be filed.
 
     A client that was sent pairs and is only cut off or paused may have them, and will say so. So it
@@ -19,7 +19,9 @@ def forsake(end: End, order: Order, *, is_last_chance: bool) -> None:
     if statements.is_whole(record) or not end.replica.is_safe(order):
         return
     if start < order.witnessed_from:  # A restart may have lost their acknowledgement.
-        if record.doubted or record.notes.removed or not is_last_chance:
+        # One end of a removed link lets its client finish, which then repeats nothing.
+        may_be_saved = record.notes.removed and (has_client or not order.recalls_removal)
+        if record.doubted or may_be_saved or not is_last_chance:
             return
     elif any(run.end > start for run in order.sent) and not (
         is_last_chance or _is_gone(end, order)

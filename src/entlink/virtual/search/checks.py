@@ -138,8 +138,6 @@ def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
     struck = {f.target for f in faults if f.action == "kill_app" or not case.timing.lifelines}
     refused = {r.order for r in cluster.history if isinstance(r, records.Refused)}
     answers = [r for r in cluster.history if isinstance(r, records.LookedUp)]
-    if any(f.action == "unlink" and f.value for f in faults):  # until its node is back
-        answers = [a for a in answers if a.asked >= cluster.faults.healed_at]
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
         if flow_of(name) not in struck:
             yield Failure("holder_not_heard", f"{name} is unconfirmed")

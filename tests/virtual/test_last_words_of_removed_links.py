@@ -1,0 +1,93 @@
+"""A removal takes no verdict from a holder that lives, and no void from the other end."""
+
+import pytest
+
+from entlink.audit import records
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart
+from tests.support.virtual import delivered, key, link, recorded
+from tests.virtual.test_last_words import die_for_good, failed_unread, other, voided
+from tests.virtual.test_settling_removed_links import remove
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()], seed=1, retention_s=30)
+
+
+def just_fulfilled(cluster, requester, receiver):
+    """Only the holder knows so far."""
+    order = acknowledged(cluster, requester, receiver, key(20, 5000))
+    cluster.run_until(lambda: order.outcome)
+    return order
+
+
+@ENDS
+def test_a_receiver_gets_the_outcome_of_a_living_holder_whose_node_is_back(
+    cluster, requester, receiver
+):
+    order = just_fulfilled(cluster, requester, receiver)
+    remove(cluster, with_peer=1, for_s=10)
+    cluster.run(15)
+    assert [told.state for told in recorded(cluster, records.Outcome, receiver, order)] == [
+        "fulfilled"
+    ]
+
+
+@ENDS
+def test_a_living_holder_repeats_a_verdict_that_was_lost_while_its_peer_was_away(
+    cluster, requester, receiver
+):
+    order = just_fulfilled(cluster, requester, receiver)
+    remove(cluster, with_peer=1, for_s=10)
+    cluster.run(2)
+    restart(cluster, {requester: None})
+    cluster.run(20)
+    assert cluster.operator(requester).ask(wire.LookUp, order=order.name).state == "fulfilled"
+
+
+@ENDS
+@pytest.mark.parametrize("sleeper", "ab")
+def test_unsaved_pairs_are_void_after_a_removal_and_one_restart(
+    cluster, requester, receiver, sleeper
+):
+    order = failed_unread(cluster, requester, receiver, sleeper, key(400, 3000), 10_000)
+    die_for_good(cluster, sleeper)
+    remove(cluster)
+    cluster.run(1)
+    cluster.inject("kill", sleeper, for_s=0.1)
+    cluster.run(200)
+    assert voided(cluster, other(sleeper), order) == {True}
+
+
+@ENDS
+def test_a_receiver_waits_only_the_retention_time_for_a_node_that_has_left(
+    cluster, requester, receiver
+):
+    order = just_fulfilled(cluster, requester, receiver)
+    remove(cluster, with_peer=1)
+    for outcomes in ([], ["unconfirmed"]):
+        cluster.run(25)
+        assert [o.state for o in recorded(cluster, records.Outcome, receiver, order)] == outcomes
+
+
+@ENDS
+@pytest.mark.parametrize("loser", "ab")
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["old disk", "no disk or client"])
+def test_pairs_that_were_saved_alone_stay_good_if_that_disk_is_lost(
+    cluster, requester, receiver, loser, is_emptied
+):
+    order = acknowledged(cluster, requester, receiver, key(4000))
+    cluster.inject("pause_app", loser, for_s=7)
+    cluster.run(6)
+    remove(cluster, with_peer=1, for_s=10)
+    cluster.run(0.5)
+    old = copy_disks(cluster)[loser]
+    cluster.run(8)
+    if is_emptied:
+        die_for_good(cluster, loser)
+    restart(cluster, {loser: None if is_emptied else old})
+    cluster.run(200)
+    assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
+    assert voided(cluster, other(loser), order) == {False}
