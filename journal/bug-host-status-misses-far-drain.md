@@ -6,8 +6,7 @@
 
 **Cause.** It looked only at whether the nodes that it could ask were draining.
 
-**Fix.** Each end reports why it would refuse any order. A follower is not told of its lead's drain, so its host still
-judges by that end alone.
+**Fix.** Each end reports why it would refuse any order. The follower's host is [told too](bug-follower-misses-leads-drain.md).
 
 **Cost.** One more field in a report.
 

@@ -1,6 +1,6 @@
 # A removed link to a dead neighbour was `link_down`, if its node had restarted before
 
-This is mended only for quotes.
+This is mended for quotes, and for orders whose ID the client makes up.
 
 **Found by.** Model-run testing of the operator's tools.
 
@@ -9,12 +9,13 @@ were refused as `link_down` with a retry time, and `open_orders` raised `NodeBus
 
 **Cause.** An end that has not caught up since its start waits for its peer, whether or not it ran at the removal.
 
-**Fix.** A quote is never a repeat, so it now says `no_such_link` at once. The manual says which ends wait.
+**Fix.** A quote is never a repeat, so it now says `no_such_link` at once. So does an order that is sent for the first time with
+an ID made from its client's own, as the library's are by default. The manual says which ends wait.
 
-**Still open.** Orders and `open_orders` wait as before, until the other node is back or is removed too. Ending the wait gives a
+**Still open.** Other orders and `open_orders` wait as before, until the other node is back or is removed too. Ending the wait gives a
 false answer: an order is fulfilled, b is paused, a restarts with an empty or old disk, and the link is removed. To a, that looks
 like the case above. Alone, it would call the order unknown and refuse its repeat for good, until b woke and showed it fulfilled.
 
 **Cost.** During the wait a quote and an order give different reasons.
 
-**Test.** `test_an_end_that_waits_for_its_peer_quotes_the_removal_and_denies_no_order` in tests/virtual/test_links_added_again.py.
+**Test.** The two tests of `an_end_that_waits_for_its_peer` in tests/virtual/test_links_added_again.py.

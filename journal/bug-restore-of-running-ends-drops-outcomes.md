@@ -21,4 +21,5 @@ with an open grant, is still dropped.
 tests/virtual/test_restores.py.
 
 **What else was considered.** Refusing such a restore cannot work across machines, where no command sees both ends.
-Adding the later backup's pairs to an order that has ended would change a number that clients have been told.
+Adding the later backup's pairs to an order that has ended would change a number that clients have been told. That was
+[later accepted](bug-later-backup-loses-outcomes.md).

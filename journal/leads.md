@@ -2,14 +2,6 @@
 
 Model-run testing raised these. None has a script or a test yet. Each is from reading the code, unless it says that it was seen.
 
-**Removed links**
-- A finished rotation that is repeated after a quick removal and return may be applied twice, as `fail_all` clears the results.
-- Seen once: a standing order's last set reached one end and was never voided. It took reloads at different times, an emptied
-  receiver's disk and a retention time of 3 s.
-- Seen: after both nodes restart, a resumed standing order says `unconfirmed (history_lost)`, though no disk was lost.
-- A `network.json` that is put back with an older count of removals should cancel a live link's orders.
-- A lead that restarts during a removal, on a disk of 0.2.0 with a noisy epoch, should forget the loss.
-
 **Qubits and stations**
 - On a noisy link, an order whose memory takes over 5 s to warm may stay refused as `cold`.
 

@@ -207,3 +207,23 @@ def test_the_lead_alone_can_say_what_stops_its_follower(action, value, state, wh
     network = plan_network({("a", "b"): link().calibration}, {})
     (seen,) = assess(network, {"a": cluster.inspect("a")}).links
     assert seen.state == state and seen.why.startswith(why)
+
+
+def test_the_follower_alone_can_say_that_its_lead_is_draining():
+    cluster, network = Cluster([link()]), plan_network({("a", "b"): link().calibration}, {})
+
+    def seen():
+        cluster.run(2)
+        (found,) = assess(network, {"b": cluster.inspect("b")}).links
+        return found.state, found.why
+
+    cluster.operator("a").ask(wire.Drain, draining=True)
+    assert seen() == ("draining", "a refuses new orders")
+    cluster.inject("kill", "b", for_s=0.1)
+    assert seen()[0] == "draining"
+    cluster.operator("a").ask(wire.Drain, draining=False)
+    assert seen()[0] == "idle"
+    cluster.operator("a").ask(wire.Drain, draining=True)
+    assert seen()[0] == "draining"
+    cluster.inject("kill", "a", for_s=0.1)
+    assert seen()[0] == "idle"

@@ -153,6 +153,16 @@ def test_another_application_cannot_make_an_operation_be_done_twice(holds_a_qubi
     assert flipped(cluster, pairs) == [1] * 4
 
 
+def test_a_removal_that_is_undone_does_not_make_an_operation_be_done_twice():
+    cluster = Cluster([PERFECT])
+    pairs, client = hold_set(cluster, 4), RawClient(cluster, "a", "app")
+    operate(client, 1, flips(pairs))
+    cluster.inject("unlink", "a>b", for_s=0.1)
+    cluster.run(1)
+    assert operate(client, 1, flips(pairs))["results"] == [0] * 4
+    assert flipped(cluster, pairs) == [1] * 4
+
+
 def test_an_operation_that_is_too_old_to_remember_finds_its_qubits_gone():
     cluster = Cluster([PERFECT])
     first, second = hold_set(cluster, 1), hold_set(cluster, 1)

@@ -1,12 +1,14 @@
 """What a link said or knew when it was removed still holds once it is back."""
 
 import pytest
+from msgspec.structs import replace
 
+from entlink.link.lead.findings import Findings
 from entlink.model.orders import Reason, Terms
 from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
-from tests.support.disks import restart
-from tests.support.virtual import ONE_PAIR, link, run_to_end
+from tests.support.disks import acknowledged, restart
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_new_calibration import Z, held_set, quote
 from tests.virtual.test_off_calibration import at_lead
 from tests.virtual.test_settling_removed_links import FOR_GOOD_S, remove
@@ -44,6 +46,46 @@ def test_a_noisy_link_is_still_noisy(restarted):
         cluster.inject("kill", node, 0.1)
     cluster.run(6)
     assert answer(cluster) == Reason.LINK_NOISY
+
+
+def test_a_noisy_link_is_still_noisy_on_a_disk_that_has_only_its_epoch_to_show_it(monkeypatch):
+    with monkeypatch.context() as as_in_an_earlier_release:
+        as_in_an_earlier_release.setattr(Findings, "save", lambda *_: None)
+        cluster = metro_link(1)
+        cluster.inject("noisy", "a:b", 1000, 0.17)
+        assert seconds_until(cluster, lambda: loss(cluster), 150) < 150
+        cluster.run(20)
+        cluster.inject("kill", "a", 1)
+        cluster.inject("kill_station", "a:b", 5)
+        cluster.run(0.1)
+    remove(cluster, for_s=5)
+    cluster.run(7)
+    assert answer(cluster) == Reason.LINK_NOISY
+
+
+def test_a_file_that_is_put_back_from_before_a_removal_cancels_nothing():
+    cluster = Cluster([link()], seed=1)
+    remove(cluster, for_s=1)
+    cluster.run(3)
+    order = acknowledged(cluster, "a", "b", key(1000))
+    for process in cluster.nodes.values():
+        process._use(replace(process.config.links[0], removals=0))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_an_end_that_waits_for_its_peer_refuses_an_order_that_is_surely_new_for_good():
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("kill", "b", for_s=FOR_GOOD_S)
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(1)
+    remove(cluster)
+    cluster.run(4)
+    session = cluster.app("a").session
+    ids = f"{session.client_id}-1", "chosen"
+    orders = [cluster.app("a").order("b", ONE_PAIR, id=each) for each in ids]
+    run_to_end(cluster, *orders)
+    refusals = [(order.declined.reason, order.declined.retry_after_ms) for order in orders]
+    assert refusals == [(Reason.NO_SUCH_LINK, None), (Reason.LINK_DOWN, 250)]
 
 
 def test_an_end_that_waits_for_its_peer_quotes_the_removal_and_denies_no_order():

@@ -142,6 +142,8 @@ class End:
         """After `receive`: the node must call `note_herald` before anything else here."""
         self.deaf_until = 0
         """It ignores its peer until then, as catching up at once would fail in the same way."""
+        self.lead_drains = False
+        """As the follower has been told. Only the lead refuses orders for it."""
         self.epoch_is_due = False
         """Whether the lead is waiting for a sync, to open one."""
         self._sessions = (0, 0, 0)
@@ -272,6 +274,7 @@ class End:
             self.replica.restart(now)
             self.disks.new_session()
             self.watch.forget_sync()
+            self.lead_drains = False
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()

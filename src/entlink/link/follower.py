@@ -41,6 +41,7 @@ class Follower:
                 answer.name, answer.quote, now
             ),
             Occupied: lambda occupied, _: end.peer.send(occupied),
+            peer.Draining: self._on_draining,
             peer.Fence: self._on_fence,
             peer.Table: self._on_table,
             peer.Retime: self._on_retime,
@@ -166,6 +167,9 @@ class Follower:
     def _on_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._end.grants.end_epoch()
         self._end.replica.receive(epoch)
+
+    def _on_draining(self, draining: peer.Draining, now: int) -> None:
+        self._end.lead_drains = draining.is_on
 
     def _on_fence(self, fence: peer.Fence, now: int) -> None:
         if order := self._end.book.open.get(fence.name):

@@ -53,10 +53,12 @@ class Removal:
         is_first, self._has_started = not self._has_started, True
         for order in book.open.values() if is_first else ():
             order.recalls_removal = order.record.notes.removed
-        is_news = config.removals != book.removed.count  # even if the link is back
+        is_news = config.removals > book.removed.count  # even if the link is back
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
             self._end_orders(now)
+        elif config.removals < book.removed.count:  # An earlier file has been put back.
+            self._note_removal()
         if is_just_removed:
             self._removed_ns = 0
         if config.is_removed:

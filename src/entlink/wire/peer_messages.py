@@ -200,8 +200,14 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
     warmth: Warmth
 
 
+class Draining(Struct, frozen=True, array_like=True, tag=56):
+    """Whether the lead's node refuses new orders. In a new session it does not, until it says."""
+
+    is_on: bool
+
+
 Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Overstay | Condition | Timing
-FromLead = Answer | Serve | Fence | Table | Retime | Warm
+FromLead = Answer | Serve | Fence | Table | Retime | Warm | Draining
 PeerMessage = (
     Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Held | Notice | FromLead
 )

@@ -132,7 +132,9 @@ class Operations:
             self._qubits.release(operation.app, [a.pair for a in operation.actions], now)
             _finish(operation, [None] * len(operation.actions))
         self._started.clear()
-        self._accounts.clear()
+        for account in self._accounts.values():  # Its results stay, as the link may be back.
+            account.timed.clear()
+            account.started = 0
 
     def keep_house(self, retention_ns: int, now: int) -> None:
         before = now - max(retention_ns, _LONGEST_HELD_NS)

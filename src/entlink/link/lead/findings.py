@@ -54,9 +54,11 @@ class Findings:
             self._known_on, self._found_by = found.clock, found.run
             self._before_removal = None
             self.recalibrated(found.calibration)
-        elif (epoch := book.noisy) and epoch.calibrated == self._end.config.calibration.fidelity:
+        elif epoch := book.noisy:
             loss = Measurements(None, epoch.measured, 0, epoch.fidelity_loss * bool(epoch.measured))
             self._known = Light(measurements=loss, evidence=Evidence(-NEVER))
+            self._before_removal = None
+            self.recalibrated(replace(self.calibration, fidelity=epoch.calibrated))
         self.light = self._known
         if said:
             self._hear(said, now)

@@ -129,9 +129,13 @@ class Lead:
         self._findings.recalibrated(old)
 
     def new_condition(self, now: int) -> None:
+        end = self._end
+        if end.lead_drains != end.host.draining:
+            end.lead_drains = end.host.draining
+            end.peer.send(peer.Draining(end.lead_drains))
         self._epochs.open_if_due(now)
-        if self._end.clock.known:
-            self._rebase(deadlines.corrections(self._end.book.open.values(), self._end.clock), now)
+        if end.clock.known:
+            self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
 
     def new_lags(self, apps: Iterable[str], now: int) -> None:
         """It looks them up for each order."""

@@ -34,6 +34,7 @@ class Ordering:
             return
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         deadline = min(request.submitted, request.now) + request.terms.deadline_ns
+        is_removed = link.end.config.is_removed
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on and link.is_caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
@@ -45,6 +46,8 @@ class Ordering:
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif name not in link.placing.asked and connection.clock.at_least(now) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now)
+        elif name not in link.placing.asked and is_removed and _is_new(request, connection):
+            link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now)
         elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
             link.tally.refuse(connection, ticket, quote, now)
         else:
@@ -85,6 +88,12 @@ def _objection(link: Link, ticket: Ticket, now: int) -> Quote | None:
         return refusal(reason)
     wait_ns = 0 if end.leads else end.host.load.wait_ns(flow_of(ticket.name), ticket.weight, 0, now)
     return too_busy(wait_ns) if wait_ns else None
+
+
+def _is_new(request: client.Order, connection: Connection) -> bool:
+    """No other client has used an ID that starts with this one's, so no disk can know better."""
+    is_own = request.id.startswith(f"{connection.client}-")
+    return is_own and request.submitted >= connection.greeted_at
 
 
 def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int) -> bool:

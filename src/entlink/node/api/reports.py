@@ -63,7 +63,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         measured=link.lead.measurements if link.lead else None,
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
-        trouble=end.trouble(now),
+        trouble=end.trouble(now) or (Reason.DRAINING if end.lead_drains else None),
     )
     if report.stored_orders:
         end.far_holds.forget()
