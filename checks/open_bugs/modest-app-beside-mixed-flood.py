@@ -2,7 +2,8 @@
 
 Steps: the independent check's load for 100 s, with no faults. Its check 5.5 counts the modest
 application's orders, and wants 85% of them fulfilled. It needs about 8 idle cores, and has no control.
-Cause: not traced. With faults, most of its refusals name `queue` or `qubits`.
+Cause: where hand-overs take 6 ms or more, its orders barely fit an idle link, and fit beside few
+others. Most of those belong to applications that are within their shares.
 """
 
 import subprocess

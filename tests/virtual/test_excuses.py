@@ -26,7 +26,7 @@ def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
     assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
 
 
-@still_open("about 75% are fulfilled, where 88% are with no flood")
+@still_open("about 72% are fulfilled, where 86% are with no flood")
 def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine():
     assert share_fulfilled(beside_a_flood(LINKS[0], 50)) > 0.88
 

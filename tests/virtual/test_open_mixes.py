@@ -5,8 +5,6 @@ import pytest
 from benchmarks.policy.lines import violations_of
 
 SEEDS = {
-    50552: "small measured orders cannot pass a long stored order that is beside bookings",
-    50734: "single pairs cannot pass a queue that later deadlines have filled",
     50876: "tight single pairs of a slow reader are refused beside holds on four qubits",
     50953: "a standing order misses periods beside holds of 900 ms",
 }

@@ -3,16 +3,21 @@
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.policy.lines import violations_of
 from benchmarks.policy.replay import USUAL
 from entlink.audit import records
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.timing import as_measured
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
+from tests.virtual.test_modest import MARGINAL
 from tests.virtual.test_workloads import LARGE, Request, Run, traffic
 
 HELD = replace(SENSING, hold_ms=50)
+SLOW = as_measured(4.6, 6.9, 13.8)
+"""As on a full machine. With no rival, about 80% of sensing orders are then fulfilled."""
 
 
 @pytest.mark.parametrize("deadline_ms", [60, 95])
@@ -110,3 +115,39 @@ def test_a_sender_that_acknowledges_nothing_does_not_fill_its_receiver():
         cluster.run(0.2)
     assert len(mute.of_type("acknowledged")) == 3
     assert run_to_end(cluster, cluster.app("a").order("b", SENSING)) == ["fulfilled"]
+
+
+def test_room_is_kept_for_an_order_that_only_a_narrow_margin_admits():
+    requests = traffic(60, modest=(SENSING, 2), flood=(SENSING, 50))
+    run = Run(requests, 61, MARGINAL, timing=SLOW)
+    assert run.share_fulfilled("modest", after_s=10) > 0.65
+
+
+def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin():
+    patient = Request(0, "patient", Terms("keep", 2500, 0.8, 60_000, hold_ms=0))
+    requests = [Request(1 + n / 2, "modest", SENSING) for n in range(24)]
+    run = Run([patient, *requests], 13.5, MARGINAL, timing=as_measured(4, 6, 12))
+    assert run.share_fulfilled("modest") > 0.8
+
+
+def test_a_set_that_needs_luck_can_still_be_passed():
+    lucky = Terms("keep", 8, 0.951, 3000, True, 10, confidence=0.5)
+    requests = [Request(4 * n, "lucky", lucky) for n in range(8)]
+    requests += [Request(4 * n + 1.5, "modest", SENSING) for n in range(8)]
+    run = Run(requests, 33, MARGINAL)
+    assert all(order.chance for order in run.orders())
+
+
+def test_bookings_leave_a_light_flow_the_time_that_it_is_using():
+    requests = [Request(n * 0.4, "modest", SENSING) for n in range(150)]
+    for at_s, app in enumerate("wxyz", 6):
+        for n in range(20):
+            requests.append(Request(at_s + n / 50, app, key(531_000 >> n // 2, 3_600_000)))
+    run = Run(requests, 61, link(success_prob=1e-4))
+    assert run.orders("w")[0].chance
+    assert run.share_fulfilled("modest", after_s=40) > 0.9
+
+
+@pytest.mark.parametrize("seed", [50552, 50734])
+def test_patient_orders_leave_enough_for_those_that_must_pass_them(seed):
+    assert violations_of(seed, unruly=True) == []

@@ -25,6 +25,7 @@ from entlink.policy.plans import (
     BRIEF_HOLD_NS,
     EASY,
     MOST_CONFIDENT,
+    NARROW,
     NEWCOMER_WAITS_NS,
     TIGHT,
     Plan,
@@ -46,6 +47,8 @@ OFFERS_EVERY_NS = 200 * MS
 _RETURNS_EVERY_NS = 250 * MS
 _DRY_ODDS = 10
 _SELDOM = 0.1
+_PASSING_COSTS = 2
+"""Times what passers ask for. They come in bunches, and can undo what a set had gathered."""
 
 
 class Judgement(NamedTuple):
@@ -63,7 +66,7 @@ class Judgement(NamedTuple):
 class Admission(Schedule):
     def __init__(self, link: Calibration, reserve: float) -> None:
         super().__init__(link, reserve)
-        self._shares = Shares(self._needs_room)
+        self._shares = Shares(self._needs_room, self.reserve)
         self._flows: dict[Job, Flow] = {}  # of the admitted jobs
         self.waiting: dict[Job, Flow] = {}
         """The jobs whose answers are put off, in the order in which to judge them."""
@@ -74,7 +77,7 @@ class Admission(Schedule):
 
     def begin(self, clock: int, now: int) -> None:
         if clock != self._clock:
-            self._shares = Shares(self._needs_room)
+            self._shares = Shares(self._needs_room, self.reserve)
         super().begin(clock, now)
         for flow in self._flows.values():
             flow.queued = 0
@@ -115,7 +118,7 @@ class Admission(Schedule):
             return None
         if judgement.entry and self._shares.level < math.inf and self._shares.is_modest(flow):
             is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
-            self._shares.answered(job, is_crowded, now)
+            self._shares.answered(job, is_crowded, not self.bookings.active, now)
         if judgement.cause is None:
             return Quote(judgement.chance)
         if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
@@ -190,16 +193,20 @@ class Admission(Schedule):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
             self.follow_holds(now)
-            share, is_light = self._shares.share * job.weight, self._is_light(flow)
-            chance, cause, line, changes = booking_admission.judge(self, job, share, is_light, now)
+            share, in_use = self._shares.share * job.weight, self._shares.light_part
+            chance, cause, line, changes = booking_admission.judge(
+                self, job, share, in_use, self._shares.is_light(flow), now
+            )
             return Judgement(chance, cause, None, changes, line)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
-        if judgement.cause in (Cause.QUEUE, Cause.RESERVE):
-            narrower = TIGHT if self.queue.entries else BARE
-            if narrower < worth:
+        if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
+            return judgement
+        is_light = self._shares.is_light(flow)
+        for narrower in NARROW if is_light else (TIGHT if self.queue.entries else BARE,):
+            if narrower < worth and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
                 judgement = self._judge_queued(job, self.plan(job, narrower), flow, now)
-        if judgement.cause is Cause.QUEUE and self.standing.bookings and self._is_light(flow):
+        if judgement.cause is Cause.QUEUE and self.standing.bookings and is_light:
             ruling = standing_admission.before_the_turns(self, job, now)
             if ruling:
                 chance, entry, changes, costs = ruling
@@ -214,9 +221,6 @@ class Admission(Schedule):
         )
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
-
-    def _is_light(self, flow: Flow) -> bool:
-        return self._shares.is_light(flow, self.reserve)
 
     def _seat(self, job: Job, flow: Flow) -> None:
         self._flows[job] = flow
@@ -318,7 +322,7 @@ class Admission(Schedule):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
-            is_behind = not self._is_light(flow) and self.bookings.behind_ns(now) > 0
+            is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= now < flow.rests_until and not shares.is_modest(flow)
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
@@ -377,7 +381,7 @@ class Admission(Schedule):
         entry = queue.forecast(job, plan, job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
-        if (changes := queue.passing(entry, keep, self._is_light(flow), now)) is None:
+        if (changes := queue.passing(entry, keep, self._shares.is_light(flow), now)) is None:
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
         return entry, changes
 
@@ -427,7 +431,8 @@ class Admission(Schedule):
             ):  # It must afford all that will go before it.
                 mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
                 passed_ns = entry.job.terms.deadline_ns - self._shares.shortest_ns
-                mean += min(mean, passed_ns) * room.part / max(1 - room.part, self.reserve)
+                part = room.part * _PASSING_COSTS
+                mean += min(mean, passed_ns) * part / max(1 - part, self.reserve, 0.01)
                 if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
                     return False
             holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
@@ -455,17 +460,24 @@ class Admission(Schedule):
         return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
 
     def _needs_room(self, job: Job) -> bool:
-        if job.terms.periods or is_booking(job.terms):
-            return False
-        chance = explanations.alone(self.plan(job, TIGHT), job.terms, is_warm=False)
-        return chance >= job.terms.confidence
+        return not (job.terms.periods or is_booking(job.terms)) and bool(self._plan_alone(job))
+
+    def _plan_alone(self, job: Job) -> Plan | None:
+        """With which an idle link would admit it. Slow hand-overs leave only a narrow margin."""
+        for worth in NARROW:
+            plan = self.plan(job, worth)
+            if explanations.alone(plan, job.terms, is_warm=False) >= job.terms.confidence:
+                return plan
+        return None
 
     def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
         """Whether the flow's order would get in now, and also later, beside these `holds`.
 
         Where the link is unlikely to run dry for it, there is to be room for two.
         """
-        last, plan = flow.job, self.plan(flow.job, TIGHT)
+        last = flow.job
+        if (plan := self._plan_alone(last)) is None:
+            return True
         odds = math.pow(min(self._shares.load, _DRY_ODDS), len(self.queue.entries))
         bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
         deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
@@ -478,9 +490,9 @@ class Admission(Schedule):
         example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
         entry = self.queue.forecast(example, plan, deadline, 0.0, now)
         entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
-        if self.queue.passing(entry, 0.0, self._is_light(flow), now) is None:
+        if self.queue.passing(entry, 0.0, self._shares.is_light(flow), now) is None:
             entry = self.queue.forecast(example, plan, self.queue.last_rank, 0.0, now)
-        return entry.risk <= 1 - last.terms.confidence
+        return (1 - entry.risk) * (1 - plan.miss) >= last.terms.confidence
 
     # Standing orders
 

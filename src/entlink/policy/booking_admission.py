@@ -37,8 +37,13 @@ def is_booking(terms: Terms) -> bool:
     return terms.mode == "measure" and terms.deadline_ns > BOOKING_NS
 
 
-def judge(schedule: Schedule, job: Job, share: float, is_light: bool, now: int) -> Ruling:
-    """Its flow may book the part `share`. One that `is_light` may use queued orders' reserve."""
+def judge(
+    schedule: Schedule, job: Job, share: float, in_use: float, is_light: bool, now: int
+) -> Ruling:
+    """Its flow may book the part `share`, and light flows have the part `in_use` unbooked.
+
+    One that `is_light` may use queued orders' reserve, if all that it books would fit in that.
+    """
     queue, bookings, plan = schedule.queue, schedule.bookings, schedule.plan(job, TIGHT)
     own, others = schedule.booked(job.flow)
     free, limit = max(1 - own - others, 1e-9), _limit(job, plan, now)
@@ -48,7 +53,7 @@ def judge(schedule: Schedule, job: Job, share: float, is_light: bool, now: int) 
     if chance < job.terms.confidence or not chance:
         return Ruling(chance, Cause.QUEUE)
     part = job.remaining / plan.source.rate_beside(0) / limit
-    if own + part > allowed(1, others, schedule.reserve):
+    if own + part > allowed(1, others, schedule.reserve, in_use):
         return Ruling(chance, Cause.RESERVE)
     if own + part > share:  # Only a link with time to spare has more.
         return Ruling(chance, Cause.SHARE)
@@ -60,6 +65,7 @@ def judge(schedule: Schedule, job: Job, share: float, is_light: bool, now: int) 
     spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
     line = _line(job, plan, job.remaining, limit, spare_ns, now)
     line.booked, job.setting = min(line.booked, free), plan.setting
+    is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
     return Ruling(chance, Cause.QUEUE) if changes is None else Ruling(chance, None, line, changes)
 

@@ -16,8 +16,8 @@ from entlink.policy.interface import Delays, Job
 from entlink.policy.plans import (
     BARE,
     MOST_CONFIDENT,
+    NARROW,
     NEWCOMER_WAITS_NS,
-    TIGHT,
     Plan,
     may_hoard,
     plan_for,
@@ -167,7 +167,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     def would_do(
         rate: float, delays: Delays, is_warm: bool, link: Calibration = schedule.link
     ) -> bool:
-        plans = (plan_for(link, rate, terms, delays, worth) for worth in (TIGHT, BARE))
+        plans = (plan_for(link, rate, terms, delays, worth) for worth in NARROW)
         return any(alone(plan, terms, is_warm=is_warm) >= terms.confidence for plan in plans)
 
     # An empty memory is to blame only where the hardware needs a warm one.

@@ -35,6 +35,8 @@ from entlink.policy.tuning import fastest
 BARE, TIGHT, FAIR, EASY = 4, 30, 200, 2000
 """How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
 not get in at all, and on a full, busy or calm link."""
+NARROW = TIGHT, 8, BARE
+"""An order's own chance is highest at one of these. Where pairs are scarce, it falls off fast."""
 CALM_LOAD = 0.35
 MOST_CONFIDENT = 0.999
 """No chance is stated as higher. What a forecast does not need of the rest is its allowance."""

@@ -212,8 +212,6 @@ class Queue:
         if position == len(entries):
             return []
         before = self.ahead(position, now)
-        if not position:
-            entries[0].time = self._left_of_first(now)
         after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
         if now < self.held.late_until:
             after = plus(after, self._lateness(new, now))
@@ -224,7 +222,8 @@ class Queue:
             risks = turns.risk, standing.interruptions([new.plan, *plans], now).risk
         claims = self.claims(now, new.plan)
         for behind, entry in enumerate(entries[position:], position):
-            work, time, old = entry.work, entry.time, entry.time
+            old = entry.time if behind else self._needs_of_first(now)
+            work, time = entry.work, old
             if is_begun := not behind and entry.plan.is_set:
                 time = max(old, work.time)  # What it has gathered may be taken, or reset.
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
@@ -441,6 +440,11 @@ class Queue:
         return total_ns
 
     def _left_of_first(self, now: int) -> Cumulants:
+        """Until it has its pairs, or has failed."""
+        needs, limit = self._needs_of_first(now), self.entries[0].expires - now
+        return needs if needs[0] < limit else (max(limit, 0), 0, 0)
+
+    def _needs_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]
         work, served = first.work, float(now - self.since) * (not first.job.is_suspended)
         if work.gathering:
@@ -453,8 +457,4 @@ class Queue:
             mean, variance, third = work.time
             mean -= served + first.served_ns
             mean = math.sqrt(max(mean, 0) ** 2 + variance) if served > 0 else mean
-        return (
-            (mean, variance, third)
-            if mean < first.expires - now
-            else (max(first.expires - now, 0), 0, 0)
-        )
+        return mean, variance, third

@@ -29,7 +29,8 @@ _HOARDING = 0.25
 _TOLERATED, _FORGIVEN = 0.045, 1.5
 """A flow over its share may keep out this part of the modest flows' orders, and so many more."""
 _EASES_AFTER = 12
-"""After so many in a row that it has not kept out, its blame fades twice as fast."""
+"""After so many in a row that it has not kept out, its blame fades twice as fast.
+That is only to keep the link from idling, and so not while bookings take its gaps."""
 _SLOWING, _SLOWEST = 1.5, 8
 """Each further one slows it by this factor, down to one part in so many of the link."""
 _MOST_SHUT = 0.08
@@ -37,14 +38,16 @@ _MOST_SHUT = 0.08
 _MAX_FLOWS = 16_384
 
 
-def allowed(total: float, others: float, reserve: float) -> float:
+def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) -> float:
     """How much of something one flow may book, beside what others have.
 
     Everyone together stops short of the reserve. Beyond that, a flow may have a part of the reserve
-    or of what is left of it, so that there is always some for the next.
+    or of what is left of it, so that there is always some for the next. Up to half of the reserve
+    is not left, as far as orders that do not book have it `in_use`.
     """
     kept = total * reserve
-    return max(total - kept - others, (1 - reserve) * min(kept, total - others))
+    left = min(kept, total - others) - min(in_use, kept / 2)
+    return max(total - kept - others, (1 - reserve) * left)
 
 
 def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) -> bool:
@@ -114,9 +117,10 @@ class Room(NamedTuple):
 
 
 class Shares:
-    def __init__(self, needs_room: Callable[[Job], bool]) -> None:
+    def __init__(self, needs_room: Callable[[Job], bool], reserve: float) -> None:
         """Room is kept only for orders that `needs_room` picks."""
         self._needs_room = needs_room
+        self._reserve = reserve
         self.flows: dict[str, Flow] = {}
         self.level = math.inf
         """Infinite while the link has time for everything that is asked of it."""
@@ -126,6 +130,8 @@ class Shares:
         """What is asked of the link, over what it has. It follows a clear jump quickly."""
         self.shortest_ns = NEVER
         """Of the expected flows' deadlines."""
+        self.light_part = 0.0
+        """Of the link, that is asked for by flows which would each fit in the reserve."""
         self._asked = self._lately = 0.0
         self._at = 0
         self._survey_at = 0
@@ -195,11 +201,11 @@ class Shares:
         if self._in_the_way and self._in_the_way[0] is flow:
             self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
 
-    def answered(self, job: Job, is_crowded_out: bool, now: int) -> None:
+    def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
         """A modest flow's order. No forecast can keep room where two orders never fit together."""
         is_forgotten, self._answered_at = now > self._answered_at + 2 * MEMORY_NS, now
         self._unharmed += 1
-        ease = 1 + self._unharmed / _EASES_AFTER
+        ease = 1 + self._unharmed / _EASES_AFTER * would_idle
         for flow in self._blamed:
             flow.blame = 0.0 if is_forgotten else max(flow.blame - _TOLERATED * ease, 0)
         if is_crowded_out and self._in_the_way and self._needs_room(job):
@@ -215,9 +221,9 @@ class Shares:
         if self._blamed:
             self._blamed = [flow for flow in dict.fromkeys(self._blamed) if flow.blame]
 
-    def is_light(self, flow: Flow, reserve: float) -> bool:
+    def is_light(self, flow: Flow) -> bool:
         """Whether it is within its share of what bookings leave, or else within the reserve."""
-        share = min(self.share, reserve / flow.job.weight)
+        share = min(self.share, self._reserve / flow.job.weight)
         share = max(self.level, share) if self.level < math.inf else share
         excess = flow.asked - share
         return excess <= 0 or excess * excess <= _SIGMAS**2 * share / 2 * flow.grain
@@ -254,10 +260,11 @@ class Shares:
         """It goes through every flow, and so is the rarer the more there are."""
         self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
         flows = list(self.flows.values())
-        self.level, self.share, asked = math.inf, math.inf, 0.0
+        self.level, self.share, self.light_part, asked = math.inf, math.inf, 0.0, 0.0
         for flow in flows:
             flow.fade(now)
-            asked += flow.asked * flow.job.weight
+            asked += (part := flow.asked * flow.job.weight)
+            self.light_part += part * (part <= self._reserve)
         self.shortest_ns = min([flow.job.terms.deadline_ns for flow in flows], default=NEVER)
         capacity = min(capacity, asked / self.load) if self.load > 1 else capacity
         if asked > capacity:

@@ -1,0 +1,20 @@
+# Patient orders left too little for those that had to pass them
+
+**Found by.** The random mixes of `benchmarks/policy/lines.py`, seeds 50552 and 50734.
+
+**How it showed.** An application with short deadlines, well within its share, lost a third to a half of its orders for seconds on end.
+
+**Cause.** In the first, a long stored order had kept a quarter of its time for newcomers. A light flow's booking may take three quarters of that.
+But bookings do not count as asking, so a flow that had booked 40% of the link was still light, and a twentieth was left.
+In the second, a flood queued a second's worth of sets. Each could just afford the mean of what others ask for. Those come in bunches,
+and really delayed it by 1.7 times that, and one set with no time left blocks every passer.
+
+**Fix.** A booking may use queued orders' reserve only if all that its flow books would fit in the reserve. An order of a flow over its share must
+afford twice what is owed to passers.
+
+**Cost.** A flood's queue is shorter. In the second mix it gets 147 orders where it had 231, and the others 1,483 where they had 1,263.
+That is 13% fewer pairs in all.
+
+**What failed.** Adding the passers' variance to the forecast left a quarter of the orders refused.
+
+**Test.** tests/virtual/test_room_for_others.py.
