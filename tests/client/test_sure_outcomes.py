@@ -7,8 +7,9 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from entlink import lifeline
+from entlink import Client, lifeline
 from entlink.client import events
+from entlink.client.calls import orders
 from entlink.client.errors import InvalidRequest
 from entlink.client.reader import Reader
 from entlink.client.stream import Cursor
@@ -236,3 +237,17 @@ def test_verdicts_for_a_link_that_is_down_hold_up_none_for_another(script):
         script.wait(SECOND)
     script.disconnect()
     assert "c" in [line.peer for line in script.connect() if type(line) is wire.Verdict]
+
+
+@pytest.mark.parametrize("name", [OWN, INCOMING])
+def test_a_resume_that_is_given_up_just_after_its_answer_lets_go(script, monkeypatch, name):
+    for module in "orders", "waiting":
+        monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", lambda: script.now)
+    client = Client(script.session.credential)
+    client._session = script.session
+    script.session.show_life("lifeline")
+    next(call := orders.resume(client, Cursor(name, "b")))
+    script.say(replace(running(LONG), order=name))
+    call.close()
+    assert script.sent()[-1] == wire.LetGo(name, "b", name == INCOMING, now=script.now)
+    assert script.session.resume(Cursor(name, "b"), script.now).resuming

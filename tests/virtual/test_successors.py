@@ -90,3 +90,22 @@ def test_a_receiver_that_never_heard_of_its_successor_leaves_it_time_to_return(
     assert last_client(cluster, "b", order, RECEIVER) == heir.session.client_id
     assert run_to_end(cluster, order) == ["fulfilled"]
     assert last_client(cluster, "b", order, RECEIVER) == first.session.client_id
+
+
+def test_a_successor_that_lives_keeps_the_rest_of_an_order_through_a_longer_break():
+    cluster = Cluster([link()], seed=1, timing=Timing(lifelines=True))
+    first = cluster.app("a")
+    order = acknowledged(cluster, "a", "b", key(3000, 20_000))
+    first.player.handle = lambda _: None
+    cluster.run_until(lambda: order.stream.seen)
+    first.session.cancel(order, first.now())
+    first.nudge()
+    cluster.run(0.5)
+    heir = first.second_client(lambda _: None)
+    resumed_by(cluster, heir, order, "b")
+    heir.disconnect(0)
+    heir.pause()
+    cluster.run(1)
+    first.disconnect(0)
+    cluster.run(1)
+    assert last_client(cluster, "a", order, REQUESTER) == heir.session.client_id

@@ -318,12 +318,16 @@ class Session:
             order.give_up(Reason.CANCELLED, now)
             self._orders.review(order)
 
-    def detach(self, order: Order, now: int) -> None:
-        """Leave a measured or standing order running, for another client to resume."""
+    def detach(self, order: Order, now: int, *, is_unseen: bool = False) -> None:
+        """Leave a measured or standing order running, for another client to resume.
+
+        It `is_unseen` if the application gave up on resuming it.
+        """
         if not order.is_resumable:
             raise InvalidRequest(
                 "only a measured or standing order can be resumed by another client"
             )
+        order.resuming |= is_unseen
         self._let_go(order, now)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:

@@ -123,7 +123,8 @@ class Clients:
                 connection.reject(Error("busy", "no `hello` came in time"))
 
     def is_operator(self, connection: Connection) -> bool:
-        return self.config.applications[connection.app].operator
+        known = self.config.applications.get(connection.app)  # Last words can outlast a reload.
+        return known is not None and known.operator
 
     def find(self, app: str, client: str) -> Connection | None:
         return self._by_app.get(app, {}).get(client)

@@ -252,9 +252,10 @@ def _resume(
             if now_ns() >= give_up_at:
                 raise _no_answer_from_both(client)
             yield reader.wait()[0], give_up_at
-    finally:
-        if order.resuming and not order.is_over:
-            client.session.detach(order, now_ns())
+    except BaseException:  # also if the answer has just come: the caller will never have the order
+        if order.is_resumable and not (order.is_over or order.detached):
+            session.detach(order, now_ns(), is_unseen=True)
+        raise
     if isinstance(order.declined, wire.Status):
         raise HeldElsewhere(order.declined)
     if (terms := order.stream.terms) and (terms.periods is None) != (cursor.period is None):

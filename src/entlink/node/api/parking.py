@@ -13,6 +13,8 @@ from entlink.wire import client_messages as client
 
 _Request = client.Order | client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
 _OVERHEAD_BYTES = 512
+_LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
+"""Of one application, for each kind of request."""
 
 
 class _Link(Protocol):
@@ -39,8 +41,9 @@ class _Queue:
         self.by_connection: dict[Connection, Counter[str]] = {}
         self.counts: Counter[Connection] = Counter()
         self.bytes: Counter[str] = Counter()  # by application
-        self.last_words: dict[str, dict[str, _Parked]] = {}
-        """The verdicts of clients that have hung up, by application and then by order."""
+        self.last_words: dict[tuple[str, str, str, type], _Parked] = {}
+        """Of clients that have hung up: the last by order, application, client and kind."""
+        self._last_bytes: Counter[tuple[str, type]] = Counter()
 
     def add(self, name: str, parked: _Parked) -> None:
         connection = parked.connection
@@ -48,6 +51,22 @@ class _Queue:
         self.by_connection.setdefault(connection, Counter())[name] += 1
         self.counts[connection] += 1
         self.bytes[connection.app] += parked.size
+
+    def keep_last_word(self, name: str, parked: _Parked) -> None:
+        app, kind = parked.connection.app, type(parked.request)
+        earlier = self.last_words.get(key := (name, app, parked.connection.client, kind))
+        size = self._last_bytes[app, kind] + parked.size - (earlier.size if earlier else 0)
+        if size <= _LAST_WORDS_BYTES:
+            self.last_words[key], self._last_bytes[app, kind] = parked, size
+
+    def take_last_words(self, link: _Link) -> list[tuple[str, _Parked]]:
+        """Those that need wait no longer, each with its order."""
+        taken = []
+        for key in [key for key in self.last_words if not link.must_wait(key[0])]:
+            name, app, _, kind = key
+            taken.append((name, parked := self.last_words.pop(key)))
+            self._last_bytes[app, kind] -= parked.size
+        return taken
 
     def take(self, name: str, sender: Connection | None = None) -> list[_Parked]:
         """Those about the order, from one connection or all."""
@@ -92,13 +111,9 @@ class Parking(Generic[L]):
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         if (queue := self.orders.get(link)) is None or not link.is_caught_up:
             return
-        last_words, queue.last_words = queue.last_words, {}
-        for app, verdicts in last_words.items():
-            for name, parked in verdicts.items():
-                if link.must_wait(name):
-                    queue.last_words.setdefault(app, {})[name] = parked
-                else:
-                    self.handle(parked.connection, parked.request, now)
+        for name, (connection, request, _) in queue.take_last_words(link):
+            connection.reading[name] = link.end.link  # Another link may have an order of that name.
+            self.handle(connection, request, now)
         for name in list(queue.by_order):
             if not link.must_wait(name):
                 self.retry(link, name, now)
@@ -112,14 +127,21 @@ class Parking(Generic[L]):
                 self.handle(connection, request, now)
 
     def forget(self, connection: Connection) -> list[tuple[L, str]]:
-        """Drop its requests, but for its verdicts. Returns the orders that they were about."""
+        """Keep only its last words. Returns the orders that its requests were about."""
         awaited = []
         for link, queue in self.orders.items():
             for name in list(queue.by_connection.get(connection, ())):
                 awaited.append((link, name))
                 for parked in queue.take(name, connection):
-                    if type(parked.request) is client.Verdict and not connection.rejected:
-                        verdicts = queue.last_words.setdefault(connection.app, {})
-                        if len(verdicts) < MAX_PARKED:
-                            verdicts[name] = parked
+                    if _outlasts_its_client(parked.request) and not connection.rejected:
+                        queue.keep_last_word(name, parked)
         return awaited
+
+
+def _outlasts_its_client(request: _Request) -> bool:
+    """All but those that ask for an order, which nobody is left to read."""
+    if isinstance(request, client.Resume):
+        return not request.take_over
+    if isinstance(request, client.Cancel):
+        return not request.if_abandoned
+    return not isinstance(request, client.Order)

@@ -130,8 +130,9 @@ class Requests:
                 link.progress.acknowledge(order, connection, request, now)
             case client.Verdict():
                 link.verdicts.decide(order, connection, request, now)
-            case client.LetGo():
-                link.progress.let_go(order, connection, request, now)
+            case client.LetGo():  # A client that has since come back says what still holds.
+                if self._clients.find(connection.app, connection.client) in (None, connection):
+                    link.progress.let_go(order, connection, request, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:

@@ -74,7 +74,10 @@ class Progress:
         """One client at a time, so that each is answered, and by who holds the order by then."""
         first = self.claims.get(order.name)
         is_first = first is not None and first.connection.client == connection.client
-        if first and not (is_first or first.connection.closed):
+        if connection.closed:  # These are its last words.
+            if not self._fail_if_it_knows_more(order, connection, request, now):
+                self.acknowledge(order, connection, request, now)
+        elif first and not (is_first or first.connection.closed):
             waiting = self._in_line.get(order.name, {})
             line = {who: claim for who, claim in waiting.items() if not claim.connection.closed}
             self._in_line[order.name] = line | {connection.client: _Claim(connection, request)}
@@ -94,14 +97,19 @@ class Progress:
             return False
         return not self._holders.may_be_replaced(order, connection, request.gone, now)
 
+    def _fail_if_it_knows_more(
+        self, order: Order, connection: Connection, request: client.Resume, now: int
+    ) -> bool:
+        if knows_more := _knows_more(self._end.link, connection.client, request, order):
+            reason = Reason.HISTORY_LOST if order.record.doubted else Reason.CANCELLED
+            self._end.cancel(order, reason, now)
+        return knows_more
+
     def _claim(
         self, order: Order, connection: Connection, request: client.Resume, now: int
     ) -> None:
         record = order.record
-        if _knows_more(self._end.link, connection.client, request, order):
-            self._end.cancel(
-                order, Reason.HISTORY_LOST if record.doubted else Reason.CANCELLED, now
-            )
+        if self._fail_if_it_knows_more(order, connection, request, now):
             _answer(connection, request, client.Status(order.name, "unknown"))
             return
         if self._only_watches(order, connection, request, now):
@@ -172,13 +180,13 @@ class Progress:
         if order in self._readers:
             return self._is_read_by_another(order, connection)
         last, lifeline = record.last_client(order.side)
-        is_overdue = order.left_at and now >= order.left_at + RECONNECT_GRACE_NS
-        has_left = is_overdue or order.is_released or order.name not in self._end.book.open
+        has_left = order.is_released or order.name not in self._end.book.open
         if has_left or last in ("", connection.client):
             return False
+        if (is_alive := self._end.host.is_alive(lifeline)) is None and order.left_at:
+            return now < order.left_at + RECONNECT_GRACE_NS
         # After a restart, its disk may lack the note of a receiver that came later still.
         is_earlier = order.left_at or request.watching or connection.client in record.notes.earlier
-        is_alive = self._end.host.is_alive(lifeline)
         if is_earlier or order.side == REQUESTER:
             return is_alive is not False
         return bool(is_alive) and not record.doubted

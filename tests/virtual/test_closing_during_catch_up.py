@@ -1,0 +1,86 @@
+"""What a client says to a link that is catching up counts, even if it then hangs up."""
+
+import pytest
+
+from entlink.node.api import parking
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.support.disks import ENDS
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import link
+
+
+class Restarted:
+    """A node is back without its peer, and so is the holder of an order with 100 unsaved pairs."""
+
+    def __init__(self, node, peer):
+        self.cluster = cluster = Cluster([link()], seed=1)
+        self.node, self.name = node, f"{node}/app/k"
+        placing = {"id": "k", "peer": peer, "receiver": "app", "submitted": cluster.loop.now}
+        RawClient(cluster, node, "app").send("order", terms=terms(pairs=100), **placing)
+        cluster.run(1)
+        cluster.inject("pause", peer, for_s=2)
+        cluster.inject("kill", node, for_s=0.1)
+        cluster.run(0.5)
+        self.holder = RawClient(cluster, node, "app")
+        self.about = {"order": self.name, "peer": peer}
+
+    def hang_up(self):
+        self.cluster.run(0.1)
+        self.holder.close()
+
+    def status(self):
+        self.cluster.run(8)
+        return self.cluster.operator(self.node).ask(wire.LookUp, order=self.name)
+
+
+@ENDS
+@pytest.mark.parametrize("acks", [(), (60, 70)])
+def test_its_pairs_are_acknowledged(requester, receiver, acks):
+    case = Restarted(requester, receiver)
+    case.holder.send("resume", through=50, claim=1, **case.about)
+    for through in acks:
+        case.holder.send("ack", order=case.name, through=through)
+    case.hang_up()
+    status = case.status()
+    assert status.acknowledged[0] == max((50, *acks)) and not status.attended
+
+
+@ENDS
+def test_its_order_is_cancelled(requester, receiver):
+    case = Restarted(requester, receiver)
+    case.holder.send("cancel", ref=1, **case.about)
+    case.hang_up()
+    status = case.status()
+    assert (status.state, status.reason) == ("failed", "cancelled")
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_it_has_let_go_unless_it_is_back(is_back):
+    case = Restarted("a", "b")
+    case.holder.send("let_go", **case.about)
+    case.hang_up()
+    if is_back:
+        RawClient(case.cluster, "a", "app")
+    assert case.status().released != is_back
+
+
+def test_it_takes_no_order_over():
+    case = Restarted("a", "b")
+    case.holder = RawClient(case.cluster, "a", "app", "heir")
+    case.holder.send("resume", through=0, take_over=True, claim=1, **case.about)
+    case.hang_up()
+    case.status()
+    assert case.cluster.nodes["a"].node.links.get("a:b").end.book.find(case.name).holder == "raw"
+
+
+def test_requests_of_one_kind_are_bounded_and_crowd_out_no_other(monkeypatch):
+    monkeypatch.setattr(parking, "_LAST_WORDS_BYTES", 2000)
+    case = Restarted("a", "b")
+    for number in range(10):
+        case.holder.send("resume", order=f"a/app/{number}", peer="b", through=0)
+    case.holder.send("resume", through=50, claim=1, **case.about)
+    case.holder.send("cancel", ref=1, **case.about)
+    case.hang_up()
+    status = case.status()
+    assert (status.state, status.acknowledged[0]) == ("failed", 0)
