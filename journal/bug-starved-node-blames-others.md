@@ -20,7 +20,8 @@ silent, or a disk as slow. A refusal for delays, or for want of an answer, has t
 **Cost.** During a spell a dead peer is noticed later, by those four waits. After a stall a node wakes ten times a second, until 12
 timers have been on time. With turns of 10 ms it fulfils 9 sets where it did 65, of 75 that it had admitted at 0.96.
 
-**Test.** tests/virtual/test_starved_nodes.py. The real case now refused 0 of 160.
+**Test.** tests/virtual/test_starved_nodes.py. The real case now refused 0 of 160. On three idle cores, a quarter of
+`overload` had 61 and 63% fulfilled, against 60 and 61% before.
 
 ## What is left
 
@@ -28,6 +29,8 @@ timers have been on time. With turns of 10 ms it fulfils 9 sets where it did 65,
   before it keeps its stated share, and misses it.
 - Where a node cannot even answer by the deadline, or was stopped from outside, the audit says `share_denied`. Its records cannot tell
   that from a node that a flood keeps busy, which is a violation. So we added no excuse.
+  In 12 later runs with random processes stopped for seconds, five had `share_denied`, `standstill` or `starved`, and none
+  anything else. With the nodes' stops added to their records as pauses, all five passed.
 - A node that is not late itself still calls a peer down that has not run for 100 ms.
 - Beside one busy loop on their only core, three nodes of low priority fulfil none of `overload`'s orders. We left the priority alone, as
   [a full machine](full-machine.md) needs it, and a process cannot take it back.
