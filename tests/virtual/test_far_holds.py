@@ -55,3 +55,19 @@ def test_a_second_drain_asks_anew_and_still_waits_for_the_holds_that_it_knew_of(
     cluster.inject("drain", "a", for_s=100)
     assert polled(cluster, 3).far_qubits is None
     assert polled(cluster, 3).far_qubits == 0
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_peer_that_falls_silent_while_an_order_is_open_hides_no_hold(has_answered):
+    cluster = Cluster([link(decay_ms=1e6, qubits=100, success_prob=1e-6)], seed=1)
+    cluster.app("b").habits = Habits(hoard=1)
+    order = cluster.app("a").order("b", Terms("keep", 10, 0.8, 6000, hold_ms=20_000, confidence=0))
+    cluster.run_until(lambda: delivered(cluster, "b"))
+    cluster.inject("drain", "a", for_s=100)
+    if has_answered:
+        assert polled(cluster, 0.3).stored_orders
+    cluster.inject("pause", "b", for_s=60)
+    report = polled(cluster, 15)
+    assert order.is_over
+    assert (report.stored_orders, report.far_qubits) == (0, None if has_answered else 0)
+    assert polled(cluster, 12).far_qubits == 0

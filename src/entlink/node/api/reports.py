@@ -2,10 +2,11 @@
 
 from itertools import islice
 
+from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.model.config import History
-from entlink.model.orders import Reason
+from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.node.link import Link
 from entlink.node.service.status import status
@@ -46,6 +47,7 @@ def neighbour(link: Link, now: int) -> Neighbour:
 def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
+    stored = _stored_orders(link, now)
     rejected = sum(channel.rejected for channel in end.channels)
     channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
     report = LinkReport(
@@ -58,15 +60,15 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
         dict(link.tally.waits.buckets),
         link.tally.waits.sum_ms,
         held_qubits=len(end.qubits.by_pair),
-        stored_orders=len(_stored_orders(link, now)),
+        stored_orders=len(stored),
         standing_qubits=sum(hold.recurs for hold in end.qubits.by_pair.values()),
         measured=link.lead.measurements if link.lead else None,
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
         trouble=end.trouble(now) or (Reason.DRAINING if end.lead_drains else None),
     )
-    if report.stored_orders:
-        end.far_holds.forget()
+    if end.host.draining and stored:
+        end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
     elif end.host.draining:
         report.far_qubits, report.far_standing_qubits = end.far_holds.count(now)
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
@@ -82,7 +84,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     return report
 
 
-def _stored_orders(link: Link, now: int) -> set[str]:
+def _stored_orders(link: Link, now: int) -> dict[str, Terms]:
     """Only a lead ends an order, so without it one stays open long after it has failed."""
     tickets = [
         order.record.ticket
@@ -91,4 +93,4 @@ def _stored_orders(link: Link, now: int) -> set[str]:
     ]
     asked = link.placing.asked.values()
     tickets += [each.request.ticket for each in asked if each.connection and each.ref is None]
-    return {ticket.name for ticket in tickets if not ticket.terms.is_resumable}
+    return {ticket.name: ticket.terms for ticket in tickets if not ticket.terms.is_resumable}
