@@ -19,5 +19,8 @@ That is a loss of both disks, and it calls their orders unknown. It was 8 of the
 that was left, and the fault's record names that end. Making it wait too would stop its look-ups and `open_orders` for an hour
 after each node that was down while a dead neighbour was removed.
 
+**What failed.** The wait first counted its opening round of housekeeping in full, and so could end 2 s early. Two of
+1,500 fresh seeds showed it.
+
 **Test.** The first two in tests/virtual/test_last_words_of_removed_links.py, and
 `test_a_receiver_waits_only_the_retention_time_for_a_node_that_has_left`.

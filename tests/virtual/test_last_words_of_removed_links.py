@@ -91,3 +91,14 @@ def test_pairs_that_were_saved_alone_stay_good_if_that_disk_is_lost(
     cluster.run(200)
     assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
     assert voided(cluster, other(loser), order) == {False}
+
+
+def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():
+    for tenths in range(20):
+        cluster = Cluster([link()], seed=1, retention_s=0.5)
+        cluster.run(tenths / 10)
+        order = just_fulfilled(cluster, "a", "b")
+        remove(cluster, with_peer=1, for_s=0.45)
+        cluster.run(3)
+        outcomes = recorded(cluster, records.Outcome, "b", order)
+        assert [told.state for told in outcomes] == ["fulfilled"], tenths

@@ -104,9 +104,9 @@ class Removal:
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
-        self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
-        if self._peer_gone_ns > retention_ns:
+        if self._peer_gone_ns >= retention_ns:  # Its first round may have been only a moment.
             self._give_up_on_holders(orders)
+        self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
         }
