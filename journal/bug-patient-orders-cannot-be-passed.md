@@ -18,3 +18,9 @@ That is 13% fewer pairs in all.
 **What failed.** Adding the passers' variance to the forecast left a quarter of the orders refused.
 
 **Test.** tests/virtual/test_room_for_others.py.
+
+**Afterwards.** Of 1,000 fresh mixes with unruly applications, from seed 261000, the audit reported 4. They are in tests/virtual/test_open_mixes.py.
+Three of them broke before this fix too. In three the orders are those of an application that itself reads late, and in one they are a flood's first.
+
+Two equal floods that order in step split the link 255 to 137. Allowing one deviation for luck, in place of three, gave 218 to 174, and cost `overload`
+about a hundredth of its goodput. Neither flow is within its share, so we left it.

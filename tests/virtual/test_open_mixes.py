@@ -5,8 +5,12 @@ import pytest
 from benchmarks.policy.lines import violations_of
 
 SEEDS = {
-    50876: "tight single pairs of a slow reader are refused beside holds on four qubits",
-    50953: "a standing order misses periods beside holds of 900 ms",
+    50876: "a slow reader's own tight orders are refused beside holds on four qubits",
+    50953: "a standing order misses periods the first time that another application reads late",
+    261427: "a standing order that is sometimes read late waits for its own qubits",
+    261900: "6 of a slow reader's 623 orders fail, and nearly all the rest count as disturbed",
+    261924: "a flood's orders of its first second count as modest, and are refused",
+    261996: "a slow reader's own tight orders fail more often than stated",
 }
 
 
