@@ -24,3 +24,6 @@ Three of them broke before this fix too. In three the orders are those of an app
 
 Two equal floods that order in step split the link 255 to 137. Allowing one deviation for luck, in place of three, gave 218 to 174, and cost `overload`
 about a hundredth of its goodput. Neither flow is within its share, so we left it.
+
+Two other leads came to nothing. Measured orders of 100 ms are refused on a disk with syncs of 8 ms (`benchmarks.policy.mixes --show 9028`), and rightly:
+with a lower confidence 93.7% are fulfilled, where 95% was asked. And idle links took all their own offers: 171 in virtual time, and 478 on real processes.

@@ -7,9 +7,7 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 
 **Shares**
 - Seen at times: a follower's flood of quotes cost a modest application 10 to 60% of its orders.
-- Seen on real processes, but not in virtual time: measured orders of 100 ms are refused on a disk with 7 ms syncs.
 - Seen once: after the policy was changed to `wfq`, a key order stood still for 12 s. That policy promises no pace.
-- An idle link may refuse its own offers as `delay` or `cold`. In virtual time, four idle links took all 171 that they made.
 
 **The machine**
 - A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
