@@ -84,3 +84,61 @@ def test_an_order_whose_reader_does_not_return_after_a_restart_soon_loses_its_pl
     cluster.run(3)
     later = cluster.app("a", "later").order("b", keep(2, 60_000, hold_ms=1000))
     assert run_to_end(cluster, later, within_s=1) == ["fulfilled"]
+
+
+RESTARTS = [("kill_station", "a:b"), ("kill", "a"), ("kill", "b")]
+
+
+@pytest.mark.parametrize(("fault", "target"), RESTARTS)
+def test_an_order_that_lost_its_place_does_not_get_it_back_from_a_restart(fault, target):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e6)], ["holder", "key"])
+    holder = cluster.app("a", "holder").order("b", Terms("keep", 15, 0.5, 90_000, True, 60_000))
+    cluster.run(0.02)
+    cluster.app("b", "holder").kill()
+    cluster.run(2)
+    later = cluster.app("b", "key").order("a", key(4000, 35_000))
+    cluster.run(1)
+    cluster.app("b", "holder").revive()
+    cluster.run(2)
+    cluster.inject(fault, target, for_s=0.1)
+    assert run_to_end(cluster, later, holder) == ["fulfilled"] * 2
+
+
+@pytest.mark.parametrize(("fault", "target"), RESTARTS)
+@pytest.mark.parametrize("terms", [key(50, 5000), keep(50, 5000, hold_ms=1)], ids=["key", "keep"])
+def test_an_order_that_had_passed_a_long_one_is_still_first_after_a_restart(terms, fault, target):
+    cluster = Cluster([link(qubits=8, success_prob=6.25e-5)], ["long", "small"])
+    cluster.app("a", "long").order("b", Terms("keep", 620, 0.6, 20_000, False, 1))
+    cluster.run(1.5)
+    small = cluster.app("b", "small").order("a", terms)
+    cluster.run(0.05)
+    cluster.inject("dark", "a:b", for_s=0.3)  # So that no pair is lost.
+    cluster.run(0.1)
+    cluster.inject(fault, target, for_s=0.3)
+    assert run_to_end(cluster, small) == ["fulfilled"]
+
+
+@pytest.mark.parametrize(("fault", "target"), RESTARTS)
+def test_a_hold_that_could_not_pass_an_order_is_still_behind_it_after_a_restart(fault, target):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e6)], ["first", "later"])
+    first = cluster.app("a", "first").order("b", key(500, 5000))
+    cluster.run(0.1)
+    later = cluster.app("a", "later").order("b", Terms("keep", 15, 0.5, 4800, True, 9000))
+    cluster.run(0.1)
+    cluster.inject(fault, target, for_s=0.1)
+    assert run_to_end(cluster, first, later) == ["fulfilled"] * 2
+
+
+@pytest.mark.parametrize(("fault", "target"), RESTARTS)
+def test_no_newcomer_fails_behind_the_place_of_an_order_whose_reader_is_gone(fault, target):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e6)], ["gone", "later"])
+    cluster.app("a", "gone").order("b", Terms("keep", 15, 0.5, 6000, True, 1))
+    cluster.run(0.02)
+    cluster.app("b", "gone").kill()
+    cluster.run(3.5)
+    cluster.inject(fault, target, for_s=0.1)
+    cluster.run(0.6)
+    later = cluster.app("b", "later").order("a", Terms("keep", 150, 0.5, 2200, False, 30))
+    run_to_end(cluster, later)
+    may_return = target == "a"  # A lead that has restarted cannot tell.
+    assert (may_return and later.declined) or later.outcome.fulfilled

@@ -81,6 +81,10 @@ class Order(Struct, eq=False):
     """When housekeeping first found that it had ended."""
 
     # At the lead
+    placed_until: int = 0
+    """The stamp of the last admission that is known to have allowed for it."""
+    behind_ns: int | None = 0
+    """As in its record, for its place as the last epoch ended. None if it has since lost that."""
     waited_ns: int = 0
     """For how long the link has served since it ended, while an application had pairs to save."""
     attended_there: bool = False

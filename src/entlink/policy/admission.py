@@ -126,7 +126,7 @@ class Admission(Schedule):
         return self._answer(job, flow, judgement, now)
 
     def restore(self, job: Job, now: int) -> None:
-        """It goes where it harms nobody, and gets what the reserve allows.
+        """It goes back to its `rank`, or else where it harms nobody, within the reserve.
 
         If its qubits have been promised to others meanwhile, it has no place until they are spare.
         """
@@ -148,6 +148,7 @@ class Admission(Schedule):
                     or (costs := self._costs(entry, flow, now)) is None
                 ):
                     return  # It tries again when it asks for a grant.
+                job.has_lapsed = False
             judgement = Judgement(0, None, entry, changes, costs=costs or {})
         self._take(job, flow, judgement, now)
 
@@ -180,6 +181,7 @@ class Admission(Schedule):
             self.restore(job, now)
         elif is_unbooked and job.remaining:
             super().remove(job, now)
+            job.has_lapsed = True
             self.book(job, booking_admission.unbooked(self, job, now), now)
         super().pace(job, attended, now)
         if not job.remaining:
@@ -375,15 +377,16 @@ class Admission(Schedule):
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
     ) -> tuple[Entry, list[Change]]:
-        """By its deadline if the jobs that this passes can afford it, or else last."""
+        """At the rank that it has. Or by its deadline if those behind can afford it, or last."""
         queue, own_ns = self.queue, plan.alone.time[0]
         kept = max(keep, self.reserve) if own_ns > self.reserve * (job.deadline - now) else keep
-        entry = queue.forecast(job, plan, job.deadline, kept, now)
+        entry = queue.forecast(job, plan, job.rank or job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
-        if (changes := queue.passing(entry, keep, self._shares.is_light(flow), now)) is None:
+        changes = queue.passing(entry, keep, self._shares.is_light(flow), now)
+        if changes is None and not job.rank:
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
-        return entry, changes
+        return entry, changes or []
 
     def _takes_the_reserve(self, entry: Entry, now: int) -> bool:
         """Its chance allows for the reserve, but may be low. So its mean time must as well."""

@@ -40,6 +40,8 @@ _SLOWEST_OFFERED = 0.25
 def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
+    if plan.recipe and limit - late_ns <= plan.arming_ns - plan.opening_ns:
+        return 0.0
     late = plan.alone.risk(limit - late_ns)
     if is_warm:
         late = min(late, plan.warm_risk(limit - late_ns, math.inf))

@@ -56,14 +56,16 @@ class Job(Struct, eq=False):
     stands_for: int = 1
     """How many orders of its flow. A full machine has refused the others unseen."""
     has_lapsed: bool = False
-    """Whether orders have been admitted since it lost its place."""
+    """Whether its place may have been promised to others. The policy keeps this up to date."""
+    returns_by: int = -NEVER
+    """After an epoch, a stored job's place is kept for its readers until this time."""
 
     # Set by the policy
     allotted: float | None = None
     """As in its record. The lead sets it if it restores the order."""
     is_suspended: bool = False
     rank: int = 0
-    """Its place in the queue."""
+    """Its place in the queue. The lead sets it if the order keeps that through an epoch."""
     stream_weight: int = 0
     """Above 0, a measured order has no place in the queue, but this part of its gaps."""
     owed_until: int = 0

@@ -73,7 +73,7 @@ class Plan:
     kept_ns: float = 0.0
     """From its binding until a qubit is free again."""
     opening_ns: int = 0
-    """From the admission until the first pair can be given to it."""
+    """From the admission until the link works for it."""
     closing_ns: int = 0
     """From its last pair until its holder knows that it is complete."""
     grant: int = 0
@@ -89,6 +89,10 @@ class Plan:
     """What its closing takes more on a busy link."""
     is_rationed: bool = False
     """Whether its pairs come in rounds of one grant, each once the last one's qubits are free."""
+    arming_ns: int = 0
+    """From a stored order's admission until the station can bind pairs, however ready they are."""
+    herald_ns: int = 0
+    """From a stored order's last pair until both devices can measure again."""
     alone: Work = field(init=False)
 
     def __post_init__(self) -> None:
@@ -295,6 +299,9 @@ def _plan(
         )
 
     is_set = terms.together or terms.pairs == 1
+    # The lead arms once it hears of the follower's sync. A set is gathering by then.
+    arming_ns = opening_ns + delays.peer_ns // 2
+    opening_ns = opening_ns + link.herald_delay_ns if is_set else arming_ns
     at_once = terms.pairs if is_set else 1
     batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
@@ -360,6 +367,8 @@ def _plan(
         link.herald_delay_ns,
         spread_ns**2 * terms.pairs / link.qubits,
         terms.deadline_ns,
+        arming_ns=arming_ns,
+        herald_ns=delays.herald.slow_ns,
     )
 
 

@@ -39,10 +39,11 @@ class Queue:
         self.held = HeldQubits()
         self._filled_ns = 0.0  # the same for any kind of pair
         self._passed: tuple[int, int, float, Holds] = 0, 0, 0.0, []
+        self._stores_until = 0  # at least, for the stored jobs' waits alone
 
     def clear(self, now: int) -> None:
         self.entries, self.warmth = [], Warmth()
-        self.since, self._warm_ns = now, 0.0
+        self.since, self._warm_ns, self._stores_until = now, 0.0, now
 
     def holds(self, start: float, position: int = 0) -> Holds:
         """The qubits that are held when the job at `position` starts, as it does at `start`."""
@@ -107,7 +108,7 @@ class Queue:
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
         if position and self.must_wait(plan, position):
-            waits = max(waits, self._suspended_until(plan, position) - now) + plan.opening_ns
+            waits = max(waits, self._held_back_until(plan, position) - now) + plan.opening_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
             holds = sorted(holds + self._slipping(plan, position))
@@ -143,6 +144,8 @@ class Queue:
             slow = plan.work(job.remaining, sorted(holds + taken)).time
             limit = expires - now - waits - taken_ns
             late += chance * max(risk(*plus(slow, (0, variance, third)), limit) - late, 0)
+        if plan.recipe and now + plan.arming_ns >= expires:
+            late = 1.0
         is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits
         state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns
         return Entry(job, plan, rank, expires, work, own, *state)
@@ -155,11 +158,11 @@ class Queue:
                 return True
         return False
 
-    def _suspended_until(self, plan: Plan, position: int) -> int:
-        """A slow hold behind a job that waits for a noisy link may wait until that one's end."""
-        ahead = self.entries[:position] if plan.kept_ns > BRIEF_HOLD_NS else ()
-        ends = [e.job.deadline for e in ahead if e.job.is_suspended and not e.plan.is_rationed]
-        return max(ends, default=-NEVER)
+    def _held_back_until(self, plan: Plan, position: int) -> int:
+        """By jobs that wait for their readers. Or, if it is a slow hold, for a noisy link."""
+        jobs = [entry.job for entry in self.entries[:position] if not entry.plan.is_rationed]
+        ends = [job.deadline for job in jobs if job.is_suspended and plan.kept_ns > BRIEF_HOLD_NS]
+        return max([*ends, *(job.returns_by for job in jobs)], default=-NEVER)
 
     def _slipping(self, plan: Plan, position: int) -> Holds:
         """What the jobs from `position` on may take between its grants, as they have their own."""
@@ -215,6 +218,8 @@ class Queue:
         after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
         if now < self.held.late_until:
             after = plus(after, self._lateness(new, now))
+        if new.plan.recipe and not entries[position].plan.recipe:
+            after = plus(after, (self._pause_ns(new.plan, before[0], now), 0, 0))
         risks: tuple[Risk, Risk] = risk, risk
         if standing.bookings:
             plans = list(map(_PLAN, entries))
@@ -231,6 +236,9 @@ class Queue:
                 work, more = beside(entry, self.holds(now + after[0], behind), leaves)
                 time = plus(time, more)
             ago = ago + time[0] if leaves else NEVER
+            if entry.ungranted and not new.plan.recipe and entry.plan.outlasts_a_pause_of(new.plan):
+                # Its grant waits for the new one's stream, and each of them for a sync.
+                after = max(after[0], 2 * entry.plan.arming_ns), after[1], after[2]
             before, after = plus(before, old), plus(after, time)
             limit, claim = entry.expires - now, claims[behind]
             is_long, added = limit > NEWCOMER_WAITS_NS, None
@@ -247,6 +255,14 @@ class Queue:
             if added != 0 or leaves or is_begun:
                 changes.append(Change(entry, work, time, added or 0.0, kept_ns, entry.keep))
         return changes
+
+    def _pause_ns(self, plan: Plan, waits: float, now: int) -> float:
+        """The devices store from a grant until its last herald, and measure nothing meanwhile.
+
+        Returns how much of that is not the job's own time, if it starts after `waits`.
+        """
+        until = max(plan.arming_ns, waits) + plan.herald_ns
+        return max(until - max(waits, self._stores_until - now), 0)
 
     def interrupting(self, new: Booking, now: int) -> list[Change] | None:
         """As `passing`, for a new standing order."""
@@ -306,6 +322,8 @@ class Queue:
     def insert(self, new: Entry, changes: list[Change], now: int, *, is_warm: bool) -> None:
         if changes:
             self.change(changes)
+        if new.plan.recipe:
+            self._stores_until = now + new.plan.arming_ns + new.plan.herald_ns
         position = self.position_of(new.rank)
         if not position:
             warm_ns = self._warmth_for(new.plan, now) if is_warm and not self.entries else 0.0
@@ -387,9 +405,12 @@ class Queue:
 
     def remove(self, entry: Entry, now: int) -> None:
         """The halves of a job that has failed pass to the next, but are not counted on."""
-        if self.entries[0] is entry and entry.job.remaining:
+        entries = self.entries
+        was_first = entries[0] is entry
+        entries.remove(entry)
+        # A measured job goes on only once the devices have heard.
+        if was_first and (entry.job.remaining or (entries and not entries[0].plan.recipe)):
             self.since, self._warm_ns = now, 0.0
-        self.entries.remove(entry)
 
     def warm_for(self, warmth: Warmth, now: int) -> None:
         if warmth != self.warmth:

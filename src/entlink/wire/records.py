@@ -180,6 +180,8 @@ class Record(Struct, array_like=True):
     """The station's, when it was admitted. No earlier run has served it."""
     allotted: float | None = None
     """The part of the link that it was admitted with: of a booking's time, or a hold's qubits."""
+    behind_ns: int = 0
+    """It was queued as if its deadline were this much later, as it could not pass the others."""
 
     @property
     def granted(self) -> int:

@@ -12,6 +12,7 @@ from entlink.link.history import deadlines, rules
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
+from entlink.link.lead.places import Places, behind_ns
 from entlink.link.lead.timing import Timings
 from entlink.link.lead.track_record import TrackRecord
 from entlink.link.order import Order
@@ -19,7 +20,6 @@ from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
-from entlink.model.recent import Recent
 from entlink.model.refusals import kept_waiting, refusal, too_busy
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
@@ -38,7 +38,6 @@ _PREPARE_WITHIN_NS = 850 * MS
 _PLANNED_AT_ONCE = 16
 _UNUSED_NS = 5 * SECOND
 _RETURN_WITHIN_NS = 2 * SECOND
-_REMEMBERED_ABSENCES = 256
 _log = logging.getLogger("entlink.policy")
 _Step = Callable[[Order, int], None]
 _Result = TypeVar("_Result")
@@ -58,8 +57,7 @@ class Admissions:
         self._advance = advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._held_back: dict[Order, Job] = {}  # until the orders in front need no more grants
-        self._admitted = self._admitted_before_epoch = 0
-        self._left = Recent[str, int | None](_REMEMBERED_ABSENCES)  # `_admitted` when each did
+        self._places = Places()
         self._kept: set[Order] = set()  # those that have a place, and have yet to use it
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
         self._unplanned: dict[Order, None] = {}  # standing orders, left for the next turn
@@ -74,7 +72,9 @@ class Admissions:
     def follow_calibration(self) -> Policy:
         """Call as an epoch starts. A new calibration gets a new policy, with the same holds."""
         end, old = self._end, self.policy
-        self._admitted_before_epoch = self._admitted
+        for name, job in self.jobs.items():
+            if order := end.book.open.get(name):
+                self._places.keep(order, job)
         if self._calibration != end.config.calibration:
             self._calibration = end.config.calibration
             self.policy = policies.create(end.host.policy, self._calibration, end.host.reserve)
@@ -131,28 +131,37 @@ class Admissions:
     def keep_places(self, now: int) -> None:
         """As an epoch starts, the queue is as it was, before anyone is granted or admitted.
 
-        Stored orders keep those places while their grants are closed and their readers return.
+        Orders keep those places while their grants are closed and their readers return.
         """
         end = self._end
         self._kept.clear()
+        self._places.recall(end.book.open.values())
         if not (self._epochs.is_equipped() and end.clock.known):
             return
-        for order in sorted(end.book.open.values(), key=lambda order: order.record.opened):
+        for order, rank in self._places.in_turn(end.book.open.values()):
             record = order.record
             if record.ended or record.verdict or order.failing or order.standing:
                 continue
             if rules.missing(record) <= 0 or deadlines.is_outdated(order, end.clock):
                 continue
             if now < end.clock.local_after(order.due) and self.may_serve(order, now):
-                self._plan_again(order, self.policy.restore, now)
-            if order.stored and order.name in self.jobs:
+                self._plan_again(order, self.policy.restore, now, rank)
+            if job := self.jobs.get(order.name):
                 self._kept.add(order)
-                end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
+                if not (order.stored or job.is_suspended):
+                    self.pace(order, job, False, now)
+        if self._kept:
+            end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
+        for order in self._kept:
+            if order.stored and not (job := self.jobs[order.name]).is_suspended:
+                job.returns_by = min(end.clock.at_least(now) + _RETURN_WITHIN_NS, job.deadline)
 
     def _give_up_places(self, _: None, now: int) -> None:
         kept, self._kept = self._kept, set()
         for order in sorted(kept, key=lambda order: order.record.opened):
-            if not ((job := self.jobs.get(order.name)) and job.is_suspended):
+            if not order.stored:
+                self._advance(order, now)
+            elif not ((job := self.jobs.get(order.name)) and job.is_suspended):
                 self.remove(order, now)
 
     def may_serve(self, order: Order, now: int) -> bool:
@@ -192,9 +201,9 @@ class Admissions:
         if needs_plan and not self._may_plan(order, now):
             return None
         job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
-        if order in self._kept:  # Its old grant has been closed.
+        if order in self._kept and order.stored:  # Its old grant has been closed.
             self._kept.remove(order)
-            job.remaining = max(rules.missing(order.record), 0)
+            job.remaining, job.returns_by = max(rules.missing(order.record), 0), -NEVER
         return None if order.failing else job
 
     def streams(self, job: Job, now: int) -> None:
@@ -202,7 +211,9 @@ class Admissions:
         if self._held_back:
             self._end.alarms[self._let_go, None] = now
 
-    def _plan_again(self, order: Order, take_on: Callable[[Job, int], None], now: int) -> Job:
+    def _plan_again(
+        self, order: Order, take_on: Callable[[Job, int], None], now: int, rank: int = 0
+    ) -> Job:
         record = order.record
         job = self.jobs[order.name] = self._job(record.ticket, order.due, now)
         if order.standing:
@@ -210,10 +221,8 @@ class Admissions:
             job.first_delays = order.first_delays
         else:
             job.remaining, job.made = max(rules.missing(record), 0), record.committed
-        left = self._left.get(order.name)
-        self._left.put(order.name, None, now)
-        job.has_lapsed = self._admitted > (self._admitted_before_epoch if left is None else left)
-        job.allotted = record.allotted
+        job.has_lapsed, job.allotted = self._places.has_lapsed(order), record.allotted
+        job.rank = rank
         self.guarded(order, now, take_on, job, self._end.clock.at_least(now))
         self._watch_the_lines()
         return job
@@ -251,6 +260,9 @@ class Admissions:
     def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
         record = order.record
         job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        if attended:
+            self._kept.discard(order)
+        attended |= order in self._kept
         keeps_up = attended and record.committed - rules.acknowledged(record) < WINDOW
         self.guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
         self._watch_the_lines()
@@ -283,8 +295,7 @@ class Admissions:
         if order in self._kept and not (order.failing or order.record.ended):
             return
         if job := self.jobs.pop(order.name, None):
-            if job.remaining and not (order.failing or order.record.ended):
-                self._left.put(order.name, -1 if job.has_lapsed else self._admitted, now)
+            self._places.lose(order, job)
             self.guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
             self._watch_the_lines()
             if self._waiting:
@@ -434,13 +445,14 @@ class Admissions:
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
         record.run = self._epochs.findings.light.run
         record.clock, record.allotted = request.clock, job.allotted
-        self._admitted += 1
+        record.behind_ns = behind_ns(job)
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
+        self._places.admitted(order)
         if not order.stored:
             self._backlogs.admitted(order)
         elif not grant:

@@ -1,0 +1,55 @@
+"""Where each order stood in the link's queue, and whether others have been promised that since."""
+
+from collections.abc import Collection
+
+from entlink.link.order import Order
+from entlink.policy.interface import Job
+
+
+class Places:
+    def __init__(self) -> None:
+        self._newest = 0  # the stamp of the last admission
+
+    def admitted(self, order: Order) -> None:
+        self._newest = order.placed_until = order.record.opened
+
+    def recall(self, orders: Collection[Order]) -> None:
+        """From the records of those that this process has not placed.
+
+        A stored one without a grant may have lost its place at any time.
+        """
+        self._newest = max([self._newest, *(order.record.opened for order in orders)])
+        for order in orders:
+            if not order.placed_until:
+                record = order.record
+                is_served = record.grant or not order.stored
+                order.placed_until = self._newest if is_served else record.opened
+                order.behind_ns = record.behind_ns
+
+    def keep(self, order: Order, job: Job) -> None:
+        """As an epoch ends."""
+        self.lose(order, job)
+        if not job.has_lapsed:
+            order.behind_ns = behind_ns(job)
+
+    def lose(self, order: Order, job: Job) -> None:
+        order.behind_ns = None
+        if not job.has_lapsed:
+            order.placed_until = self._newest
+
+    def in_turn(self, orders: Collection[Order]) -> list[tuple[Order, int]]:
+        """Those to put back, with their ranks. One with 0 has to find its place after the rest."""
+        ranks = [
+            (order, 0 if self.has_lapsed(order) else order.due + order.behind_ns)
+            for order in orders
+            if order.behind_ns is not None
+        ]
+        return sorted(ranks, key=lambda each: (not each[1], each[0].record.opened))
+
+    def has_lapsed(self, order: Order) -> bool:
+        return self._newest > order.placed_until
+
+
+def behind_ns(job: Job) -> int:
+    """Unlike its rank, this holds on any clock."""
+    return max(job.rank - job.deadline, 0)
