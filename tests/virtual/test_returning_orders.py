@@ -112,7 +112,7 @@ def test_an_order_that_had_passed_a_long_one_is_still_first_after_a_restart(term
     cluster.run(1.5)
     small = cluster.app("b", "small").order("a", terms)
     cluster.run(0.05)
-    cluster.inject("dark", "a:b", for_s=0.3)  # So that no pair is lost.
+    cluster.inject("dark", "a:b", for_s=0.6)  # So that no pair is lost.
     cluster.run(0.1)
     cluster.inject(fault, target, for_s=0.3)
     assert run_to_end(cluster, small) == ["fulfilled"]
