@@ -12,6 +12,7 @@ from entlink.link.history import deadlines, rules
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
+from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.places import Places, behind_ns
 from entlink.link.lead.timing import Timings
 from entlink.link.lead.track_record import TrackRecord
@@ -35,7 +36,6 @@ _FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 _ACK_WITHIN_NS = 250 * MS
 """And four round trips. An order that waits longer for its readers loses its place."""
 _PREPARE_WITHIN_NS = 850 * MS
-_PLANNED_AT_ONCE = 16
 _UNUSED_NS = 5 * SECOND
 _RETURN_WITHIN_NS = 2 * SECOND
 _log = logging.getLogger("entlink.policy")
@@ -60,8 +60,7 @@ class Admissions:
         self._places = Places()
         self._kept: set[Order] = set()  # those that have a place, and have yet to use it
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
-        self._unplanned: dict[Order, None] = {}  # standing orders, left for the next turn
-        self._planned_at, self._planned = 0, set[str]()
+        self._pacing = Pacing(end.alarms, advance)
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -198,7 +197,7 @@ class Admissions:
         if not self.may_serve(order, now):
             return None
         needs_plan = order.standing and not (order.record.grant and order.name in self.jobs)
-        if needs_plan and not self._may_plan(order, now):
+        if needs_plan and not self._pacing.may_plan(order, now):
             return None
         job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
         if order in self._kept and order.stored:  # Its old grant has been closed.
@@ -240,22 +239,6 @@ class Admissions:
         else:
             by_the_link = self.timings.delays(record.ticket, now).herald.slow_ns > order.margin_ns
         self._track_record.failed(record, end.clock.at_least(now), by_the_link=by_the_link)
-
-    def _may_plan(self, order: Order, now: int) -> bool:
-        """A standing order takes milliseconds, and a fault brings all of them at once."""
-        if self._planned_at != now:
-            self._planned_at, self._planned = now, set()
-        if order.name in self._planned or len(self._planned) < _PLANNED_AT_ONCE:
-            self._planned.add(order.name)
-            return True
-        self._unplanned[order] = None
-        self._end.alarms[self._plan_more, None] = now + MS
-        return False
-
-    def _plan_more(self, _: None, now: int) -> None:
-        orders, self._unplanned = self._unplanned, {}
-        for order in orders:
-            self._advance(order, now)
 
     def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
         record = order.record
@@ -350,8 +333,9 @@ class Admissions:
         """The refusals that need no look at the schedule."""
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
+        put_off = self._pacing.put_off
         is_unready = request.clock != end.clock.name or (
-            self._unplanned and any(order.name not in self.jobs for order in self._unplanned)
+            put_off and any(order.name not in self.jobs for order in put_off)
         )
         reason = end.trouble(now) or (Reason.LINK_DOWN if is_unready else None)
         if reason is None and request.holder is not None:
