@@ -167,6 +167,12 @@ class Replica:
         self._channel.send(within or fact, pace)
         return self._take(fact, self._own)
 
+    def flush(self) -> None:
+        """Sync and send the facts that nobody is waiting for, as no others may follow them."""
+        if self.book.link in self._log.links:
+            self._log.hurry()
+            self._channel.probe()
+
     def receive(self, fact: Fact) -> Order | None:
         return self._take(fact, self._received)
 

@@ -330,6 +330,8 @@ class Progress:
         end, cursor = self._end, acked.cursor
         pace = Pace.URGENT if cursor.lost else self._pace(order, cursor)
         order = end.replica.publish(acked, pace) or order
+        if order.record.failure or not order.attended:
+            end.replica.flush()
         end.changed(order, now)
         return order
 

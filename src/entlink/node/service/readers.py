@@ -102,6 +102,7 @@ class Readers:
     def detach(self, order: Order, now: int) -> None:
         self._unlink(order.name)
         order.left_at = now
+        self._end.replica.flush()
         self._end.attend(order, False, now)
         self._end.changed(order, now)
 
