@@ -38,6 +38,8 @@ MISTAKES = {
     "untilted": ("any angle", "tilted basis had the wrong parity"),
     "briefly_remembering": ("repeated", "and its repeat with"),
     "undercounting": ("rate", "`attempts` makes the link seem"),
+    "uncounted": ("counts", "`attempts` gives no rate"),
+    "underexpecting": ("counts", "`attempts` makes the link seem"),
     "no_expiring": ("expire", "gave no test pairs"),
     "crashing": ("heralded Bell state", "station.1 failed: ZeroDivisionError"),
     "incomplete": ("start", "its Instrument lacks abandoned, attempts, claim"),

@@ -54,3 +54,7 @@ def test_a_quantile_lies_in_the_bucket_of_the_true_one(seed):
         estimate = quantile([(edge, counts[i]) for i, edge in enumerate(edges)], fraction)
         bucket = bisect_left(edges, waits[int(fraction * len(waits))])
         assert [0, *edges][bucket] <= estimate <= edges[bucket] and math.isfinite(estimate)
+
+
+def test_a_link_that_is_added_again_has_no_rate_until_its_second_report():
+    assert between(report("b", uptime_s=10), at(11, fulfilled=300)).by_link == {}

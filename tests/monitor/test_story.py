@@ -86,3 +86,14 @@ def test_a_request_that_came_too_late_has_failed_and_may_be_tried_again():
     text = told({"a": late, "b": UNKNOWN})
     assert text.startswith("a/alice/1: failed (deadline)")
     assert "refused" not in text and "not worth" not in text
+
+
+@pytest.mark.parametrize("origin", [NoAnswer("gone"), Status(ORDER, "catching_up")])
+def test_an_order_is_not_denied_while_its_own_node_cannot_say(origin):
+    assert "never placed" not in told({"a": origin, "b": NoAnswer("gone")})
+    assert "never placed" in told({"a": UNKNOWN, "b": NoAnswer("gone")})
+
+
+def test_lost_history_is_not_blamed_on_the_client():
+    text = told({"a": known("unconfirmed", "b", reason=Reason.HISTORY_LOST), "b": UNKNOWN})
+    assert "left without saying" not in text and meaning(Reason.HISTORY_LOST, None) in text

@@ -23,6 +23,8 @@ from entlink.runtime.parts.desk import Answer, Question
 MAX_NAMED = 8
 TIMEOUT_S = 30
 POLL_S = 0.02
+RETRIES_S = 1
+"""A new station fails until the old one has given up its link, and is soon started again."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -106,6 +108,7 @@ def _await_starts(
     layout: Layout, parts: list[str], supervisors: list[str], timeout_s: float
 ) -> dict[str, Answer]:
     deadline_s, answers = time.monotonic() + timeout_s, {}
+    final_s = time.monotonic() + min(RETRIES_S, timeout_s / 2)
     while parts and (left_s := deadline_s - time.monotonic()) > 0:
         reports = _ask_all(
             layout, dict.fromkeys([*parts, *supervisors], Question("report")), left_s
@@ -114,7 +117,7 @@ def _await_starts(
         for part in parts:
             if part in reports:
                 answers[part] = reports[part]
-            elif part in failing:
+            elif part in failing and time.monotonic() > final_s:
                 answers[part] = Answer(f"{failing[part]}. It will be tried again")
         parts = [part for part in parts if part not in answers]
         time.sleep(POLL_S if parts else 0)

@@ -421,6 +421,17 @@ def _test_pairs(probe: Probe) -> None:
     _expect(found > probe.link.fidelity - YARDSTICK_LOSS, f"test pairs show a fidelity of {found}")
 
 
+@_check("the station counts its attempts, and so shows the link's rate")
+def _attempts(probe: Probe) -> None:
+    def shown() -> float | None:
+        return probe.ends[0].light.measurements.pairs_per_s
+
+    _call_for_tests(probe)
+    _expect(probe.wait(shown, probe.time_for(PAIRS_A_PERIOD // 2)), "`attempts` gives no rate")
+    rate = (shown() or 0) * probe.pair_ns / SECOND
+    _expect(0.5 < rate < 2, f"`attempts` makes the link seem to run at {rate:.0%} of its rate")
+
+
 @_check("a sample takes halves as they expire")
 def _expiring(probe: Probe) -> None:
     def has_some(end: int) -> bool:

@@ -53,6 +53,8 @@ def between(old: Report, new: Report) -> Activity:
     by_link, waits, long_wait_ms = {}, [], 0.0
     for link in new.links if seconds > 0 else ():
         before = earlier.get(link.peer)
+        if before is None and not restarted:
+            continue  # One that is added again brings its old counts.
         if before and link.wait_ms_sum < before.wait_ms_sum:
             before = None  # the link alone has restarted
         if before is None or before.counters != link.counters:

@@ -37,6 +37,7 @@ class Probe:
         self._timeout_s = timeout_s
         self._client: AsyncClient | None = None
         self._turn = asyncio.Lock()
+        self._silence: NoAnswer | None = None  # the last
 
     async def inspect(self, peer: str | None = None) -> Reading:
         return await self._ask(lambda client: client.inspect(peer))
@@ -54,7 +55,10 @@ class Probe:
             await client.close()
 
     async def _ask(self, question: Callable[[AsyncClient], Awaitable[T]]) -> T | NoAnswer:
+        earlier = self._silence
         async with self._turn:
+            if self._silence and self._silence is not earlier:
+                return self._silence  # Or each question in line would add a time-out.
             try:
                 if self._client is None:
                     client = AsyncClient(self._credential, timeout_s=self._timeout_s)
@@ -63,7 +67,8 @@ class Probe:
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
                 held = os.path.exists(self._stopped)
-                return NoAnswer("an operator has stopped it" if held else str(error))
+                self._silence = NoAnswer("an operator has stopped it" if held else str(error))
+                return self._silence
 
 
 def credential_trouble(layout: Layout, network: Network, node: str) -> str | None:

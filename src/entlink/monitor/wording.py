@@ -3,7 +3,7 @@
 import textwrap
 from collections.abc import Iterable
 
-from entlink.model.orders import Lost, Quote, Terms
+from entlink.model.orders import Lost, Quote, Reason, Terms
 from entlink.model.runs import count_between, union
 from entlink.model.time import in_words
 from entlink.monitor.meanings import label, meaning
@@ -45,6 +45,10 @@ def _fate(story: Story) -> Iterable[str]:
     because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
     if status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
         yield from _fate_of_standing(story, status, status.terms, because)
+    elif story.outcome == "unknown" and any(map(_cannot_say, story.ends)):
+        yield "No node that answered knows it, and the one where it would be placed cannot say."
+    elif story.outcome == "unconfirmed" and story.reason is Reason.HISTORY_LOST:
+        yield f"Its outcome is not known{because}."
     elif story.outcome in _VERDICTS:
         yield _VERDICTS[story.outcome]
     elif status and status.terms:
@@ -60,6 +64,10 @@ def _fate(story: Story) -> Iterable[str]:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
             yield f"The link has made {made}, with {_left(status)} to go."
+
+
+def _cannot_say(end: Testimony) -> bool:
+    return end.role == "requester" and (end.status is None or end.status.state == "catching_up")
 
 
 def _fate_of_standing(story: Story, status: Status, terms: Terms, because: str) -> Iterable[str]:
