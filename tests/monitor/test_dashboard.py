@@ -52,7 +52,9 @@ def test_metrics_count_what_the_application_saw(alice, dashboard):
 def test_without_the_token_nothing_is_learnt_about_orders(cluster, alice, dashboard):
     def visible():
         lines = dashboard.get("metrics", signed_in=False)[1].splitlines()
-        return [line for line in lines if "_seconds" not in line]
+        # These change by themselves, with time and test pairs.
+        unsteady = "_seconds", "link_measured_pairs_per_second{", "link_measured_fidelity{"
+        return [line for line in lines if not any(name in line for name in unsteady)]
 
     eventually(lambda: dashboard.get("healthz", signed_in=False)[0] == 200)
     before = visible()
