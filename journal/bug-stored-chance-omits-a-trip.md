@@ -14,6 +14,7 @@ light's trip.
 **What failed.** Adding the trip to every stored order. A set gathers during that trip, so its chance became too low, and
 a modest application whose sets barely fit got 41% of its orders, down from over 65%.
 
-**Left.** The first orders after messages turn slow on an idle link do not know of it.
+**Left.** The first orders after messages turn slow on an idle link do not know of it, as it takes the median of its
+last round trips. Up to three fail. The test first gives the link ten easy orders, and an expected failure has the rest.
 
 **Test.** tests/virtual/test_passing.py.

@@ -29,7 +29,7 @@ Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 
 
 Part of the rise goes to [remembering each outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
 
-[performance.md](../docs/performance.md#this-release-beside-020) has the ranges of the seed 7201. All twelve of its runs passed the audit.
+All twelve runs with the seed 7201 passed the audit.
 With the seed 7202 the host withheld the machine's CPUs from most runs, so only the row of 031aace with a wait of 1 s compares.
 
 | Seed | Run | `overload`: fulfilled | cores | `tidewater`: fulfilled | cores | one-sided pairs | Waits for the host's CPUs, s | Violations |
@@ -52,3 +52,16 @@ Runs on a throttled machine gave [no wrong answer](bug-thawed-applications-held-
 should have left undecided.
 
 `tidewater` delivers 2.5 to 4% fewer pairs than 0.2.0, and takes 0.7 GB more. Neither was traced in full.
+
+## At e6f28c7
+
+With the seed 7301, in turn. All twelve runs passed the audit. [performance.md](../docs/performance.md#this-release-beside-020) has the ranges.
+
+| Run | `overload`: fulfilled in 20 s | kept | `tidewater`: fulfilled | one-sided pairs | CPU of both, s | Waits for the host's CPUs, s |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 5,798 | 98.80% | 9,272 | 22 | 270 | 0.7 |
+| e6f28c7 | 5,636 | 98.80% | 9,179 | 22 | 329 | 3.0 |
+| 0.2.0 | 5,795 | 98.83% | 9,277 | 18 | 282 | 15 |
+| e6f28c7 | 5,660 | 98.63% | 9,236 | 1 | 325 | 1.1 |
+| 0.2.0 | 5,800 | 98.96% | 9,307 | 0 | 262 | 1.7 |
+| e6f28c7 | 5,666 | 98.70% | 9,244 | 27 | 305 | 0.9 |

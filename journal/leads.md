@@ -6,8 +6,18 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - On a noisy link, an order whose memory takes over 5 s to warm may stay refused as `cold`.
 
 **Shares**
+- A record keeps the rank that its order was admitted with. One that has since been placed last may get that back when the lead restarts.
 - Seen at times: a follower's flood of quotes cost a modest application 10 to 60% of its orders.
 - Seen once: after the policy was changed to `wfq`, a key order stood still for 12 s. That policy promises no pace.
 
 **The machine**
 - A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
+
+**What an operator is told**
+- Seen: a node that is removed and added again before a reload stays down until `restart`, and `reload` exits 0 with a note.
+- A station's restart raises no event if its lead restarted too.
+
+**Clients**
+- qlink's `_number("")` would raise on a void without pair IDs.
+- `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.
+- Seen: a sole receiver was told `in_doubt`, probably by `_note_reader`.

@@ -84,3 +84,13 @@ def test_requests_of_one_kind_are_bounded_and_crowd_out_no_other(monkeypatch):
     case.hang_up()
     status = case.status()
     assert (status.state, status.acknowledged[0]) == ("failed", 0)
+
+
+@pytest.mark.xfail(reason="a client closes before its last words are safe", raises=AssertionError)
+def test_its_pairs_are_acknowledged_though_its_node_restarts_again():
+    case = Restarted("a", "b")
+    case.holder.send("resume", through=50, claim=1, **case.about)
+    case.hang_up()
+    case.cluster.run(0.1)
+    case.cluster.inject("kill", "a", for_s=0.1)
+    assert case.status().acknowledged[0] == 50

@@ -13,10 +13,11 @@ from tests.support.virtual import SENSING, key, link, run_to_end
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
 IDLE_TIMERS_S = 4
+MISNAMED = pytest.mark.xfail(reason="a few refusals have another cause", raises=AssertionError)
 
 
-def starved(nodes, turn_ms):
-    cluster = Cluster([link()], seed=1)
+def starved(nodes, turn_ms, seed=1):
+    cluster = Cluster([link()], seed=seed)
     for name in nodes:
         cluster.nodes[name].cpus = Cpus(1, turn_ms * MS)
     cluster.run(IDLE_TIMERS_S)
@@ -60,8 +61,9 @@ def test_a_link_whose_parts_all_answer_late_is_not_down():
     assert {str(order.outcome) for order in orders if order.chance} == {"fulfilled"}
 
 
-def test_syncs_that_wait_for_a_cpu_are_no_disk_trouble():
-    orders = offer(starved("ab", turn_ms=700), key(10, 20_000), per_s=1, for_s=60)
+@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=MISNAMED)])
+def test_syncs_that_wait_for_a_cpu_are_no_disk_trouble(seed):
+    orders = offer(starved("ab", turn_ms=700, seed=seed), key(10, 20_000), per_s=1, for_s=60)
     assert {cause for _, cause in refusals(orders)} == {"cpu"}
 
 

@@ -12,7 +12,8 @@ from entlink.model.time import MS, NEVER
 STALL_NS = 10 * MS
 """A timer that runs this late has stalled. `Load` sees to shorter waits."""
 _TIMERS, _SPELL = 12, 3
-"""It is a spell if so many of the latest timers have, as one or two may be a pause."""
+"""A spell begins if so many of the latest timers have, as one or two may be a pause.
+It lasts until none has."""
 _LOOK_EVERY_NS = 100 * MS
 _WAITS_PER_TRIP = 4
 """An answer may wait in two processes, and either may be less lucky than usual."""
@@ -50,10 +51,8 @@ class Stalls:
         stalls = sorted([each for each in self._late_ns if each >= STALL_NS])
         if not stalls:
             self._late_ns.clear()
-            self.look_at = NEVER
-        if len(stalls) < _SPELL:
-            self.delay = _NONE
-        else:
+            self.look_at, self.delay = NEVER, _NONE
+        elif len(stalls) >= _SPELL:
             slow_ns = stalls[-2]
             usual_ns = sum([min(max(each, 0), slow_ns) for each in self._late_ns]) / _TIMERS
             if not (old.slow_ns / 2 < slow_ns <= old.slow_ns and usual_ns <= 1.3 * old.usual_ns):
