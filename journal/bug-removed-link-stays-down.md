@@ -19,3 +19,4 @@ like the case above. Alone, it would call the order unknown and refuse its repea
 **Cost.** During the wait a quote and an order give different reasons.
 
 **Test.** The two tests of `an_end_that_waits_for_its_peer` in tests/virtual/test_links_added_again.py.
+What is still open has two expected failures in tests/virtual/test_open_removals.py.

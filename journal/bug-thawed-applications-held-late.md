@@ -15,7 +15,9 @@ The record said that each of them had been running for all of that time.
 **Fix.** The generator records its loop's first whole turn after a freeze as `doubtful`, for no longer than the freeze
 itself. An outcome that is late by that is unverified, and never passed. The audit is unchanged.
 
-**Cost.** A client that is slow by its own fault in just that turn is not caught in that turn.
+**Cost.** A client that is slow by its own fault in just that turn is not caught in that turn. On a shared CPU every short wait
+starts such a turn, so a client that took 0.5 s over an outcome was not caught at all beside three busy loops. That is an
+expected failure in tests/bench/test_freezes.py.
 
 **Test.** `test_thawed_applications_that_wait_for_each_other_are_not_held_to_be_late` in tests/bench/test_freezes.py. It needs
 real processes, as the virtual cluster gives each application its own.

@@ -32,8 +32,22 @@ def test_a_stopped_process_is():
     assert frozen_s > 0.9 * HOLD_UP_S
 
 
-def test_a_busy_loop_in_the_client_library_fails_the_audit(tmp_path, monkeypatch):
-    monkeypatch.setattr(pool, "run_generator", hold_ups.run_generator_with_a_busy_client)
+@pytest.mark.parametrize(
+    "run_generator",
+    [
+        hold_ups.run_generator_with_a_busy_client,
+        pytest.param(
+            hold_ups.run_generator_with_a_busy_client_on_a_shared_cpu,
+            marks=pytest.mark.xfail(
+                reason="each wait for a CPU puts as much of its own time in doubt",
+                raises=AssertionError,
+                strict=False,
+            ),
+        ),
+    ],
+)
+def test_a_busy_loop_in_the_client_library_fails_the_audit(tmp_path, monkeypatch, run_generator):
+    monkeypatch.setattr(pool, "run_generator", run_generator)
     link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
     order = Order(0, "sense", "a", "b", "keep", 2, 0.9, 300, True, 2)
     write_scenario(Scenario([link], [order]), tmp_path / "in")

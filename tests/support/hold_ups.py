@@ -30,9 +30,15 @@ def blocking_call():
     time.sleep(HOLD_UP_S)
 
 
-def stopped():
+def stopped(for_s=HOLD_UP_S):
     pid = os.getpid()
-    subprocess.run(f"kill -STOP {pid}; sleep {HOLD_UP_S}; kill -CONT {pid}", shell=True, check=True)
+    subprocess.run(f"kill -STOP {pid}; sleep {for_s}; kill -CONT {pid}", shell=True, check=True)
+
+
+def busy_loop_on_a_shared_cpu():
+    for _ in range(50):
+        stopped(0.03)
+        busy_loop(HOLD_UP_S / 50)
 
 
 def watch(hold_up):
@@ -56,16 +62,20 @@ def run_generator_that_is_stopped_once_it_has_ordered(assignment, *arguments):
             stopped()
 
     Player.submit = submit_and_stop
-    run_generator_with_a_busy_client(assignment, *arguments, busy_s=0.002)
+    run_generator_with_a_busy_client(assignment, *arguments, hold_up=lambda: busy_loop(0.002))
 
 
-def run_generator_with_a_busy_client(*arguments, busy_s=HOLD_UP_S):
+def run_generator_with_a_busy_client_on_a_shared_cpu(*arguments):
+    run_generator_with_a_busy_client(*arguments, hold_up=busy_loop_on_a_shared_cpu)
+
+
+def run_generator_with_a_busy_client(*arguments, hold_up=busy_loop):
     create = Connection.__init__
 
     def create_slow(connection, credential, on_event):
         def slowly(event):
             if isinstance(event, events.OrderEnded | events.OrderRefused):
-                busy_loop(busy_s)
+                hold_up()
             on_event(event)
 
         create(connection, credential, slowly)

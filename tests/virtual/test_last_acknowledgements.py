@@ -3,10 +3,12 @@
 import pytest
 
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import link
+from tests.support.virtual import delivered, key, link
+from tests.virtual.test_last_words import failed_unread, voided
 
 MODES = pytest.mark.parametrize("mode", ["measure", "keep"])
 
@@ -53,3 +55,34 @@ def test_a_closed_client_s_outlasts_a_kill(requester, receiver, is_cancelled, is
     cluster.inject("kill", requester, for_s=0.1)
     cluster.run(3)
     assert acknowledged(cluster, receiver, name) == 5
+
+
+@pytest.mark.parametrize(
+    "is_read",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="a client that closes does not wait for its node",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_pairs_that_a_closed_client_has_saved_are_not_void_after_a_kill(is_read):
+    cluster = Cluster([link()], seed=1, retention_s=30)
+    order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 6)
+    cluster.run_until(lambda: delivered(cluster, "b", order))
+    if not is_read:
+        cluster.inject("pause", "b", for_s=1)
+    cluster.run(0.5)
+    cluster.app("b").habits = Habits(resumes=False)
+    cluster.inject("kill_app", "b", for_s=10_000, value=1)
+    cluster.run(0.2)
+    cluster.inject("kill", "b", for_s=1)
+    cluster.run(200)
+    if delivered(cluster, "b", order) != delivered(cluster, "a", order):
+        pytest.fail("the ends should have the same pairs")
+    assert voided(cluster, "a", order) == {False}

@@ -1,0 +1,27 @@
+"""What the dashboard's metrics still give away without its token."""
+
+import pytest
+
+from entlink.monitor.metrics import exposition
+from entlink.monitor.overview import assess
+from entlink.monitor.watch import Snapshot
+from entlink.runtime.setup import plan_network
+from entlink.virtual.cluster import Cluster
+from tests.support.disks import acknowledged
+from tests.support.virtual import key, link
+
+
+def open_metrics(*, has_order):
+    cluster, network = Cluster([link()], seed=1), plan_network({("a", "b"): link().calibration}, {})
+    if has_order:
+        acknowledged(cluster, "a", "b", key(100_000, 600_000))
+    cluster.run(20)
+    readings = {node: cluster.inspect(node) for node in "ab"}
+    snapshot = Snapshot(0, 1, assess(network, readings), {}, (), readings, ())
+    lines = exposition(snapshot, traffic=False).decode().splitlines()
+    return [line for line in lines if "_seconds" not in line]
+
+
+@pytest.mark.xfail(reason="orders' pairs count in the rate", raises=AssertionError, strict=True)
+def test_the_open_metrics_are_the_same_with_and_without_an_order():
+    assert open_metrics(has_order=True) == open_metrics(has_order=False)
