@@ -105,17 +105,14 @@ def merge(one: Record, other: Record) -> Record:
 
 
 def with_later_pairs(record: Record, backup: Record) -> Record:
-    """A measured order that backups have ended gets the pairs that only a later one has.
+    """An order that old disks have ended gets the pairs that only a later backup has.
 
     Its ends may have handed those over, so no decision since can take them back.
     """
-    is_cut_short = record.notes.restored == BOTH_SIDES and record.committed < backup.committed
-    is_sealed = record.ended and not record.failure
-    if not is_cut_short or is_sealed or record.ticket.terms.mode != "measure":
+    if not (_is_cut_short(record, backup) or _has_guessed_wrong(record, backup)):
         return record
-    shared = (commit for commit in record.commits if commit.end > acknowledged(backup))
-    if not all(commit in backup.commits for commit in shared):  # It went on from older disks.
-        return record
+    if grant := backup.grant:
+        _close(backup := replace(backup), grant, grant.end, in_doubt=True)
     requester, receiver = map(_join_cursors, record.cursors, backup.cursors)
     record = replace(
         record,
@@ -126,6 +123,28 @@ def with_later_pairs(record: Record, backup: Record) -> Record:
     )
     _trim(record)
     return record
+
+
+def _is_cut_short(record: Record, backup: Record) -> bool:
+    """Whether two backups ended a measured order before pairs that this one has."""
+    is_shorter = record.notes.restored == BOTH_SIDES and record.committed < backup.committed
+    is_sealed = record.ended and not record.failure
+    if not is_shorter or is_sealed or record.ticket.terms.mode != "measure":
+        return False
+    shared = (commit for commit in record.commits if commit.end > acknowledged(backup))
+    return all(commit in backup.commits for commit in shared)  # Or it went on from older disks.
+
+
+def _has_guessed_wrong(record: Record, backup: Record) -> bool:
+    """Whether a failed order has only a grant in doubt left, which the backup had got past."""
+    if not (record.failure and record.commits and all(c.in_doubt for c in record.commits)):
+        return False
+    if any(cursor.through > backup.granted for cursor in record.cursors):
+        return False
+    guess = record.commits[-1]
+    if last := backup.grant or (backup.commits[-1] if backup.commits else None):
+        return last.stamp > guess.stamp
+    return backup.committed > guess.position
 
 
 def acknowledged(record: Record) -> int:
