@@ -6,9 +6,7 @@ from entlink.virtual.search.sweep import run_seed
 
 SEEDS = {
     ("mixed", 430305): "a sound link stays noisy for too long after a reboot",
-    ("lifecycle", 8240): "a standing order misses 8 of 61 periods after its nodes restart",
-    ("turmoil", 23755): "a standing order misses 19 periods after its requester restarts",
-    ("removal", 30298): "a standing order misses 16 periods after its applications restart",
+    ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",
 }
 
 

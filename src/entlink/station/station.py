@@ -7,7 +7,7 @@ from operator import sub
 
 import msgspec
 
-from entlink.hardware.device import Sampled
+from entlink.hardware.device import MIN_CUTOFF_NS, Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
@@ -109,6 +109,7 @@ class Station:
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
         self._bound_at = 0
+        self._cutoff_ns = 0  # the devices', when it last looked
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
         self._light: Light | None = None
 
@@ -138,7 +139,8 @@ class Station:
             optics.abandoned = []
             for channel in self.channels:
                 channel.send(Abandoned(halves))
-        if optics.longest_cutoff_ns > optics.cutoff_ns:
+        before_ns, self._cutoff_ns = self._cutoff_ns, optics.cutoff_ns
+        if optics.longest_cutoff_ns > optics.cutoff_ns or self._hold_up_a_turn(before_ns, now):
             self._drop(now)
         if now >= self._sampler.due_at:
             self._sample(now)
@@ -318,6 +320,26 @@ class Station:
             return min(until, expires)
         optics.trigger = None
         return until
+
+    def _hold_up_a_turn(self, cutoff_ns: int, now: int) -> bool:
+        """Whether halves from under this earlier cut-off keep qubits from a turn that has begun.
+
+        Its share rests on an empty memory at worst. They may be reset too soon for its margin.
+        """
+        optics = self._optics
+        if not MIN_CUTOFF_NS < cutoff_ns < optics.cutoff_ns:
+            return False
+        for _, stamp in self._queue:
+            grant = self._open[stamp]
+            cadence, recipe = grant.arm.slot.cadence, grant.arm.slot.recipe
+            if cadence is None:
+                break
+            if now >= (turn := cadence.turn(grant.period, now)).wakes:
+                needed_until = max(now, turn.opens) + recipe.margin_ns + recipe.grace_ns
+                halves = optics.usable(Trigger(1, NEVER, optics.cutoff_ns, 0), now)
+                good = sum(reset >= needed_until for _, reset in halves)
+                return good < min(len(halves), recipe.batch)
+        return False
 
     def _sound_out(self, turn: Turn, now: int) -> int:
         """No set is bound for an end that has died since the last. Returns when to call again."""

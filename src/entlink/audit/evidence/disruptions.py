@@ -75,12 +75,21 @@ class Disruptions:
     def withdrawn(self, story: Story) -> bool:
         """Whether someone may have cancelled the order before it ended, or removed its link."""
         if story.verdict and story.verdict.reason == "no_such_link":
-            span = self.clocks.earliest(story.submitted), self.clocks.latest(story.open_until)
-            return self._on_link(story.link, faults.removes_link).touch(*span)
+            return self.removed_at(story) < FOREVER
         cancelled_at = story.cancelled_at
         return (
             cancelled_at is not None and self.clocks.elapsed(cancelled_at, story.open_until)[1] >= 0
         )
+
+    def removed_at(self, story: Story) -> int:
+        """When its link was removed, if that failed the order. Its holder may never hear of it."""
+        outcomes = story.verdict, *(told for end in story.ends for told in end.outcomes)
+        told_at = [told.at for told in outcomes if told and told.reason == "no_such_link"]
+        if not told_at:
+            return FOREVER
+        span = self.clocks.earliest(story.submitted), self.clocks.latest(told_at[0])
+        removals = self._on_link(story.link, faults.removes_link).within(*span)
+        return min((start for start, _ in removals), default=FOREVER)
 
     def absences(self, story: Story) -> Spells:
         """When an end of the order had no client: from a kill until the order was resumed."""

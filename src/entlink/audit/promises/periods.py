@@ -150,7 +150,9 @@ class PeriodChecker:
         if story.acknowledged_at is None or story.chance is None:
             return
         over = map(clocks.earliest, filter(None, (story.open_until, story.cancelled_at)))
-        until = min(self._disruptions.ended, self._upset_at, *over)
+        until = min(
+            self._disruptions.ended, self._disruptions.removed_at(story), self._upset_at, *over
+        )
         count = min(self._periods, math.floor((until - latest) / period_ns / (1 + DRIFT)))
         calm = [
             period
