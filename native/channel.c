@@ -232,6 +232,17 @@ static PyObject *end(Channel *self, PyObject *Py_UNUSED(nothing)) {
     return none();
 }
 
+static PyObject *use_ciphers(Channel *self, PyObject *const *args, Py_ssize_t count) {
+    if (!expect(count, 2)) return NULL;
+    PyObject *seal = self->seal, *open = self->open;
+    if (!seal) return none();
+    self->seal = Py_NewRef(args[0]);
+    self->open = Py_NewRef(args[1]);
+    Py_DECREF(seal);
+    Py_DECREF(open);
+    return none();
+}
+
 static PyObject *begin(Channel *self, PyObject *args) {
     PyObject *seal, *open;
     int dials;
@@ -285,6 +296,7 @@ static PyMethodDef methods[] = {
     METHOD("probe", probe, METH_NOARGS),
     METHOD("is_silent", is_silent, METH_O),
     METHOD("_begin", begin, METH_VARARGS),
+    METHOD("_use_ciphers", use_ciphers, METH_FASTCALL),
     METHOD("_end", end, METH_NOARGS),
     {0},
 };

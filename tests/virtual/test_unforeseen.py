@@ -29,11 +29,12 @@ def test_a_slow_spell_fails_no_order_that_is_open_as_it_begins():
     assert order.declined or order.outcome.fulfilled
 
 
-def test_a_new_key_fails_no_stored_order():
+def test_a_withdrawn_token_fails_no_stored_order():
+    """`rotate retire` closes the connections that were opened with an old token."""
     cluster = Cluster([link(success_prob=2e-3)])
     for _ in range(10):
         order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
         cluster.run(0.02)
-        cluster.inject("rekey", "b", for_s=0.01)
+        cluster.inject("disconnect", "b/app", for_s=0.01)
         assert run_to_end(cluster, order) == ["fulfilled"]
         cluster.run(0.5)

@@ -200,6 +200,56 @@ def test_secrets_rotate_one_end_at_a_time():
             assert serves(network)
 
 
+ROTATION = (b"old", b"new"), (b"new", b"old"), (b"new",)
+
+
+@either_end
+@pytest.mark.parametrize("loss", [0, 0.3])
+def test_a_session_and_its_messages_outlast_a_rotation(role, loss):
+    network = Network(secrets=((b"old",), (b"old",)), keepalive_ns=NEVER).connect()
+    first, network.loss, sent = getattr(network, role), loss, []
+    for secrets in ROTATION:
+        for reloading in (first, network.other(first)):
+            sent.append(len(sent))
+            for end in network.ends:
+                end.channel.send(Note(sent[-1]))
+            reloading.channel.readdress(reloading.channel.route.address, secrets)
+            network.run(5 * SECOND)
+    for end in network.ends:
+        assert end.numbers == sent and end.channel.agreed == 1
+
+
+@either_end
+@pytest.mark.parametrize("kept", [(b"old",), (b"old", b"new")])
+def test_an_end_that_lags_is_served_until_its_secret_is_withdrawn(role, kept):
+    network = Network(secrets=((b"old",), (b"old",))).connect()
+    end = getattr(network, role)
+    network.other(end).channel.secrets = kept
+    for secrets in ROTATION[:2]:
+        end.channel.secrets = secrets
+        network.run(SECOND)
+    assert serves(network)
+    end.channel.secrets = ROTATION[2]
+    network.run(SECOND)
+    if b"new" not in kept:
+        assert end.channel.session == 0
+
+
+@either_end
+def test_what_was_sealed_under_a_withdrawn_secret_is_rejected(role):
+    network = Network(secrets=((b"old",), (b"old",))).connect()
+    end, held = getattr(network, role), []
+    other = network.other(end)
+    other.channel.send(Note(0))
+    other.channel.transmit(other.now, held)
+    for secrets in ROTATION:
+        end.channel.secrets = other.channel.secrets = secrets
+        network.run(MS)
+    rejected = end.channel.rejected
+    assert end.channel.receive(held[0][1], end.now) == []
+    assert (end.channel.rejected, end.channel.session) == (rejected + 1, 1)
+
+
 def test_nothing_travels_in_the_clear(network):
     network.dialer.channel.send(Note(0, b"measurement outcome"))
     network.run(MS)

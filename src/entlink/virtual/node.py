@@ -103,18 +103,10 @@ class NodeProcess(Process):
         self.reload(replace(config, links=links, removed_links=removed))
 
     def rekey(self) -> None:
-        """Add a secret to each link and withdraw it, which ends every session but no process."""
-        spare = (self.rng.randbytes(SECRET_BYTES),)
-        links = tuple(
-            replace(
-                end,
-                peer_secrets=end.peer_secrets + spare,
-                station_secrets=end.station_secrets + spare,
-            )
-            for end in self.config.links
-        )
-        for config in (replace(self.config, links=links), self.config):
-            self.post(self._reconfigure, config)
+        """As if the secrets in use were withdrawn, which ends every session but no process."""
+        self.rng.randbytes(SECRET_BYTES)  # Recorded seeds count on this draw.
+        self.post(self._reconfigure, self.config)
+        self.post(self._end_sessions, self.config)
 
     def recalibrate(self) -> None:
         """Change each link's calibration by a hair and back, which ends its epoch."""
@@ -174,6 +166,12 @@ class NodeProcess(Process):
 
     def _reconfigure(self, config: NodeConfig) -> None:
         self.node.reconfigure(config, self.now())
+
+    def _end_sessions(self, config: NodeConfig) -> None:
+        for link in self.node.links.present:
+            link.end.peer.reset()
+            link.end.hardware.station.reset()
+        self._reconfigure(config)
 
     def _read_datagrams(self, datagrams: list[bytes]) -> None:
         now = self.now()

@@ -37,7 +37,7 @@ class StationProcess(Process):
     ) -> None:
         super().__init__(config.link, loop, timing, rng)
         self.midpoint: Midpoint
-        self._config = config
+        self.config = config
         self._network = network
         self._seed = seed
         self._truth = truth
@@ -59,14 +59,19 @@ class StationProcess(Process):
 
     def replace_hardware(self) -> None:
         """Follows a kill: the halves are gone, and nothing keeps the clock from going back."""
-        self._store = NatureStore.in_memory(self._config)
+        self._store = NatureStore.in_memory(self.config)
 
     def recalibrate(self, calibration: Calibration) -> None:
         """As on a reload, which closes the link's hardware and opens it again."""
-        self._config = replace(self._config, calibration=calibration)
+        self.config = replace(self.config, calibration=calibration)
         if self.alive:
             self.close()
             self.revive()
+
+    def reload(self, config: StationConfig) -> None:
+        """With new secrets. A station that is down reads them when it starts."""
+        self.config = config
+        self.post(self._reconfigure)
 
     def impair(self, conditions: Conditions) -> Callable[[], None]:
         """The hardware departs from its calibration, on top of other faults. Returns the cure."""
@@ -98,7 +103,7 @@ class StationProcess(Process):
     def _boot(self) -> None:
         now = self.loop.now
         self.midpoint = Midpoint(
-            self._config,
+            self.config,
             self._store,
             seed=self._seed,
             host=Host(f"boot {self._boots}", self._wall_clock_ns + now, self._drift_ppb / 1000),
@@ -112,6 +117,10 @@ class StationProcess(Process):
     def _die(self) -> None:
         del self.midpoint
         self._unread.clear()
+
+    def _reconfigure(self) -> None:
+        self.midpoint.reconfigure(self.config)
+        self._is_due = True
 
     def _conditions(self) -> Conditions:
         faults = self._impairments

@@ -8,7 +8,6 @@ from zlib import crc32
 
 import msgspec
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
 from entlink.model.config import Address
@@ -17,6 +16,7 @@ from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Agreement, Dialer, Listener
 from entlink.wire.header import CHANNEL_ID, Mismatch, OtherVersion, channel_id, channel_prefix
+from entlink.wire.keys import SessionKeys
 
 __all__ = [
     "CHANNEL_ID",
@@ -89,6 +89,7 @@ class Channel(SealedStream):
         self._dials = dials
         self._keepalive_ns = keepalive_ns
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
+        self._keys: SessionKeys | None = None
         self._sessions_begun = 0
         self._complaints: set[type] = set()
         self.session = 0
@@ -102,21 +103,26 @@ class Channel(SealedStream):
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
-        """The first is used and all are accepted. A change takes effect at the next session.
+        """The first is used and all are accepted. With none, the channel is closed.
 
-        With none, the channel is closed.
+        A session moves to the dialer's first. It ends if the one that it uses is withdrawn.
         """
         return self._handshake.secrets
 
     @secrets.setter
     def secrets(self, secrets: tuple[bytes, ...]) -> None:
-        self._handshake.secrets = secrets
+        if secrets == self.secrets:
+            return
+        is_only_added_to = bool(self.secrets) and set(self.secrets) <= set(secrets)
+        self._handshake.use(secrets)
+        self._greet_at = self.wake_at = 0
+        if self._keys and self._keys.accept(secrets):
+            self._use_ciphers(*self._keys.ciphers)
+        elif self._keys or not is_only_added_to:
+            self.reset()
 
     def readdress(self, address: Address, secrets: tuple[bytes, ...]) -> None:
-        was_closed, withdrawn = not self.secrets, not set(self.secrets) <= set(secrets)
         self.route, self.secrets = self.route._replace(address=address), secrets
-        if withdrawn or (was_closed and secrets):
-            self.reset()  # its session's keys may come from the withdrawn secret
 
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
@@ -143,11 +149,15 @@ class Channel(SealedStream):
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
         self._greet_at = self.wake_at = 0
+        keys, confirmed = self._keys, self._handshake.confirmed
         if agreement:
             self._enter(agreement, now)
+        elif keys and confirmed and confirmed in self.secrets and confirmed != keys.secret:
+            keys.seal_under(confirmed)
+            self.probe()  # The listener follows, and its answer shows that.
         elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
             self.probe()  # What was sent before the listener had the keys is lost.
-        if self._handshake.wake_at == NEVER:
+        if self._handshake.confirmed or self._handshake.wake_at == NEVER:
             self.agreed = self.session
 
     def _failed(self, error: BaseException) -> None:
@@ -173,16 +183,18 @@ class Channel(SealedStream):
     def _enter(self, agreement: Agreement, now: int) -> None:
         self._leave()
         self.session = self._sessions_begun = self._sessions_begun + 1
-        send_key, receive_key, greeting = agreement
+        greeting = agreement.greeting
         self.clock_name, self.calibration_name = greeting.clock_name, greeting.calibration_name
         if self.clock:
             self.clock.clear(greeting.clock_name)
-        ciphers = AESGCM(send_key).encrypt, AESGCM(receive_key).decrypt
+        self._keys = SessionKeys(self._handshake, agreement, dials=self._dials)
+        ciphers = self._keys.ciphers
         stamps = greeting.stamp, greeting.echo_stamp, greeting.echo_receipt
         self._begin(*ciphers, stamps, now, self._dials, self._keepalive_ns, self._tick_phase_ns())
 
     def _leave(self) -> None:
         self._end()
+        self._keys = None
         self.session = self.agreed = 0
         self._complaints.clear()
 

@@ -13,6 +13,9 @@ An end adopts only a session built on its current challenge, and draws a new cha
 does. So a replayed greeting can provoke an answer, but can change nothing. A listener without a
 session sends offers that answer nothing, which make the dialer knock.
 
+A dialer whose first secret changes knocks again. An offer of the same session under that secret
+shows that the listener has it, and so the session can move to it.
+
 Every wire version signs its greetings alike, so that one can tell another from a forgery.
 """
 
@@ -40,7 +43,7 @@ _PROOF_BYTES = 8
 _MAC_BYTES = 16
 _SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
 _NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
-_NO_SESSION = bytes(_SESSION_ID_BYTES)
+_NO_SESSION = b""
 _MAX_UNANSWERED_KNOCKS = 8
 _GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQ")
 
@@ -62,8 +65,8 @@ class Greeting(NamedTuple):
 class Agreement(NamedTuple):
     """A new session, and the greeting that proved it fresh."""
 
-    send_key: bytes
-    receive_key: bytes
+    secret: bytes
+    challenges: bytes
     greeting: Greeting
 
 
@@ -77,6 +80,8 @@ class Handshake:
         self, name: str, secrets: tuple[bytes, ...], random_bytes: Callable[[int], bytes]
     ) -> None:
         self.secrets = secrets
+        self.confirmed: bytes | None = None
+        """For a dialer: the secret under which the listener last confirmed the session."""
         self.clock_name = self.calibration_name = 0
         self._name = name.encode()
         self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
@@ -87,6 +92,15 @@ class Handshake:
         """Leave the current session, and ask for another."""
         self._enter(_NO_SESSION)
         self._start_greeting()
+
+    def use(self, secrets: tuple[bytes, ...]) -> None:
+        self.secrets = secrets
+
+    def send_key(self, secret: bytes, challenges: bytes) -> bytes:
+        return self._derive(secret, b"key of " + self._own_role, challenges)
+
+    def receive_key(self, secret: bytes, challenges: bytes) -> bytes:
+        return self._derive(secret, b"key of " + self._peer_role, challenges)
 
     def receive(self, datagram: bytes, now: int) -> Agreement | None:
         signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
@@ -104,8 +118,8 @@ class Handshake:
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
         raise NotImplementedError
 
-    def _enter(self, session_id: bytes) -> None:
-        self._session_id = session_id
+    def _enter(self, challenges: bytes, confirmed: bytes | None = None) -> None:
+        self._session, self.confirmed = challenges, confirmed
         self._challenge = self._random_bytes(_CHALLENGE_BYTES)
 
     def _start_greeting(self) -> None:
@@ -118,21 +132,20 @@ class Handshake:
 
     def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
         names = self.clock_name, self.calibration_name
-        body = _GREETING.pack(self._challenge, answers, self._session_id, now, *echo, *names)
+        session_id = self._session_id_for(secret, self._session)
+        body = _GREETING.pack(self._challenge, answers, session_id, now, *echo, *names)
         signed = self._header + body
         return signed + self._mac(secret, self._own_role, signed)
 
     def _session_id_for(self, secret: bytes, challenges: bytes) -> bytes:
         """Both challenges, and a proof that tells the listener which secret the keys come from."""
+        if challenges == _NO_SESSION:
+            return bytes(_SESSION_ID_BYTES)
         return challenges + self._derive(secret, b"proof", challenges)[:_PROOF_BYTES]
 
     def _adopt(self, secret: bytes, challenges: bytes, greeting: Greeting) -> Agreement:
-        self._enter(self._session_id_for(secret, challenges))
-        return Agreement(
-            self._derive(secret, b"key of " + self._own_role, challenges),
-            self._derive(secret, b"key of " + self._peer_role, challenges),
-            greeting,
-        )
+        self._enter(challenges)
+        return Agreement(secret, challenges, greeting)
 
     def _mac(self, secret: bytes, role: bytes, signed: bytes) -> bytes:
         return self._derive(secret, b"greeting of " + role, signed)[:_MAC_BYTES]
@@ -147,6 +160,11 @@ class Dialer(Handshake):
     _own_role, _peer_role = _FROM_DIALER, _FROM_LISTENER
     _echo = (0, 0)
 
+    def use(self, secrets: tuple[bytes, ...]) -> None:
+        if secrets[:1] != self.secrets[:1]:
+            self._start_greeting()
+        super().use(secrets)
+
     def transmit(self, now: int) -> list[bytes]:
         if now < self.wake_at:
             return []
@@ -157,9 +175,10 @@ class Dialer(Handshake):
         if greeting.answers == _NO_CHALLENGE:
             self._start_greeting()  # The listener has restarted, or this is a replay: ask it.
         elif greeting.answers == self._challenge:
-            if greeting.session_id == self._session_id != _NO_SESSION:
-                self._enter(self._session_id)
-                self.wake_at = NEVER
+            if self._session and greeting.session_id == self._session_id_for(secret, self._session):
+                self._enter(self._session, confirmed=secret)
+                if secret == self.secrets[0]:
+                    self.wake_at = NEVER
             else:
                 self._echo = greeting.stamp, now
                 self._start_greeting()

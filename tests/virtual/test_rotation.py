@@ -1,0 +1,59 @@
+"""The links' secrets are replaced in three phases, while orders run."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.virtual.cluster import Cluster
+from tests.support.virtual import audited, link, run_to_end
+from tests.virtual.test_lines import keep
+
+
+def prepare(secrets):
+    return secrets[0], secrets[0][1:] + secrets[0][:1]
+
+
+def switch(secrets):
+    return secrets[::-1]
+
+
+def retire(secrets):
+    return secrets[:1]
+
+
+def reload(cluster, part, phase):
+    if station := cluster.stations.get(part):
+        station.reload(replace(station.config, secrets=tuple(map(phase, station.config.secrets))))
+    else:
+        node = cluster.nodes[part]
+        (end,) = node.config.links
+        fields = "peer_secrets", "station_secrets", "device_secrets"
+        end = replace(end, **{field: phase(getattr(end, field)) for field in fields})
+        node.reload(replace(node.config, links=(end,)))
+
+
+@pytest.mark.parametrize("parts", [*permutations(["a", "b", "a:b"])], ids=" ".join)
+def test_a_new_key_fails_no_stored_order(parts):
+    cluster = Cluster([link(success_prob=2e-3)])
+    for _ in range(10):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        for phase in (prepare, switch, retire):
+            for part in parts:
+                cluster.run(0.004)
+                assert not order.is_over
+                reload(cluster, part, phase)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
+    audited(cluster)
+
+
+def test_a_secret_that_was_never_used_is_withdrawn_unnoticed():
+    cluster = Cluster([link(success_prob=2e-3)])
+    for _ in range(10):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        cluster.run(0.02)
+        reload(cluster, "b", prepare)
+        reload(cluster, "b", retire)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
