@@ -45,10 +45,20 @@ def test_warmth_takes_nothing_from_a_measured_order():
     assert cluster.loop.now - started < 1.1 * 5000 * MS
 
 
-@pytest.mark.xfail(reason="each refusal warms the memory for itself", raises=AssertionError)
 def test_two_applications_that_need_a_warm_memory_do_not_keep_each_other_cold():
     cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("app", "other")), []
     for app, min_fidelity in [("app", 0.9), ("other", 0.86)] * 5:
         orders.append(cluster.app("a", app).order("b", Terms("keep", 8, min_fidelity, 25, True, 5)))
         cluster.run(0.7)
-    assert not all(order.declined for order in orders)
+    assert not all(order.declined for order in orders[::2])
+    assert not all(order.declined for order in orders[1::2])
+
+
+def test_an_application_that_does_not_retry_keeps_the_memory_from_another_only_briefly():
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("app", "other"))
+    gone = cluster.app("a").order("b", Terms("keep", 8, 0.9, 25, True, 5))
+    for _ in range(6):
+        cluster.run(0.7)
+        order = cluster.app("a", "other").order("b", Terms("keep", 8, 0.86, 25, True, 5))
+    assert gone.declined
+    assert run_to_end(cluster, order) == ["fulfilled"]

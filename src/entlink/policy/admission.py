@@ -35,6 +35,7 @@ from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, has_place, holds_too_many
 from entlink.policy.standing import Booking
+from entlink.policy.warming import WarmingClaim
 
 PLACES = 128
 """Orders that still need pairs, on one link."""
@@ -68,6 +69,7 @@ class Admission(Schedule):
         super().__init__(link, reserve)
         self._shares = Shares(self._needs_room, self.reserve)
         self._flows: dict[Job, Flow] = {}  # of the admitted jobs
+        self._claim = WarmingClaim()
         self.waiting: dict[Job, Flow] = {}
         """The jobs whose answers are put off, in the order in which to judge them."""
 
@@ -82,6 +84,7 @@ class Admission(Schedule):
         for flow in self._flows.values():
             flow.queued = 0
         self._flows.clear()
+        self._claim = WarmingClaim()
         self.waiting.clear()
 
     def quote(self, job: Job, now: int) -> Quote:
@@ -120,10 +123,20 @@ class Admission(Schedule):
             is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
             self._shares.answered(job, is_crowded, not self.bookings.active, now)
         if judgement.cause is None:
+            self._claim.admitted(job.flow)
             return Quote(judgement.chance)
-        if judgement.entry and (recipe := judgement.entry.plan.recipe) and not self.queue.entries:
-            self.queue.warm_for(recipe.warmth, now)
-        return self._answer(job, flow, judgement, now)
+        return self._refuse(job, flow, judgement, now)
+
+    def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
+        """An idle memory starts to fill for its retry."""
+        queue, before = self.queue, self.warmth
+        recipe = judgement.entry and judgement.entry.plan.recipe
+        if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
+            queue.warm_for(recipe.warmth, now)
+        quote = self._answer(job, flow, judgement, now)
+        if quote.cause is Cause.COLD and self.warmth != before and self.warmth.cutoff_ns:
+            self._claim.make(job.flow, self.warmth, int((quote.retry_after_ms or 0) * MS), now)
+        return quote
 
     def restore(self, job: Job, now: int) -> None:
         """It goes back to its `rank`, or else where it harms nobody, within the reserve.
