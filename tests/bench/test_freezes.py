@@ -36,14 +36,7 @@ def test_a_stopped_process_is():
     "run_generator",
     [
         hold_ups.run_generator_with_a_busy_client,
-        pytest.param(
-            hold_ups.run_generator_with_a_busy_client_on_a_shared_cpu,
-            marks=pytest.mark.xfail(
-                reason="each wait for a CPU puts as much of its own time in doubt",
-                raises=AssertionError,
-                strict=False,
-            ),
-        ),
+        hold_ups.run_generator_with_a_busy_client_on_a_shared_cpu,
     ],
 )
 def test_a_busy_loop_in_the_client_library_fails_the_audit(tmp_path, monkeypatch, run_generator):

@@ -52,9 +52,7 @@ def test_metrics_count_what_the_application_saw(alice, dashboard):
 def test_without_the_token_nothing_is_learnt_about_orders(cluster, alice, dashboard):
     def visible():
         lines = dashboard.get("metrics", signed_in=False)[1].splitlines()
-        # These also change with time and test pairs. See tests/virtual/test_open_metrics.py.
-        unsteady = "_seconds", "link_measured_pairs_per_second{", "link_measured_fidelity{"
-        return [line for line in lines if not any(name in line for name in unsteady)]
+        return [line for line in lines if "_seconds" not in line]
 
     eventually(lambda: dashboard.get("healthz", signed_in=False)[0] == 200)
     before = visible()

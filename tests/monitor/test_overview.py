@@ -99,11 +99,12 @@ def test_a_noisy_link_is_trouble_and_its_measurements_are_shown():
     overview = assess(network, readings)
     assert overview.health == "degraded"
     assert "a:b noisy 0 0 0 0 0 198.7 0.801 test pairs" in " ".join(as_text(overview).split())
-    metrics = exposition(Snapshot(0, 1, overview, {}, (), readings, ()), traffic=False).decode()
-    for name, value in (
-        ("measured_fidelity", 0.8014),
-        ("measured_pairs_per_second", 198.7),
-        ("fidelity_loss", 0.22),
-        ("up", 0.0),
+    snapshot = Snapshot(0, 1, overview, {}, (), readings, ())
+    for name, value, needs_token in (
+        ("measured_fidelity", 0.8014, True),
+        ("measured_pairs_per_second", 198.7, True),
+        ("fidelity_loss", 0.22, False),
+        ("up", 0.0, False),
     ):
+        metrics = exposition(snapshot, traffic=needs_token).decode()
         assert f'entlink_link_{name}{{link="a:b"}} {value}' in metrics

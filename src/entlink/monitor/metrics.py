@@ -30,6 +30,9 @@ _COUNTERS = {
 _MEASURED = {
     "pairs_per_s": ("link_measured_pairs_per_second", "While all emitters attempt."),
     "fidelity": ("link_measured_fidelity", "Of a new pair, by the latest test pairs."),
+}
+"""A busy link measures these sooner and more often, so they would show that it has orders."""
+_LOSS = {
     "fidelity_loss": ("link_fidelity_loss", "How far below calibration the bounds are lowered."),
 }
 
@@ -47,7 +50,8 @@ def exposition(snapshot: Snapshot, *, traffic: bool) -> bytes:
     reports = [reading for reading in snapshot.readings.values() if isinstance(reading, Report)]
     families = [*_health(snapshot, reports)]
     if traffic:
-        families += [*_load(snapshot), *_nodes(reports), *_link_ends(reports)]
+        families += [*_measurements(snapshot, _MEASURED), *_load(snapshot)]
+        families += [*_nodes(reports), *_link_ends(reports)]
     return generate_latest(_Figures(families))
 
 
@@ -63,15 +67,19 @@ def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
     yield _family("node_up", "1 if the node answered its last poll.", "node", nodes)
     links = (([link.name], link.state in SERVING) for link in overview.links)
     yield _family("link_up", "1 if the link is idle, busy or overloaded.", "link", links)
-    for field, (name, meaning) in _MEASURED.items():
-        values = (([k.name], getattr(k.measured, field, None)) for k in overview.links)
-        yield _family(name, meaning, "link", ((k, v) for k, v in values if v is not None))
+    yield from _measurements(snapshot, _LOSS)
     uptimes = (([r.node], r.uptime_s) for r in reports)
     yield _family("node_uptime_seconds", "Since the node started.", "node", uptimes)
     draining = (([r.node], r.draining) for r in reports)
     yield _family("node_draining", "1 if told to refuse new orders.", "node", draining)
     disks = (([r.node], r.disk_trouble is not None) for r in reports)
     yield _family("node_disk_trouble", "1 if its disk is failing or too slow.", "node", disks)
+
+
+def _measurements(snapshot: Snapshot, fields: dict[str, tuple[str, str]]) -> Iterator[Metric]:
+    for field, (name, meaning) in fields.items():
+        values = (([k.name], getattr(k.measured, field, None)) for k in snapshot.overview.links)
+        yield _family(name, meaning, "link", ((k, v) for k, v in values if v is not None))
 
 
 def _load(snapshot: Snapshot) -> Iterator[Metric]:

@@ -19,6 +19,8 @@ from entlink.runtime import linux
 
 ALARM_EVERY_NS = MS // 2
 SHORTEST_NS = 1 * MS
+BACKLOG_AFTER_NS = 100 * MS
+"""A shorter freeze leaves little backlog, and on a shared CPU many would excuse a slow client."""
 LONGEST_DOUBTFUL_NS = 20 * MS
 """A virtual machine's host can stop it unseen, and the kernel then counts that as CPU time. A call
 into C looks the same. Such stops have been seen to last 9 ms."""
@@ -62,7 +64,7 @@ class FreezeWatch:
             self._record(Frozen(ran_until, "*", "*", now))
             self.count += 1
             self.longest_ns = max(self.longest_ns, now - ran_until)
-            if (loop := self.loop) and not loop.is_closed():
+            if now - ran_until > BACKLOG_AFTER_NS and (loop := self.loop) and not loop.is_closed():
                 caught_up = partial(self._caught_up, now, 2 * now - ran_until)
                 loop.call_soon_threadsafe(lambda: loop.call_soon(caught_up))  # a whole turn later
 

@@ -1,6 +1,4 @@
-"""What the dashboard's metrics still give away without its token."""
-
-import pytest
+"""Without its token, the dashboard's metrics give nothing away about orders."""
 
 from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
@@ -22,6 +20,5 @@ def open_metrics(*, has_order):
     return [line for line in lines if "_seconds" not in line]
 
 
-@pytest.mark.xfail(reason="orders' pairs count in the rate", raises=AssertionError, strict=True)
 def test_the_open_metrics_are_the_same_with_and_without_an_order():
     assert open_metrics(has_order=True) == open_metrics(has_order=False)
