@@ -107,12 +107,14 @@ def _ask_all(layout: Layout, questions: dict[str, Question], timeout_s: float) -
 def _await_starts(
     layout: Layout, parts: list[str], supervisors: list[str], timeout_s: float
 ) -> dict[str, Answer]:
+    """The others have reloaded by now, so one that failed before that is tried again at once."""
     deadline_s, answers = time.monotonic() + timeout_s, {}
+    of_supervisors = Question("reload")
     final_s = time.monotonic() + min(RETRIES_S, timeout_s / 2)
     while parts and (left_s := deadline_s - time.monotonic()) > 0:
-        reports = _ask_all(
-            layout, dict.fromkeys([*parts, *supervisors], Question("report")), left_s
-        )
+        questions = dict.fromkeys(parts, Question("report"))
+        reports = _ask_all(layout, questions | dict.fromkeys(supervisors, of_supervisors), left_s)
+        of_supervisors = Question("report")
         failing = {part: why for each in reports.values() for part, why in each.failing.items()}
         for part in parts:
             if part in reports:

@@ -158,7 +158,7 @@ class Fleet:
         self.signal_all(control.RELOAD)
 
     def rearrange(self) -> list[str]:
-        """Stop the parts that left the network file, and start new and failed ones.
+        """Stop the parts that left the network file, and start new and failed ones afresh.
 
         Names all that should now run.
         """
@@ -167,6 +167,7 @@ class Fleet:
         parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._network, self.parts = network, parts
+        self._backoff_ns.clear()
         for part in parts:
             if part not in before or part in self._restart_at:
                 self.start(part)
