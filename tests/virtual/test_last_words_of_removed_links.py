@@ -93,6 +93,32 @@ def test_pairs_that_were_saved_alone_stay_good_if_that_disk_is_lost(
     assert voided(cluster, other(loser), order) == {False}
 
 
+@ENDS
+@pytest.mark.parametrize("loser", "ab")
+@pytest.mark.parametrize("disk", ["backup", "earlier backup", "empty"])
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_pairs_that_were_saved_alone_stay_good_though_a_lost_disk_knows_of_the_removal(
+    cluster, requester, receiver, loser, disk, restarts
+):
+    order = acknowledged(cluster, requester, receiver, key(4000))
+    cluster.inject("pause_app", loser, for_s=7)
+    cluster.run(6)
+    copies = {"empty": None, "earlier backup": copy_disks(cluster)[loser]}
+    remove(cluster, with_peer=1, for_s=10)
+    cluster.run(0.5)
+    copies["backup"] = copy_disks(cluster)[loser]
+    cluster.run(8)
+    die_for_good(cluster, loser)
+    cluster.nodes[loser].is_restored = disk != "empty"
+    restart(cluster, {loser: copies[disk]})
+    cluster.run(5)
+    if restarts:
+        cluster.inject("kill", loser, for_s=0.1)
+    cluster.run(200)
+    assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
+    assert voided(cluster, other(loser), order) == {False}
+
+
 def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():
     for tenths in range(20):
         cluster = Cluster([link()], seed=1, retention_s=0.5)

@@ -74,7 +74,7 @@ class Order(Struct, eq=False):
     saw_removal: bool = False
     """Whether this process served its link when that was removed."""
     recalls_removal: bool = False
-    """Whether this end's disk said at its start that the order's link had been removed."""
+    """Whether this end started with a disk that has all that it did since the link's removal."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
     quiet_since: int | None = None

@@ -52,7 +52,8 @@ class Removal:
         end, book, config = self._end, self._end.book, self._end.config
         is_first, self._has_started = not self._has_started, True
         for order in book.open.values() if is_first else ():
-            order.recalls_removal = order.record.notes.removed
+            notes = order.record.notes
+            order.recalls_removal = notes.removed and not notes.forgetful >> order.side & 1
         is_news = config.removals > book.removed.count  # even if the link is back
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
@@ -70,12 +71,20 @@ class Removal:
                 end.replica.restart(now)
             end.replica.caught_up = end.replica.has_merged
 
+    def note_restored(self) -> None:
+        """A backup may know of the removal, and still lack what came after it."""
+        for order in list(self._end.book.open.values()):
+            if order.record.notes.removed:
+                self._note_forgetful(order)
+
     def caught_up(self, now: int) -> None:
         """Its cancels reach the lead before any take-over that has been waiting."""
         end = self._end
         if end.config.is_removed:
             self._note_removal()
         for order in [order for order in end.book.open.values() if order.record.notes.removed]:
+            if not (order.saw_removal or order.recalls_removal):
+                self._note_forgetful(order)
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
                 verdict = Verdict("failed", Reason.NO_SUCH_LINK, refused=True)
                 end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
@@ -134,6 +143,13 @@ class Removal:
         end.qubits.stop_handing_over(now)
         for order in orders:
             end.changed(order, now)
+
+    def _note_forgetful(self, order: Order) -> None:
+        """Or a later process would trust the disk, which by then knows of the removal."""
+        order.recalls_removal = False
+        if not order.record.notes.forgetful >> order.side & 1:
+            notes = Notes(forgetful=1 << order.side)
+            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
     def _was_never_acknowledged(self, order: Order) -> bool:
         """Only the lead had it, when the link was removed."""

@@ -189,7 +189,9 @@ class Node:
 
     def note_restored(self, noted: Callable[[], None]) -> None:
         """It has started from a backup. `noted` is called once its disk says so of each link."""
-        for book in [link.end.book for link in self._links]:
+        for link in self._links:
+            link.removal.note_restored()
+            book = link.end.book
             book.apply(lacks := msgspec.structs.replace(book.lacks, is_restored=True))
             self._log.append(book.link, lacks, urgent=True)
         self._log.once_synced(next(iter(self._log.links), ""), noted)

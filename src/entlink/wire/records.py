@@ -130,6 +130,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """How often another client than the holder has read on at its end; the last; its lifeline."""
     earlier: tuple[str, ...] = ()
     """The last few receiving clients before that in `reader`, with which they change."""
+    forgetful: int = 0
+    """A bit for each side whose disk may have lost what it had alone since the removal."""
 
 
 class Record(Struct, array_like=True):

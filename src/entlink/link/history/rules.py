@@ -263,7 +263,8 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     joined = Notes(
         reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry
     )
-    return replace(joined, successor=max(one.successor, other.successor), earlier=earlier)
+    successor, forgetful = max(one.successor, other.successor), one.forgetful | other.forgetful
+    return replace(joined, successor=successor, earlier=earlier, forgetful=forgetful)
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
