@@ -8,6 +8,7 @@ from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.virtual import delivered, key, link, recorded
 from tests.virtual.test_last_words import die_for_good, failed_unread, other, voided
+from tests.virtual.test_one_reader import accepting
 from tests.virtual.test_settling_removed_links import remove
 
 
@@ -128,3 +129,36 @@ def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():
         cluster.run(3)
         outcomes = recorded(cluster, records.Outcome, "b", order)
         assert [told.state for told in outcomes] == ["fulfilled"], tenths
+
+
+def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
+    """The receiver sleeps through that. Then its node's disk goes back, and the peer leaves."""
+    order = acknowledged(cluster, "a", "b", key(3000))
+    if not is_first:
+        cluster.run(0.5)
+        cluster.inject("kill_app", "b", for_s=0.1)
+    cluster.run(1.5)
+    cluster.inject("pause_app", "b", for_s=25)
+    cluster.run(0.1)
+    old = copy_disks(cluster)["b"]
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(0.5)
+    heir = accepting(cluster)
+    while not order.outcome:
+        cluster.run(0.2)
+        for pairs in heir.of_type("measured_pairs")[-1:]:
+            heir.send("ack", order=order.name, through=pairs["position"] + len(pairs["seqs"]))
+    heir.close()
+    remove(cluster, with_peer=1)
+    cluster.nodes["b"].is_restored = is_restored
+    restart(cluster, {"b": old})
+    cluster.run(60)
+    return [told.state for told in recorded(cluster, records.Outcome, order=order)]
+
+
+@pytest.mark.parametrize(("is_first", "is_restored"), [(True, True), (False, True), (False, False)])
+def test_an_old_disk_fails_no_order_that_another_receiver_finished(cluster, is_first, is_restored):
+    told = told_after_another_receiver_had_the_rest(
+        cluster, is_first=is_first, is_restored=is_restored
+    )
+    assert told == ["fulfilled", "unconfirmed"]

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.left import from_backups
+from entlink.link.old_disks import is_from_backups
 from entlink.link.order import Order
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
@@ -214,7 +215,9 @@ class Removal:
         end, record = self._end, order.record
         if record.verdict and record.verdict.state != "unconfirmed":
             return
-        is_short = order.seen_unfulfilled and not record.notes.reader[0]
+        # A backup may lack a later client that had the rest. A standing order goes by its times.
+        is_old = is_from_backups(record) and not order.standing
+        is_short = order.seen_unfulfilled and not (record.notes.reader[0] or is_old)
         if record.failure and (is_short or not record.doubted):
             verdict = Verdict("failed", _reason(order, record.failure, now))
             end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
