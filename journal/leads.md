@@ -13,10 +13,6 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 **The machine**
 - A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
 
-**What an operator is told**
-- Seen: a node that is removed and added again before a reload stays down until `restart`, and `reload` exits 0 with a note.
-- A station's restart raises no event if its lead restarted too.
-
 **Clients**
 - qlink's `_number("")` would raise on a void without pair IDs.
 - `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.

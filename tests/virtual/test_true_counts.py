@@ -98,6 +98,22 @@ def test_a_restart_is_an_event_however_long_ago_it_was(cluster, fault, event):
     assert [(each.subject, each.kind) for each in events.latest] == [event]
 
 
+@pytest.mark.parametrize("station_restarts", [False, True])
+@pytest.mark.parametrize("poll_s", [0.02, 1])
+def test_a_stations_restart_is_an_event_though_its_lead_restarts_too(
+    cluster, station_restarts, poll_s
+):
+    events, old = Events(), cluster.inspect("a")
+    cluster.inject("kill", "a", 0.01)
+    if station_restarts:
+        cluster.inject("kill_station", "a:b", 0.5)
+    for wait_s in (poll_s, 5, 1):
+        cluster.run(wait_s)
+        events.compare_reports(old, old := cluster.inspect("a"), 0)
+    kinds = [each.kind for each in reversed(events.latest)]
+    assert kinds == ["restarted", *["station_restarted"] * station_restarts]
+
+
 def test_a_dead_station_is_named(cluster):
     cluster.inject("kill_station", "a:b", 100)
     cluster.run(50)

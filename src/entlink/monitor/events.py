@@ -35,22 +35,30 @@ class Events:
         self.latest: deque[Event] = deque(maxlen=MAX_EVENTS)
         """Newest first."""
         self._states: dict[str, str] = {}
+        self._station_runs: dict[str, dict[str, int]] = {}
+        """By node and peer, the last that was named. A lead that has just started names none."""
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
-        if has_restarted(old, new):
+        if is_new_run := has_restarted(old, new):
             self._add(Event(time_s, new.node, "restarted", "its counters begin again"))
-            return
         earlier = {link.peer: link for link in old.links}
+        heard, runs = self._station_runs.get(new.node, {}), {}
         for link in new.links:
             name, before = link_name(new.node, link.peer), earlier.get(link.peer, link)
-            if before.station_run and link.station_run not in (0, before.station_run):
+            last_run = before.station_run or heard.get(link.peer, 0)
+            runs[link.peer] = link.station_run or last_run
+            if last_run not in (0, runs[link.peer]):
                 self._add(Event(time_s, name, "station_restarted"))
-            if any(link.counters.get(key, 0) < n for key, n in before.counters.items()):
+            has_fallen = any(link.counters.get(key, 0) < n for key, n in before.counters.items())
+            if has_fallen and not is_new_run:
                 self._add(Event(time_s, name, "reset", f"its counters at {new.node} begin again"))
+        self._station_runs[new.node] = runs
 
     def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:
         """Of the `unsettled` links, the two ends' readings may be about different times."""
         before, self._states = self._states, {}
+        for node in self._station_runs.keys() - {view.name for view in overview.nodes}:
+            del self._station_runs[node]
         views: list[NodeView | LinkView] = [*overview.nodes, *overview.links]
         for view in views:
             was = before.get(view.name, "serving")
