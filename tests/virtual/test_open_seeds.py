@@ -5,7 +5,6 @@ import pytest
 from entlink.virtual.search.sweep import run_seed
 
 SEEDS = {
-    ("mixed", 430305): "a sound link stays noisy for too long after a reboot",
     ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",
 }
 

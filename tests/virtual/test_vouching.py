@@ -11,6 +11,7 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.search.sweep import run_seed
 from entlink.wire import client_messages as wire
 from tests.station.test_sampler import samples
 from tests.support.raw_client import RawClient
@@ -200,11 +201,49 @@ def test_a_long_stop_is_noticed_though_the_wall_clock_comes_back_as_far_behind(s
     assert answer(cluster) == Reason.LINK_NOISY
 
 
+@pytest.mark.parametrize("success_prob", [1e-4, 1e-5])
+@pytest.mark.parametrize("wall_clock_ms", [0, 2_000_000, -2_000_000])
+@pytest.mark.parametrize("lead_down_s", [0.1, 0.3, 1])
+def test_a_follower_that_kept_running_times_a_reboot(success_prob, wall_clock_ms, lead_down_s):
+    cluster = Cluster([link(success_prob=success_prob)], seed=1)
+    cluster.run(1)
+    cluster.inject("power_cut_station", "a:b", 0.3, wall_clock_ms)
+    cluster.inject("kill", "a", lead_down_s)
+    cluster.run(max(lead_down_s, 0.3) + 0.3)
+    assert not loss(cluster)
+
+
+@pytest.mark.parametrize("stop_s", [100, 1000])
+def test_a_follower_s_timing_makes_no_test_younger(stop_s):
+    cluster = metro_link(1)
+    cluster.inject("dark", "a:b", 2000)
+    cluster.run(1)
+    cluster.inject("power_cut_station", "a:b", stop_s, -1000 * stop_s)
+    cluster.inject("kill", "a", stop_s)
+    cluster.run(max(stop_s + 1, 145))
+    assert loss(cluster) == MAX_LOSS
+
+
+@pytest.mark.parametrize("seed", [430305, 8300272, 8401305])
+def test_an_untested_link_loses_no_time_over_its_tests(seed):
+    assert run_seed(seed, "mixed").failures == []
+
+
+@pytest.mark.xfail(reason="test pairs take time, and can be unlucky", raises=AssertionError)
+def test_a_link_serves_within_a_second_of_a_restart_of_all_its_parts():
+    for seed in range(10):
+        cluster = metro_link(seed, fidelity=0.93)
+        cluster.inject("power_cut_station", "a:b", 0.3)
+        cluster.inject("kill", "*", 0.3)
+        cluster.run(1.3)
+        assert not loss(cluster)
+
+
 @pytest.mark.xfail(reason="to every clock it is a long stop", raises=AssertionError)
 def test_a_slow_link_serves_at_once_after_a_reboot_with_its_wall_clock_ahead():
     cluster = Cluster([link(success_prob=1e-5)], seed=1)
     cluster.inject("power_cut_station", "a:b", 0.3, 2_000_000)
-    cluster.inject("kill", "a", 0.3)
+    cluster.inject("kill", "*", 0.3)
     cluster.run(2)
     assert not loss(cluster)
 

@@ -11,6 +11,7 @@ from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import Order
+from entlink.link.vouching import Vouching
 from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration
@@ -27,6 +28,7 @@ class Follower:
     def __init__(self, end: End) -> None:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
+        self._vouching = Vouching(end)
         self._timing = peer.Timing()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
@@ -50,7 +52,7 @@ class Follower:
             records.Committed: self._on_committed,
             records.Closed: self._on_closed,
             records.Epoch: self._on_epoch,
-            records.Found: lambda found, _: end.replica.receive(found),
+            records.Found: self._on_found,
             **dict.fromkeys(decisions, self._on_decision),
         }
 
@@ -82,6 +84,7 @@ class Follower:
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
+        self._vouching.note()
         unheard, self._unheard = self._unheard, {}
         for freed in unheard.values():
             self.tell(freed, now)
@@ -94,7 +97,8 @@ class Follower:
         hardware, trouble = end.hardware, end.own_trouble(now)
         end.was_silent = hardware.is_silent(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
-        self._condition = peer.Condition(hardware.generation, trouble, end.clock.name, moved)
+        times = end.clock.name, moved, self._vouching.tested_at(now)
+        self._condition = peer.Condition(hardware.generation, trouble, *times)
         if told is None or (told.hardware, told.trouble, told.deadlines.keys()) != (
             hardware.generation,
             trouble,
@@ -167,6 +171,10 @@ class Follower:
     def _on_epoch(self, epoch: records.Epoch, now: int) -> None:
         self._end.grants.end_epoch()
         self._end.replica.receive(epoch)
+
+    def _on_found(self, found: records.Found, now: int) -> None:
+        self._end.replica.receive(found)
+        self._vouching.note()
 
     def _on_draining(self, draining: peer.Draining, now: int) -> None:
         self._end.lead_drains = draining.is_on

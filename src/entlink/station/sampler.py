@@ -79,6 +79,7 @@ class Sampler:
         self._made_before = 0
         self._is_unanswered = False
         self._sample: Sample | None = None  # while the devices take it; its number is its start
+        self._asked_in: int | None = None  # the nonce of the epoch in which it was last sent
         self._pairs: tuple[int, SampledPairs, list[bool]] | None = None  # and which are young
         self._bits: dict[int, dict[int, int]] = {}  # by end and attempt
 
@@ -96,12 +97,18 @@ class Sampler:
         if self._sample is None and self._pairs is None:
             self.due_at = now if self._is_urgent(now) else self._next_sample(now)
 
+    def redate(self, tested_at: int, now: int) -> None:
+        """The earlier run's tests are known to be no older than this."""
+        self.meter.trusted_at = max(self.meter.trusted_at, min(tested_at, now))
+
     def advance(self, now: int, *, busy_at: int) -> Sample | None:
-        """Returns a new sample for both ends' devices, if it is time for one."""
+        """Returns a sample for both ends' devices, if it is time for one."""
         if not self.due_at:
             self.due_at = self._next_sample(now)
         elif sample := self._sample:
             self._look(sample, now)
+            if self._sample and self._has_lapsed(now):
+                return self._ask_again()
         elif self._optics.nonce is None:
             self.toll = 0.0
             self.due_at = self._after(TICK_NS if self._is_urgent(now) else self._idle_ns, now)
@@ -129,7 +136,7 @@ class Sampler:
             meter.read(tests, sampled.number)
         is_too_small = _worth(tests) < (URGENT_WORTH if meter.loss else USUAL_WORTH)
         if is_too_small or meter.is_suspicious or meter.is_hopeful or self.is_overdue(now):
-            self.due_at = self._after(0, now)
+            self.due_at = now if self._has_lapsed(now) else self._after(0, now)
         else:
             self.toll = 0.0
             self.due_at = (
@@ -139,11 +146,13 @@ class Sampler:
 
     def vouches(self, fidelity_loss: float, now: int) -> bool:
         """That new pairs lack no more than this."""
-        is_tested = now < self.meter.tested_at + self._vouching_ns
-        return fidelity_loss >= (self.meter.loss - STEP / 2 if is_tested else MAX_LOSS)
+        return fidelity_loss >= (MAX_LOSS if self._has_lapsed(now) else self.meter.loss - STEP / 2)
 
     def is_overdue(self, now: int) -> bool:
         return now >= self.meter.tested_at + self._overdue_ns
+
+    def _has_lapsed(self, now: int) -> bool:
+        return now >= self.meter.tested_at + self._vouching_ns
 
     def _is_urgent(self, now: int) -> bool:
         return bool(self.meter.is_suspicious or self.meter.loss or self.is_overdue(now))
@@ -185,15 +194,24 @@ class Sampler:
             now, min(int(expiring), MAX_TEST_PAIRS), share, self._after(length_ns, now)
         )
         self._pairs, self._bits, self._is_unanswered = None, {}, True
-        self.due_at = self._sample.until if share else self._after(length_ns // LOOKS_A_SAMPLE, now)
+        self._asked_in = self._optics.nonce
+        self.due_at = self._sample.until if share else self._next_look(self._sample, now)
         return self._sample
+
+    def _ask_again(self) -> Sample | None:
+        """Once in each epoch, as an end that was down has not told its device."""
+        before, self._asked_in = self._asked_in, self._optics.nonce
+        return None if self._asked_in in (before, None) else self._sample
+
+    def _next_look(self, sample: Sample, now: int) -> int:
+        """At each tick while orders wait for it."""
+        ns = 0 if self._has_lapsed(now) else (sample.until - sample.number) // LOOKS_A_SAMPLE
+        return min(self._after(ns, now), sample.until)
 
     def _look(self, sample: Sample, now: int) -> None:
         pairs = self._optics.sampled(sample.number, now)
         if pairs is None and now < sample.until:
-            self.due_at = min(
-                self._after((sample.until - sample.number) // LOOKS_A_SAMPLE, now), sample.until
-            )
+            self.due_at = self._next_look(sample, now)
             return
         # If an end's results do not come, it starts anew.
         self._sample, self.due_at = None, self._after(self._look_ns + self._slack_ns, now + TICK_NS)

@@ -218,6 +218,8 @@ class Station:
         if not self._is_reminded:  # Or it would count the same test pairs twice.
             self._meter.assume(earlier.rate, self._optics.attempts(now))
             self._sampler.assume(earlier, now)
+        elif earlier.evidence:
+            self._sampler.redate(earlier.evidence.tested_at, now)
         self._is_reminded, self._light, self.serve_at = True, None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:

@@ -139,6 +139,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=46):
     """The name of the link's clock, as the follower knows it."""
     deadlines: dict[str, int] = {}
     """On the link's present clock, for the orders that are recorded on an earlier one."""
+    tested_at: int = -NEVER
+    """On that clock: when the link last tested as good as its calibration, at the earliest."""
 
 
 class Timing(Struct, frozen=True, array_like=True, tag=47):

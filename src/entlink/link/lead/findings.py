@@ -36,6 +36,7 @@ class Findings:
         self._found_by = 0  # that run of the station
         self._has_recalled = False
         self._unanswered: Light | None = None  # until then
+        self._witnessed = 0, -NEVER  # a clock, and the follower's time of the last test on it
         self._saved_at = -NEVER
         self._before_removal: Calibration | None = None
 
@@ -71,6 +72,7 @@ class Findings:
         if new == old:
             return
         self._known, self._unanswered = Light(known.lit, run=known.run), None
+        self._witnessed = 0, -NEVER
         if new.fidelity != old.fidelity:
             self._lapses_at, self._end.alarms[self._follow, None] = NEVER, NEVER
             self.light = self._known
@@ -85,6 +87,10 @@ class Findings:
             self.light = self._unanswered = light
         elif self._hear(light, now):
             self._changed(now)
+
+    def follower_says(self, clock: int, tested_at: int) -> None:
+        self._witnessed = clock, tested_at
+        self._redate()
 
     def vouches(self, now: int) -> bool:
         """For pairs as good as `light` says."""
@@ -118,7 +124,17 @@ class Findings:
             return False
         self._known, self._found_by, self._known_on = light, light.run, end.clock.name
         end.alarms[self._save_if_well, None] = max(self._saved_at + _SAVE_EVERY_NS, now)
+        self._redate()
         return self._vouch(now)
+
+    def _redate(self) -> None:
+        """Only the follower may have timed a reboot of the station's machine. Tell the station."""
+        end, known, (clock, tested_at) = self._end, self._known, self._witnessed
+        if known.evidence and known.is_reminded and clock == self._known_on == end.clock.name:
+            self._witnessed = 0, -NEVER
+            if tested_at > known.evidence.tested_at:
+                evidence = replace(known.evidence, tested_at=tested_at)
+                end.hardware.station.send(Remind(replace(known, evidence=evidence)))
 
     def _follow(self, _: None, now: int) -> None:
         if self._vouch(now):

@@ -344,6 +344,7 @@ class Lead:
 
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition
+        self._findings.follower_says(condition.clock, condition.tested_at)
         self._epochs.open_if_due(now)
         self._rebase(condition.deadlines, now)
 
