@@ -5,9 +5,8 @@ import pytest
 from entlink.audit import records
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from tests.support.raw_client import RawClient, terms
-from tests.support.virtual import SENSING, delivered, key, link, recorded, run_to_end
+from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_full_machine import LINKS, beside_a_flood, share_fulfilled
 
 
@@ -44,17 +43,6 @@ def test_four_flows_that_book_all_they_can_leave_a_newcomer_its_quarter():
         orders.append(cluster.app("a", "modest").order("b", SENSING))
         cluster.run(0.4)
     assert share_fulfilled(orders) > 0.9
-
-
-@still_open("a standing order whose sets are taken late keeps the only qubit all the time")
-def test_a_late_readers_standing_order_leaves_a_key_order_the_reserve():
-    cluster = Cluster([link(qubits=1, success_prob=2e-3, decay_ms=300)], ("late", "key"))
-    cluster.app("b", "late").player.habits = Habits(brink=1)
-    cluster.app("a", "late").order("b", Terms.standing(1, 0.45, 35, 200, hold_ms=5))
-    cluster.run(0.05)
-    order = cluster.app("b", "key").order("a", key(140, 30_000))
-    cluster.run(7)  # It may be 5 s behind its pace.
-    assert len(delivered(cluster, "b", order)) >= 5
 
 
 @pytest.mark.parametrize("waste", ["quotes", "cancelled orders"])

@@ -13,7 +13,17 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.player import Habits
-from tests.support.virtual import ONE_PAIR, SENSING, audited, key, recorded, run_to_end, tunable
+from tests.support.virtual import (
+    ONE_PAIR,
+    SENSING,
+    audited,
+    delivered,
+    key,
+    recorded,
+    run_to_end,
+    tunable,
+)
+from tests.support.virtual import link as link_with
 
 
 def loop(periods, **changes):
@@ -219,3 +229,16 @@ def test_a_receiver_that_sets_no_limit_on_periods_gets_no_standing_order():
 def test_terms_that_make_no_sense_are_an_error(changes, complaint):
     with pytest.raises(InvalidRequest, match=complaint):
         Cluster([LINK]).app("a").order("b", loop(10, **changes))
+
+
+@pytest.mark.parametrize("late", "ab")
+def test_a_late_readers_standing_order_leaves_a_key_order_the_reserve(late):
+    cluster = Cluster([link_with(qubits=1, success_prob=2e-3, decay_ms=300)], ("late", "key"))
+    cluster.app(late, "late").player.habits = Habits(brink=1)
+    cluster.app("a", "late").order("b", Terms.standing(1, 0.45, 35, 200, hold_ms=5))
+    cluster.run(0.05)
+    order = cluster.app("b", "key").order("a", key(140, 30_000))
+    cluster.run(7)  # It may be 5 s behind its pace.
+    assert len(delivered(cluster, "b", order)) >= 5
+    cluster.run(1)
+    audited(cluster)

@@ -98,6 +98,8 @@ class Order(Struct, eq=False):
     """The stamp of a standing order's last grant that was given a time limit."""
     planned_for_ns: int = 0
     """How slow a hand-over was when that grant was planned."""
+    rests_in: int | None = None
+    """The period that it leaves to other orders, after a set that was kept too long."""
     failing: Reason | None = None
     """Why it is to fail, once its grant is closed."""
 

@@ -171,6 +171,12 @@ class Policy(Protocol):
     ) -> None:
         """One end still has so many after their hold. `freed` follows, by `until` at the latest."""
 
+    def takes_reserve_at(self, job: Job, first_half: int) -> int:
+        """When a standing job's set that overstays has taken time that other jobs are owed.
+
+        `NEVER` if it is free by then, or no job waits.
+        """
+
     def forget_holds(self) -> None:
         """All the qubits that applications held are being reset."""
 

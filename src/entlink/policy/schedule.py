@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.physics import Calibration
 from entlink.model.slot import Slot, Warmth
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.bookings import Bookings, Line, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
@@ -21,6 +21,8 @@ from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Held qubits slow the bookings by their mean over so long."""
+_LEAST_LATE_NS = 5 * MS
+"""A lost message can keep a set for so long."""
 _TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
 """Test pairs take this much of a link that is so poor. The station says if it is far more."""
 _NOISY_TEST_SHARE = 0.15
@@ -235,6 +237,16 @@ class Schedule:
         self, flow: str, first_half: int, end: int, count: int, until: int, now: int
     ) -> None:
         self.queue.held.overstays(flow, first_half, end, count, until, now)
+
+    def takes_reserve_at(self, job: Job, first_half: int) -> int:
+        """Half of the reserve, as a single period's lateness says little."""
+        held = self.queue.held.by_half.get(first_half)
+        if not (held and held.count and (self.bookings.active or self.queue.entries)):
+            return NEVER
+        room = max(self.standing.free - self.reserve / 2, 0)
+        late_ns = max(room * job.terms.period_ns * self.link.qubits / held.count, _LEAST_LATE_NS)
+        at = held.due_at + int(late_ns)
+        return at if at < held.free_at else NEVER
 
     def forget_holds(self) -> None:
         self.queue.held.by_half.clear()

@@ -341,6 +341,8 @@ class Lead:
         name, first_half, count, for_ns = astuple(overstay)
         at = self._end.clock.at_least(now)
         self._policy.overstays(flow_of(name), first_half, end, count, at + for_ns, at)
+        if (order := self._end.book.open.get(name)) and order.standing:
+            self._standing.overstays((order, first_half), now)
 
     def _on_condition(self, condition: peer.Condition, now: int) -> None:
         self._epochs.follower = condition

@@ -71,6 +71,7 @@ class StandingOrders:
         """No period that has had a set, or that an application has given up, is served again."""
         record = order.record
         job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
+        job.period += job.period == order.rests_in
         job.starts = record.starts
         job.delays = self._admissions.timings.delays(record.ticket, now)
 
@@ -78,6 +79,23 @@ class StandingOrders:
         job.period = order.period
         if not order.period % _RETIME_EVERY:
             job.delays = self._admissions.timings.delays(order.record.ticket, now)
+
+    def overstays(self, late_set: tuple[Order, int], now: int) -> None:
+        """A set, known by its first half, that takes the reserve costs its own order a period.
+
+        Otherwise the next turn would take each qubit as soon as it is free.
+        """
+        end, (order, first_half) = self._end, late_set
+        job = self._admissions.jobs.get(order.name)
+        if not (job and order.record.grant and self._epochs.is_equipped()):
+            return
+        if (at := self._admissions.policy.takes_reserve_at(job, first_half)) == NEVER:
+            return
+        if now < (at := end.clock.local_after(at)):
+            end.alarms[self.overstays, late_set] = at
+        else:
+            order.rests_in = order.period
+            end.fence(order, now)
 
     def drop(self, order: Order) -> None:
         self._end.alarms.pop((self._advance, order), None)
