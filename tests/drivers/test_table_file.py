@@ -4,8 +4,9 @@ import os
 
 import pytest
 
-from entlink.hardware.device import Begin, Streams
+from entlink.hardware.device import Begin, Sample, Streams
 from entlink.hardware.driver import Site
+from entlink.model.time import NEVER
 from tests.support.cluster import FAST
 
 
@@ -31,3 +32,17 @@ def test_a_write_that_is_cut_short_leaves_the_earlier_table(tmp_path, monkeypatc
         with device._table(device.now()) as table:
             assert (table.ends[0].nonce, table.ends[0].table.bases) == (nonce, [])
         device.close()
+
+
+def test_a_sample_that_comes_again_keeps_its_results(tmp_path):
+    from tabletop.device import Device
+
+    device = Device(Site("a:b", FAST, 0, {}, tmp_path))
+    sample = Sample(1, 24, 0.0, NEVER)
+    device.obey(sample, device.now())
+    with device._table(device.now()) as table:
+        table.ends[0].test_bits[7] = 1
+    device.obey(sample, device.now())
+    with device._table(device.now()) as table:
+        assert table.ends[0].test_bits == {7: 1}
+    device.close()

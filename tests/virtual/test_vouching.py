@@ -224,6 +224,23 @@ def test_a_follower_s_timing_makes_no_test_younger(stop_s):
     assert loss(cluster) == MAX_LOSS
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_no_run_of_reboots_makes_a_test_younger(seed):
+    cluster, rng, dark_s = metro_link(seed), Random(seed), 0.0
+    cluster.run(rng.choice([0.1, 40]))
+    cluster.inject("dark", "a:b", 10_000)
+    while dark_s < 146:
+        stop_s = rng.choice([0.01, 0.3, 5, 60])
+        cluster.inject("power_cut_station", "a:b", stop_s, rng.choice([-1000, 0, 1e5]) * stop_s)
+        cluster.inject(rng.choice(["kill", "power_cut", "wipe", "pause"]), "a", stop_s)
+        if fault := rng.choice(["", "", "", "pause", "cut", "kill"]):
+            cluster.inject(fault, "b", rng.uniform(0, 2 * stop_s))
+        cluster.run(took_s := 2 * stop_s + rng.choice([0.07, 1, 10]))
+        dark_s += took_s
+    cluster.run(0.5)
+    assert loss(cluster) == MAX_LOSS
+
+
 @pytest.mark.parametrize("seed", [430305, 8300272, 8401305])
 def test_an_untested_link_loses_no_time_over_its_tests(seed):
     assert run_seed(seed, "mixed").failures == []

@@ -64,7 +64,7 @@ class Device(Instrument):
                 case Operate():
                     self._run_timers(table, now)
                     end.replies.append(self._operate(table, command, now))
-                case Sample():
+                case Sample() if command != end.sample:
                     end.sample, end.test_bits = command, {}
 
     def poll(self, now: int) -> int:
