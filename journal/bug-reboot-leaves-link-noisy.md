@@ -12,10 +12,12 @@ told its device, and the station then waited 1.5 s for nothing. And a follower t
 in each new epoch. The follower times the findings on its own clock, and gives their age in `Condition`, if they showed no loss and are of the
 present calibration. The lead passes it on in a second `Remind`. The sizes of samples and the evidence that vouches are as they were.
 
-**Test.** `test_a_follower_that_kept_running_times_a_reboot` and the two after it, in tests/virtual/test_vouching.py. The follower's timing
+**Test.** `test_a_follower_that_kept_running_times_a_reboot` and the three after it, in tests/virtual/test_vouching.py. The follower's timing
 alone cured the shrunken seeds but not the whole ones, in which the follower restarts too.
 
-**Cost.** One number in `Condition`. The station of an untested link wakes ten times a second.
+`test_no_run_of_reboots_makes_a_test_younger` checks that a dark link lapses in time whatever restarts. It held for 150 seeds.
+
+**Cost.** A device can get the same `Sample` twice. One that starts it anew only loses test pairs, as results are matched by attempt. One number in `Condition`. The station of an untested link wakes ten times a second.
 
 **What is left.** If both ends restart as well, the link needs new test pairs. At 200 pairs a second, over 40 seeds, the median wait fell from
 0.7 to 0.53 s for a fidelity of 0.98, and from 1.0 to 0.94 s for 0.93. The longest was 1.8 s. So the search can still find a `slow_recovery`, and that is an
