@@ -11,6 +11,8 @@ SEEDS = {
     261900: "6 of a slow reader's 623 orders fail, and nearly all the rest count as disturbed",
     261924: "a flood's orders of its first second count as modest, and are refused",
     261996: "a slow reader's own tight orders fail more often than stated",
+    9100125: "a slow reader's tight orders fail, and a modest one with long holds is refused",
+    9100177: "a slow reader's own tight orders are refused, though within its share",
 }
 
 
