@@ -11,7 +11,7 @@ retention time the other end was told that they were void. In the same way a can
 counts only as an acknowledgement. Those that ask for an order are still dropped, as nobody is left to read it, and so is the
 `let_go` of a client that is back.
 
-**Cost.** Up to 4 MiB of each kind, for each application on a link. They are in memory, so a second restart before the link has
-caught up loses them.
+**Cost.** Up to 4 MiB of each kind, for each application on a link. They are in memory: see
+bug-second-restart-drops-last-words.md.
 
 **Test.** tests/virtual/test_closing_during_catch_up.py.

@@ -7,7 +7,6 @@ retention time the other end was told that they were void.
 
 **Cause and fix.** As in bug-idle-link-withholds-last-ack.md.
 
-**Left.** A client that closes does not wait to hear that its last acknowledgement has arrived. A node that is killed
-before it has read and sent it still loses it.
+**Left.** See bug-close-does-not-wait-for-last-ack.md.
 
 **Test.** tests/virtual/test_last_acknowledgements.py.

@@ -13,14 +13,14 @@ from tests.support.virtual import link
 class Restarted:
     """A node is back without its peer, and so is the holder of an order with 100 unsaved pairs."""
 
-    def __init__(self, node, peer):
+    def __init__(self, node, peer, fault="kill"):
         self.cluster = cluster = Cluster([link()], seed=1)
         self.node, self.name = node, f"{node}/app/k"
         placing = {"id": "k", "peer": peer, "receiver": "app", "submitted": cluster.loop.now}
         RawClient(cluster, node, "app").send("order", terms=terms(pairs=100), **placing)
         cluster.run(1)
         cluster.inject("pause", peer, for_s=2)
-        cluster.inject("kill", node, for_s=0.1)
+        cluster.inject(fault, node, for_s=0.1)
         cluster.run(0.5)
         self.holder = RawClient(cluster, node, "app")
         self.about = {"order": self.name, "peer": peer}
@@ -74,23 +74,44 @@ def test_it_takes_no_order_over():
     assert case.cluster.nodes["a"].node.links.get("a:b").end.book.find(case.name).holder == "raw"
 
 
-def test_requests_of_one_kind_are_bounded_and_crowd_out_no_other(monkeypatch):
+@pytest.mark.parametrize(("others", "acknowledged"), [(0, 50), (10, 0)])
+def test_requests_of_one_kind_are_bounded_and_crowd_out_no_other(monkeypatch, others, acknowledged):
     monkeypatch.setattr(parking, "_LAST_WORDS_BYTES", 2000)
-    case = Restarted("a", "b")
-    for number in range(10):
+    case = Restarted("a", "b", "wipe")  # so that only memory has them
+    for number in range(others):
         case.holder.send("resume", order=f"a/app/{number}", peer="b", through=0)
     case.holder.send("resume", through=50, claim=1, **case.about)
     case.holder.send("cancel", ref=1, **case.about)
     case.hang_up()
     status = case.status()
-    assert (status.state, status.acknowledged[0]) == ("failed", 0)
+    assert (status.state, status.acknowledged[0]) == ("failed", acknowledged)
 
 
-@pytest.mark.xfail(reason="a client closes before its last words are safe", raises=AssertionError)
-def test_its_pairs_are_acknowledged_though_its_node_restarts_again():
-    case = Restarted("a", "b")
+@ENDS
+def test_its_pairs_are_acknowledged_though_its_node_restarts_again(requester, receiver):
+    case = Restarted(requester, receiver)
     case.holder.send("resume", through=50, claim=1, **case.about)
     case.hang_up()
     case.cluster.run(0.1)
-    case.cluster.inject("kill", "a", for_s=0.1)
+    case.cluster.inject("kill", requester, for_s=0.1)
     assert case.status().acknowledged[0] == 50
+
+
+@ENDS
+def test_what_came_before_a_sync_outlasts_a_power_cut(requester, receiver):
+    case = Restarted(requester, receiver)
+    case.holder.send("ack", order=case.name, through=50)
+    case.holder.send("cancel", ref=1, **case.about)
+    assert case.holder.answer_to(case.holder.line("sync", ref=2)) == {"type": "ok", "ref": 2}
+    case.cluster.inject("power_cut", requester, for_s=0.1)
+    status = case.status()
+    assert (status.state, status.reason, status.acknowledged[0]) == ("failed", "cancelled", 50)
+
+
+@pytest.mark.parametrize("kind", ["ack", "resume"])
+def test_what_is_meant_for_a_namesake_is_not_saved(kind):
+    case = Restarted("a", "b")
+    about = case.about if kind == "resume" else {"order": case.name}
+    case.holder.send(kind, through=50, opened=1, **about)
+    case.hang_up()
+    assert case.status().acknowledged[0] == 0

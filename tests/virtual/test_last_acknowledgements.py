@@ -64,7 +64,7 @@ def test_a_closed_client_s_outlasts_a_kill(requester, receiver, is_cancelled, is
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                reason="a client that closes does not wait for its node",
+                reason="a node is out of reach for all the time that closing takes",
                 raises=AssertionError,
                 strict=True,
             ),

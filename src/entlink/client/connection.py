@@ -24,7 +24,7 @@ DIAL_TIMEOUT_S = 3.0
 DIALS_PER_TURN = 16
 """Of one event loop. Hundreds of TLS handshakes at once would all time out together, for ever."""
 LINGER_S = 1.0
-"""The longest that `close` takes, as it waits for verdicts to be recorded."""
+"""The longest that `close` takes, as it waits for the node to record what it has said."""
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
 
 _dial_queues = WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore]()
@@ -127,7 +127,7 @@ class Connection:
         session.ensure_open()
 
     async def close(self, *, detach: bool = False) -> None:
-        """Close the session, and wait briefly to have its verdicts recorded."""
+        """Close the session, and wait briefly to have its verdicts and last words recorded."""
         session = self.session
         with self._lock:
             session.close(now_ns(), detach=detach)

@@ -112,6 +112,13 @@ class Order(OrderState, eq=False):
             claim.lifeline = self._out.lifeline
         return claim
 
+    def last_ack(self, now: int) -> wire.Ack:
+        """One that stands alone, and can be repeated however late."""
+        said = self._resumption(now)
+        place = said.through, said.lost, said.settled
+        void_saved = self.voids.saved if self.is_resumable else None
+        return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
+
     def send_verdict(self, now: int) -> None:
         outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
         assert outcome.state != "unconfirmed"

@@ -129,6 +129,12 @@ class OrderState(Struct, eq=False):
         return self.declined is None and (self._sent or self._request is None)
 
     @property
+    def has_acknowledged(self) -> bool:
+        """Whether it has pairs that would be voided if the nodes never heard so."""
+        is_ours = self.opened and not self.resuming and self.declined is None
+        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
+
+    @property
     def may_be_voided(self) -> bool:
         """Whether it has pairs that the other end may yet turn out to have lost."""
         is_whole = (

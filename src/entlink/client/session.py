@@ -1,7 +1,7 @@
 """The client protocol without I/O: bytes and the time go in; bytes, events and a wake-up come out.
 
 After any call, a host handles `next_event()` until there is none, writes `data_to_send()`, and
-arranges to call `advance` at `wake_at`. It redials a lost connection unless `closed`. Every `now`
+arranges to call `advance` at `wake_at`. It redials a lost connection unless `is_done`. Every `now`
 is a fresh reading of one monotonic clock.
 """
 
@@ -23,6 +23,7 @@ from entlink.client.errors import (
     NodeBusy,
     ProtocolError,
 )
+from entlink.client.last_words import LastWords
 from entlink.client.leavings import Leavings
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
@@ -44,7 +45,7 @@ MAX_UNSENT_RELEASES = 4_096
 RELEASES_PER_LINE = 256
 LONG_READ_BYTES = 16 * 1024
 CLOSING_NS = 900 * MS
-"""How long a closed client waits for the nodes to fail its resumable orders."""
+"""How long a closed client waits for the nodes to fail its orders, and save its last words."""
 
 Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
@@ -86,6 +87,7 @@ class Session:
         self._reader = LineReader()
         self._orders = OrderBook()
         self._leavings = Leavings()
+        self._last_words = LastWords()
         self._lifeline: Lifeline | None = None
         self._questions: dict[int, Question] = {}
         self._accepting: wire.Accept | None = None
@@ -107,8 +109,8 @@ class Session:
         )
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
-        for leaving in self._leavings.lines(now):
-            out.send(leaving)
+        for line in (*self._last_words.again(now), *self._leavings.lines(now)):
+            out.send(line)
         ended = list(orders.unfulfilled(active_since=self._disconnected_at - orders.follow_ns))
         for order in ended:
             order.is_asking = order.declined is None and not order.detached
@@ -127,6 +129,7 @@ class Session:
         releases, self._releases = self._releases, deque(maxlen=MAX_UNSENT_RELEASES)
         self.release(releases, now)
         self._repeat_accept(now)
+        self._sync_if_due(now)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
@@ -145,6 +148,8 @@ class Session:
         orders = self._orders
         if orders.requests.by_peer or orders.verdicts.by_peer or orders.endings.by_peer:
             self._work_off_backlogs(now)
+        if self._last_words.is_due:
+            self._sync_if_due(now)
         if self.closed:
             self._finish_closing(now)
 
@@ -163,7 +168,7 @@ class Session:
         if orders.untimed:
             orders.set_timers()
         wake_at = lines_at if 0 < lines_at < orders.wake_at else orders.wake_at
-        return min(wake_at, self.closed_at) if self.closed and orders.open else wake_at
+        return min(wake_at, self.closed_at) if self.closed and self._is_lingering else wake_at
 
     def data_to_send(self) -> bytes:
         return self._out.drain()
@@ -186,8 +191,17 @@ class Session:
     @property
     def settled(self) -> bool:
         """Whether the nodes have recorded every verdict so far, and closing has no more to do."""
-        is_closing = self.closed and (self._orders.open or self._releases)
+        is_closing = self.closed and (self._is_lingering or self._releases)
         return not (self._orders.unrecorded or is_closing)
+
+    @property
+    def is_done(self) -> bool:
+        """Whether it has no use for another connection."""
+        return self.rejection is not None or (self.closed and self.settled)
+
+    @property
+    def _is_lingering(self) -> bool:
+        return bool(self._orders.open) or not self._last_words.are_safe
 
     # The application's side
 
@@ -329,6 +343,7 @@ class Session:
             )
         order.resuming |= is_unseen
         self._let_go(order, now)
+        self._sync_if_due(now)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
         """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
@@ -354,6 +369,7 @@ class Session:
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
             self.release(self._out.still_held(now), now)
+        self._sync_if_due(now)
 
     def ensure_open(self) -> None:
         if self.closed:
@@ -418,6 +434,8 @@ class Session:
 
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
         assert answer.ref is not None
+        if answer.ref == self._last_words.ref:
+            self._last_words.answered()
         question = self._questions.pop(answer.ref, None)
         if isinstance(answer, wire.Status) and answer.state == "failed":
             name, peer, terms = answer.order, answer.peer, answer.terms
@@ -494,6 +512,8 @@ class Session:
             self._out.send(wire.LetGo(order.name, order.peer, offer_again, now=now))
             if not offer_again:
                 self._leavings.add(order, now)
+            if order.has_acknowledged:
+                self._last_words.add(order.last_ack(now))
         order.detach(now)
         self._orders.remove(order)
 
@@ -515,9 +535,20 @@ class Session:
             order.repeat(now)
             order.send_verdict(now)
 
-    def _send_cancel(self, order: Order, now: int) -> None:
+    def _send_cancel(self, order: Order, now: int) -> wire.Cancel:
         self._last_ref += 1
-        self._out.send(wire.Cancel(order.name, peer=order.peer, ref=self._last_ref, now=now))
+        cancel = wire.Cancel(order.name, peer=order.peer, ref=self._last_ref, now=now)
+        self._out.send(cancel)
+        return cancel
+
+    def _sync_if_due(self, now: int) -> None:
+        """One at a time, and only after all that a new connection has to repeat."""
+        words, orders = self._last_words, self._orders
+        is_repeating = orders.endings.by_peer or orders.verdicts.by_peer
+        if words.is_due and words.ref is None and self._out.online and not is_repeating:
+            self._last_ref += 1
+            words.asked(self._last_ref)
+            self._out.send(wire.Sync(ref=self._last_ref, now=now))
 
     def _reject(self, error: EntlinkError, now: int) -> None:
         self.rejection = error
@@ -537,8 +568,8 @@ class Session:
             if order.is_over:
                 pass
             elif not order.holding or (detach and order.is_resumable and not order.cancelling):
-                if order.is_heir and not detach:
-                    self._send_cancel(order, now)
+                if order.cancelling or (order.is_heir and not detach):
+                    self._last_words.add(self._send_cancel(order, now))
                 order.abandon_stored_pairs(now)
                 self._let_go(order, now)
                 continue
@@ -547,11 +578,17 @@ class Session:
             else:
                 order.give_up(reason, now)
             self._orders.review(order)
+        orders = self._orders
+        ended = orders.unfulfilled(active_since=now - orders.follow_ns)
+        repeated = *orders.open.values(), *orders.unrecorded.values(), *ended  # by `resume`
+        self._last_words.is_due |= any(order.has_acknowledged for order in repeated)
         self._out.hurry()
         self._finish_closing(now)
 
     def _finish_closing(self, now: int) -> None:
-        for order in list(self._orders.open.values()) if now >= self.closed_at else ():
-            self._let_go(order, now)
+        if now >= self.closed_at:
+            for order in list(self._orders.open.values()):
+                self._let_go(order, now)
+            self._last_words.give_up()
         if self._lifeline and not self._orders.open:
             self._lifeline.cut()

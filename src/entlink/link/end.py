@@ -321,14 +321,18 @@ class End:
         """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""
         if order.cancelled is None:
             order.cancelled, order.attended = reason, False
-            record, is_open = order.record, order.name in self.book.open
-            is_news = is_open and not (record.notes.cancelled or record.failure or record.verdict)
-            if reason is Reason.CANCELLED and is_news:
-                noted = records.Noted(order.name, records.Notes(cancelled=True))
-                self.replica.publish(noted, Pace.URGENT)
+            if reason is Reason.CANCELLED:
+                self.note_cancelled(order)
             self.role.tell(peer.Cancel(order.name, reason), now)
             self.fence(order, now)
             self.changed(order, now)
+
+    def note_cancelled(self, order: Order) -> None:
+        """On disk, so that it is cancelled after any restart."""
+        record, is_open = order.record, order.name in self.book.open
+        if is_open and not (record.notes.cancelled or record.failure or record.verdict):
+            noted = records.Noted(order.name, records.Notes(cancelled=True))
+            self.replica.publish(noted, Pace.URGENT)
 
     def fence(self, order: Order, now: int) -> None:
         if fenced := self.fences.fence(order):

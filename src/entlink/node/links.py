@@ -21,6 +21,7 @@ class Links:
         self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
         self.parking = Parking[Link](clients.is_operator)
         self._by_name: dict[str, Link] = {}
+        self.log = host.log
         self._host = host
         self._clients = clients
         self.get = self._by_name.get

@@ -156,7 +156,7 @@ class ApplicationProcess(Process):
             self._stream = None
 
     def _dial(self, session: Session) -> None:
-        if session is not self.session or session.closed:
+        if session is not self.session or session.is_done:
             return
         self._stream = self._node.accept(self)
         if self._stream:

@@ -119,6 +119,8 @@ class Ack(_Request, omit_defaults=True):
     """Every void before this position is saved. Without it, the order fails at 128 lost runs."""
     period: Count = 0
     """Of a standing order: the application has had the periods before this, served or missed."""
+    opened: Count = 0
+    """If given, it is ignored for any other order of this name."""
 
 
 class Resume(_Request, omit_defaults=True):
@@ -200,6 +202,10 @@ class LookUp(_Question, omit_defaults=True):
     """Look on this link first. A lost disk can let two links have orders of one name."""
 
 
+class Sync(_Question):
+    """Answered `ok` once the node's disk has this connection's `ack`s and `cancel`s so far."""
+
+
 class GetOrders(_Question):
     """This application's orders on one link that are running, or have measured pairs to read."""
 
@@ -247,7 +253,7 @@ class Drain(_Question):
 
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
-    | GetOrders | Operate | Release | GetLinks | Inspect | Drain
+    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync
 )  # fmt: skip
 
 

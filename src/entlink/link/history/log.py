@@ -94,6 +94,10 @@ class Log:
         else:
             then()
 
+    def once_all_synced(self, then: Callable[[], None]) -> None:
+        """The same for every link."""
+        self.once_synced(next(iter(self.links or self._taken), ""), then)
+
     @property
     def complaint(self) -> str | None:
         """Why this disk stops every order, if it does."""

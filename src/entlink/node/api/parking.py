@@ -1,7 +1,7 @@
 """Requests about an order that its link cannot answer for yet. Each link has a queue of its own."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from msgspec import json
@@ -125,6 +125,15 @@ class Parking(Generic[L]):
         for connection, request, _ in self.orders[link].take(name) if link in self.orders else ():
             if not connection.closed:  # A reload may have taken its application away.
                 self.handle(connection, request, now)
+
+    def last_words_of(self, connection: Connection) -> Iterator[tuple[L, str, list[_Request]]]:
+        """Those of its requests that would outlast it, by link and order."""
+        for link, queue in self.orders.items() if not connection.rejected else ():
+            for name in queue.by_connection.get(connection, ()):
+                own = (
+                    each.request for each in queue.by_order[name] if each.connection is connection
+                )
+                yield link, name, list(filter(_outlasts_its_client, own))
 
     def forget(self, connection: Connection) -> list[tuple[L, str]]:
         """Keep only its last words. Returns the orders that its requests were about."""

@@ -12,6 +12,7 @@ from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.look_up import link_of, look_up, open_orders
 from entlink.node.api.ordering import Ordering
+from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
 from entlink.node.connection import Connection
 from entlink.node.link import Link
@@ -31,6 +32,7 @@ class Requests:
         self._parking = links.parking
         self._parking.handle = self.handle
         self._ordering = Ordering(links, clients)
+        self._syncs = Syncs(links.log)
         self._handlers: dict[type, Callable[[Connection, Any, int], None]] = {
             client.Order: self._order,
             client.Ack: self._follow_up,
@@ -41,6 +43,7 @@ class Requests:
             client.Operate: self._operate,
             client.Pong: self._pong,
             client.Cancel: self._cancel,
+            client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
             client.LookUp: self._look_up,
@@ -62,6 +65,8 @@ class Requests:
 
     def hang_up(self, connection: Connection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
+        self._syncs.forget(connection)
+        self._save_last_words(connection, now)
         read = self._orders_read_by(connection)
         awaited = (link.end.book.open.get(name) for link, name in self._parking.forget(connection))
         for order in (*filter(None, awaited), *(order for _, order in read)):
@@ -72,6 +77,29 @@ class Requests:
         for link in [link for link in self._links if link.progress.claims]:
             self._links.stirred[link] = None
             link.progress.hung_up(connection, now)
+
+    def _sync(self, connection: Connection, request: client.Sync, now: int) -> None:
+        self._save_last_words(connection, now)
+        self._syncs.add(connection, request.ref)
+
+    def _save_last_words(self, connection: Connection, now: int) -> None:
+        """They wait in memory for as long as the peer is away, and a restart would lose them."""
+        for link, name, requests in list(self._parking.last_words_of(connection)):
+            if (order := link.end.book.open.get(name)) is None:
+                continue
+            is_cancelled = any(isinstance(request, client.Cancel) for request in requests)
+            if is_cancelled and (
+                order.app == connection.app or self._clients.is_operator(connection)
+            ):
+                link.end.note_cancelled(order)
+            for ack in requests:
+                if isinstance(ack, client.Ack | client.Resume) and not (
+                    _may(connection, order, ack)
+                    and link.progress.save_early(order, connection, ack, now)
+                ):
+                    break
+            self._links.stirred[link] = None
+            self._links.log.hurry()
 
     def _release(self, connection: Connection, request: client.Release, now: int) -> None:
         for name in _links_of(request.pairs):
@@ -309,7 +337,7 @@ def _is_valid(connection: Connection, objection: str | None, ref: int | None) ->
 
 def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
     own, record = order.app == connection.app, order.record
-    if isinstance(request, client.Verdict | client.Resume):
+    if not isinstance(request, client.LetGo):
         own &= request.opened in (0, record.opened)
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
         return own and (connection.client == record.holder or connection.client in record.replaced)

@@ -53,6 +53,26 @@ class Progress:
         if acked := self._believed(order, connection, ack, now):
             self._publish(order, acked, now)
 
+    def save_early(
+        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+    ) -> bool:
+        """Record an acknowledgement that must wait, as far as this disk has its measured pairs.
+
+        Returns False if the disk may have another past than the client, or another client reads.
+        """
+        end = self._end
+        if (
+            order.stored
+            or end.book.lacks.is_restored
+            or self._is_read_by_another(order, connection)
+        ):
+            return False
+        if isinstance(ack, client.Resume) and _knows_more(end.link, connection.client, ack, order):
+            return False
+        if acked := self._believed(order, connection, ack, now):
+            self._publish(order, acked, now)
+        return True
+
     def let_go(self, order: Order, connection: Connection, request: client.LetGo, now: int) -> None:
         who = connection.client
         self._in_line.get(order.name, {}).pop(who, None)

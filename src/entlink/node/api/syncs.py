@@ -1,0 +1,36 @@
+"""Answers each `sync` once this node's disk has all that came before it."""
+
+from entlink.link.history.log import Log
+from entlink.node.connection import Connection
+from entlink.wire.client_messages import Error, Ok
+
+
+class Syncs:
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._syncing: dict[Connection, int] = {}  # with their refs
+        self._next: dict[Connection, int] = {}
+        self._is_waiting = False
+
+    def add(self, connection: Connection, ref: int) -> None:
+        if connection in self._syncing or connection in self._next:
+            connection.send(Error("busy", "an earlier `sync` has yet to be answered", ref))
+            return
+        self._next[connection] = ref
+        if not self._is_waiting:
+            self._begin()
+
+    def forget(self, connection: Connection) -> None:
+        self._syncing.pop(connection, None)
+        self._next.pop(connection, None)
+
+    def _begin(self) -> None:
+        self._syncing, self._next, self._is_waiting = self._next, {}, True
+        self._log.once_all_synced(self._answer)
+
+    def _answer(self) -> None:
+        for connection, ref in self._syncing.items():
+            connection.send(Ok(ref))
+        self._syncing, self._is_waiting = {}, False
+        if self._next:
+            self._begin()
