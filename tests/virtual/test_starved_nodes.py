@@ -9,7 +9,7 @@ from entlink.model.time import MS
 from entlink.scenario.blocks import arrivals
 from entlink.virtual.cluster import Cluster
 from entlink.virtual.cpus import Cpus
-from tests.support.virtual import SENSING, key, link, run_to_end
+from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
 IDLE_TIMERS_S = 4
@@ -89,3 +89,54 @@ def test_the_link_serves_again_soon_after(node):
     cluster.run(2)
     orders = offer(cluster, HASTY_PAIR, per_s=10, for_s=1)
     assert {str(order.outcome) for order in orders} == {"fulfilled"}
+
+
+def test_brief_stalls_do_not_take_the_blame_for_a_slow_disk():
+    cluster, terms = starved("a", turn_ms=10), Terms("keep", 1, 0.8, 300)
+    cluster.inject("disk_slow", "b", for_s=600, value=400)
+    offer(cluster, terms, per_s=4, for_s=4)
+    assert refusals(offer(cluster, terms, per_s=4, for_s=8)) == {("overloaded", "disk")}
+
+
+def without_station(pairs, deadline_s, for_s):
+    """A stored order that has had no pair yet, and is planned anew when the station is back."""
+    cluster = Cluster([link(success_prob=1e-4)], seed=1)
+    cluster.run(3)
+    order = cluster.app("a").order("b", Terms("keep", pairs, 0.8, 1000 * deadline_s, hold_ms=5))
+    cluster.run(0.003)
+    cluster.inject("kill_station", "a:b", for_s=for_s)
+    cluster.run(0.05)
+    return cluster, order
+
+
+def pause_four_times(cluster, node, for_s):
+    for _ in range(4):
+        cluster.inject("pause", node, for_s=for_s)
+        cluster.run(for_s + 0.05)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_pauses_do_not_stay_in_a_restored_orders_plan(node):
+    cluster, order = without_station(100, deadline_s=24, for_s=20)
+    pause_four_times(cluster, node, for_s=5)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_second_after_pauses_a_restored_order_lets_newcomers_in(node):
+    cluster, order = without_station(2000, deadline_s=120, for_s=4)
+    pause_four_times(cluster, node, for_s=1)
+    cluster.run(0.95)
+    small = Terms("keep", 2, 0.8, 500, together=True)
+    for _ in range(5):
+        assert run_to_end(cluster, cluster.app("b").order("a", small)) == ["fulfilled"]
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+def test_slow_messages_do_not_stay_in_a_restored_orders_plan():
+    cluster, order = without_station(2000, deadline_s=38, for_s=6)
+    cluster.inject("delay", "a:b", for_s=8, value=100)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)

@@ -14,7 +14,7 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
 from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.places import Places, behind_ns
-from entlink.link.lead.timing import Timings
+from entlink.link.lead.timing import FOR_DELAYS, Timings
 from entlink.link.lead.track_record import TrackRecord
 from entlink.link.order import Order
 from entlink.link.turns import Judge
@@ -32,7 +32,6 @@ from entlink.wire.records import STAMP_BITS, Epoch, Known, Record, Ticket
 from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
-_FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 _ACK_WITHIN_NS = 250 * MS
 """And four round trips. An order that waits longer for its readers loses its place."""
 _PREPARE_WITHIN_NS = 850 * MS
@@ -203,6 +202,11 @@ class Admissions:
         if order in self._kept and order.stored:  # Its old grant has been closed.
             self._kept.remove(order)
             job.remaining, job.returns_by = max(rules.missing(order.record), 0), -NEVER
+        if order.stored and not order.standing and self.timings.has_outlived_spell(order, job, now):
+            self.remove(order, now)  # It is between two grants.
+            job = self._plan_again(
+                order, self.policy.restore, now, 0 if job.has_lapsed else job.rank
+            )
         return None if order.failing else job
 
     def streams(self, job: Job, now: int) -> None:
@@ -213,8 +217,9 @@ class Admissions:
     def _plan_again(
         self, order: Order, take_on: Callable[[Job, int], None], now: int, rank: int = 0
     ) -> Job:
+        """Without the ends' stalls. Those may have been the very pauses that it has waited out."""
         record = order.record
-        job = self.jobs[order.name] = self._job(record.ticket, order.due, now)
+        job = self.jobs[order.name] = self._job(record.ticket, order.due, now, with_stalls=False)
         if order.standing:
             job.starts, job.share = record.starts, record.chance
             job.first_delays = order.first_delays
@@ -437,6 +442,7 @@ class Admissions:
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
         self._places.admitted(order)
+        order.first_delays = job.delays
         if not order.stored:
             self._backlogs.admitted(order)
         elif not grant:
@@ -449,7 +455,7 @@ class Admissions:
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
         """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
         ticket = request.ticket
-        if quote.cause and (quote.cause in _FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
+        if quote.cause and (quote.cause in FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
         if job.steps:
             self._put_off(request, partial(self._prepare, job), now)
@@ -488,14 +494,15 @@ class Admissions:
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
-        if quote.cause in _FOR_DELAYS and self.timings.is_stalling:  # which makes all of them long
+        if self.timings.is_due_to_stalls(quote.cause):
             quote = replace(quote, cause=Cause.CPU)
         if origin_of(ticket.name) == end.config.peer:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)
         end.applications.answered(ticket.name, quote, now)
 
-    def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
-        delays, terms = self.timings.delays(ticket, now), limits.to_judge(ticket.terms)
+    def _job(self, ticket: Ticket, deadline: int, now: int, *, with_stalls: bool = True) -> Job:
+        delays = self.timings.delays(ticket, now, with_stalls=with_stalls)
+        terms = limits.to_judge(ticket.terms)
         is_late = deadline - self._end.clock.at_least(now) < 0.7 * terms.deadline_ns - 3 * MS
         flow = flow_of(ticket.name)
         return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, is_late)

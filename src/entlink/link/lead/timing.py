@@ -4,10 +4,12 @@ import math
 
 from entlink.link.end import End
 from entlink.link.hardware.heralds import shortfall_ns_of
+from entlink.link.order import Order
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
+from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy.interface import Delays
+from entlink.policy.interface import Delays, Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Retime, Timing
 from entlink.wire.records import Ticket
@@ -16,6 +18,9 @@ _QUICK = Lag()
 _GAP_HALVES_NS = 100 * MS
 _SPELL_NS = 20 * MS
 """A lost message does not explain a later answer."""
+_FAR = 4
+_WAITS_PER_SYNC = 8
+FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
 
@@ -41,12 +46,16 @@ class Timings:
         gap_ns = self._follower.gap_ns
         return gap_ns and gap_ns >> min((now - self._heard_at) // _GAP_HALVES_NS, 63)
 
-    @property
-    def is_stalling(self) -> bool:
-        """Whether either end keeps waiting for a CPU."""
-        return bool(self._end.host.load.stalls.delay.slow_ns or self._follower.stalls.slow_ns)
+    def is_due_to_stalls(self, cause: Cause | None) -> bool:
+        """Waits for a CPU make every delay long, but a sync only by a few of its own end's."""
+        load, follower = self._end.host.load, self._follower
+        if cause is Cause.DISK:
+            ends = (load.syncs.delay, load.stalls.delay), (follower.sync, follower.stalls)
+            sync, stalls = max(ends, key=lambda end: end[0].slow_ns)
+            return sync.slow_ns < _WAITS_PER_SYNC * stalls.slow_ns
+        return cause in FOR_DELAYS and self._stalls.slow_ns > 0
 
-    def delays(self, ticket: Ticket, now: int) -> Delays:
+    def delays(self, ticket: Ticket, now: int, *, with_stalls: bool = True) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
         peer_ns, station_ns = end.peer.usual_rtt_ns, end.hardware.station.usual_rtt_ns
         device_ns = end.hardware.device.usual_rtt_ns
@@ -69,8 +78,8 @@ class Timings:
         # The station's answers show a slow spell before its heralds do.
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = Delay(*map(max, herald, [coarse(trip_ns / 2)] * 2))
-        if is_stalling := self.is_stalling:
-            herald = Delay(*map(max, herald, load.stalls.delay, follower.stalls))
+        if is_stalling := with_stalls and self._stalls.usual_ns:
+            herald = Delay(*map(max, herald, self._stalls))
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
@@ -87,6 +96,13 @@ class Timings:
             *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
 
+    def has_outlived_spell(self, order: Order, job: Job, now: int) -> bool:
+        """Whether the job allows for far slower heralds than now, and than at its admission."""
+        slow_ns, first = job.delays.herald.slow_ns, order.first_delays or Delays()
+        if slow_ns <= max(_SPELL_NS, _FAR * first.herald.slow_ns):
+            return False
+        return slow_ns > _FAR * self.delays(order.record.ticket, now).herald.slow_ns
+
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
         if now < self._retime_at:
@@ -98,6 +114,10 @@ class Timings:
         self._end.host.lags.retime(here, now)
         self._end.herald_delays.doubt(now)
         self._end.peer.send(Retime(there), Pace.TWICE)
+
+    @property
+    def _stalls(self) -> Delay:
+        return Delay(*map(max, self._end.host.load.stalls.delay, self._follower.stalls))
 
     def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
         """An end that finds its device slower than the shortfall does not wait for it."""
