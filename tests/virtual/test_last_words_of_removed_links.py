@@ -131,8 +131,8 @@ def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():
         assert [told.state for told in outcomes] == ["fulfilled"], tenths
 
 
-def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
-    """The receiver sleeps through that. Then its node's disk goes back, and the peer leaves."""
+def finished_by_another_receiver(cluster, *, is_first=True):
+    """The receiver sleeps through that. Returns the order, and the disks from before."""
     order = acknowledged(cluster, "a", "b", key(3000))
     if not is_first:
         cluster.run(0.5)
@@ -140,7 +140,7 @@ def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
     cluster.run(1.5)
     cluster.inject("pause_app", "b", for_s=25)
     cluster.run(0.1)
-    old = copy_disks(cluster)["b"]
+    old = copy_disks(cluster)
     cluster.inject("kill", "b", for_s=0.1)
     cluster.run(0.5)
     heir = accepting(cluster)
@@ -149,9 +149,15 @@ def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
         for pairs in heir.of_type("measured_pairs")[-1:]:
             heir.send("ack", order=order.name, through=pairs["position"] + len(pairs["seqs"]))
     heir.close()
+    return order, old
+
+
+def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
+    """Its node's disk then goes back, and the peer leaves."""
+    order, old = finished_by_another_receiver(cluster, is_first=is_first)
     remove(cluster, with_peer=1)
     cluster.nodes["b"].is_restored = is_restored
-    restart(cluster, {"b": old})
+    restart(cluster, {"b": old["b"]})
     cluster.run(60)
     return [told.state for told in recorded(cluster, records.Outcome, order=order)]
 

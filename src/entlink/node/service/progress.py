@@ -383,7 +383,7 @@ def _is_short(order: Order, connection: Connection, request: client.Resume, now:
     if order.standing:
         return statements.has_periods_left(order, now)
     is_new = request.take_over or request.watching or record.notes.reader != (0, connection.client)
-    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
+    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0 or is_from_backups(record)):
         return False  # Another client may have had the rest.
     return max(order.cursor.through, request.through, request.send_from) < record.ticket.terms.pairs
 
