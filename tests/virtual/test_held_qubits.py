@@ -14,7 +14,7 @@ from entlink.virtual.player import Habits
 from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient
-from tests.support.virtual import audited, link, occupied, recorded, run_to_end
+from tests.support.virtual import audited, flood, link, occupied, recorded, run_to_end
 
 EITHER_END = pytest.mark.parametrize("node", "ab")
 PERFECT = link(fidelity=1.0, decay_ms=1e9)
@@ -76,6 +76,19 @@ def test_a_short_hold_is_safe_with_no_word_from_the_device(node, hold_ms):
     cluster.inject("device_loss", node, for_s=1, value=1)
     cluster.run(1)
     assert handed_over(cluster, node) != before
+    audited(cluster)
+
+
+@pytest.mark.parametrize("after_us", range(0, 400, 100))
+def test_a_keep_that_gets_no_answer_costs_no_later_pair(after_us):
+    cluster = Cluster([link(decay_ms=1e5)])
+    terms = Terms("keep", 1, 0.9, 1000, hold_ms=100)
+    cluster.app("a").order("b", terms)
+    cluster.run_until(lambda: any(occupied(cluster)))
+    cluster.run(after_us / 1e6)
+    cluster.inject("kill_station", "a:b", for_s=0.01)
+    outcomes = flood(cluster, terms, per_s=20, seconds=2)
+    assert set(outcomes[10:]) == {"fulfilled"}
     audited(cluster)
 
 

@@ -74,14 +74,17 @@ class Heralds:
         self._pass_on(None, now)
 
     def kept(self, kept: Kept, now: int) -> None:
-        """The device answers in order, so any other answer is for pairs that are passed on."""
+        """The device answers in order, so no answer will come for the heralds before this one."""
         first, sent_at = self._last_keep
         if kept.first == first and now - sent_at < HANDOVER_LIMIT_NS:
             self._round_trips.add(now - sent_at, now)
         waiting = self._waiting
-        if waiting and waiting[0].herald.halves[0] == kept.first:
-            self._take(waiting.popleft().herald, 0 if kept.has_all else HANDOVER_LIMIT_NS, now)
-            self._pass_on(None, now)
+        if not any(each.herald.halves[0] == kept.first for each in waiting):
+            return
+        while (each := waiting.popleft()).herald.halves[0] != kept.first:
+            self._take(each.herald, each.shortfall_ns, now)
+        self._take(each.herald, 0 if kept.has_all else HANDOVER_LIMIT_NS, now)
+        self._pass_on(None, now)
 
     def _pass_on(self, _: None, now: int) -> None:
         """Those that need not wait, or can wait no longer."""
