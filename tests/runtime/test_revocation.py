@@ -78,6 +78,7 @@ def test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_aga
     (tmp_path / "links.csv").write_text(f"{header}\na,c,20,20,2,1e5,0.001,0.98,5000\n")
     rotate(layout, Phase.PREPARE)
     revoked = Credential.load(layout.credential("b", "bob"))
+    assert all('"bob"' in file.read_text() for file in (layout.secrets("b"), layout.rotation_file))
     real = {name: getattr(os, name) for name in ("replace", "unlink")}
     for stop_at in itertools.count():
         copy = Layout(shutil.copytree(layout.directory, tmp_path / str(stop_at)))
@@ -95,8 +96,8 @@ def test_a_removal_that_is_interrupted_at_any_step_is_finished_by_running_it_aga
                 break
         assert command(copy, *words.split()) == 0
         assert not copy.credential("b", "bob").exists()
-        assert not copy.secrets("b").exists() or "bob" not in copy.secrets("b").read_text()
-        assert "bob" not in copy.rotation_file.read_text()
+        assert not copy.secrets("b").exists() or '"bob"' not in copy.secrets("b").read_text()
+        assert '"bob"' not in copy.rotation_file.read_text()
         changes.add_links(copy, {("b", "d"): FAST})
         changes.add_application(copy, "bob")
         assert_consistent(copy)
