@@ -5,10 +5,15 @@ Promise: docs/operations.md (`entlink app remove key  # its orders are cancelled
 Steps: a client with alice's token books the link with a standing order. To revoke that one token, the
 operator runs `app remove alice`, `app add alice` and `reload`. The client is denied, but its order stays
 `running` until its deadline, which can be 7 days away, and its receiver is told nothing.
-Control: a `reload` between the two edits. The order is cancelled.
+With `--two-reloads` there is a `reload` between the edits too, and it shows if the next comes within 2 s.
+Control: that `reload`, and then 3 s. The order is cancelled.
 Cause: `cancel_for_removed_applications` (node/service/holders.py) looks only at which names the
-configuration has now. A link's removals are counted in network.json, and an application's are not.
+configuration has now, and runs only with the housekeeping, not at a reload. A link's
+removals are counted in network.json, and an application's are not.
 """
+
+import sys
+import time
 
 import entlink
 from common import CONTROL, in_thread, main, need, read_all, told, verdict, wait_until
@@ -28,6 +33,9 @@ def scenario(net):
     need(next(order), "no period came")
     net.run("app", "remove", "alice")
     if CONTROL:
+        net.run("reload")
+        time.sleep(3)
+    elif "--two-reloads" in sys.argv:
         net.run("reload")
     net.run("app", "add", "alice")
     net.run("reload")
