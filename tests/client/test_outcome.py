@@ -186,7 +186,7 @@ def test_a_receiver_waits_for_the_node_and_gives_no_verdict(news, outcome):
 def test_pairs_of_an_order_whose_history_came_back_are_reported_lost_with_its_terms():
     script, terms = Script(), Terms.standing(1, 0.9, 10, 32)
     order = script.session.resume(Cursor(INCOMING, "b", 0, period=0), script.now)
-    script.say(wire.Status(INCOMING, "unknown"))
+    script.say(wire.Status(INCOMING, "unknown", claim=order.claim))
     script.disconnect()
     script.connect()
     script.say(wire.Status(INCOMING, "running", terms=terms), lost(INCOMING, 0, 3))

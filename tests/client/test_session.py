@@ -75,7 +75,7 @@ def test_a_take_over_counts_its_deadline_from_when_it_was_sent():
     order = script.session.resume(Cursor(OWN, "b", 2), script.now)
     assert [(r.through, r.take_over) for r in script.sent()] == [(2, True)]
     script.wait(100 * MS)
-    script.say(running(OWN), measured(OWN, 0, 4))
+    script.say(running(OWN, claim=order.claim), measured(OWN, 0, 4))
     assert script.take(order).position == 2
     script.wait(1000 * MS)
     assert script.outcomes() == ["failed: deadline"]
@@ -84,9 +84,9 @@ def test_a_take_over_counts_its_deadline_from_when_it_was_sent():
 
 def test_a_take_over_that_the_node_does_not_grant_is_a_look_up():
     script = Script()
-    script.session.resume(Cursor(OWN, "b"), script.now)
+    order = script.session.resume(Cursor(OWN, "b"), script.now)
     script.sent()
-    script.say(running(OWN, holding=False), wire.Complete(OWN, 0))
+    script.say(running(OWN, holding=False, claim=order.claim), wire.Complete(OWN, 0))
     assert len(script.told(events.OrderKnown)) == 1
     assert script.outcomes() == script.sent() == []
 
@@ -103,7 +103,9 @@ def test_a_holder_that_was_taken_over_gives_no_verdict():
 def test_an_order_that_ended_meanwhile_yields_its_last_pairs_before_its_outcome():
     script = Script()
     order = script.session.resume(Cursor(INCOMING, "b", 2), script.now)
-    script.say(running(INCOMING, state="failed", reason=Reason.DEADLINE, committed=4))
+    script.say(
+        running(INCOMING, state="failed", reason=Reason.DEADLINE, committed=4, claim=order.claim)
+    )
     assert script.outcomes() == []
     script.say(measured(INCOMING, 2, 2))
     assert script.outcomes() == ["failed: deadline"]
@@ -112,8 +114,8 @@ def test_an_order_that_ended_meanwhile_yields_its_last_pairs_before_its_outcome(
 
 def test_a_cursor_that_the_node_has_forgotten_is_not_called_a_failure():
     script = Script()
-    script.session.resume(Cursor(OWN, "b", 6), script.now)
-    script.say(wire.Status(OWN, "unknown"))
+    order = script.session.resume(Cursor(OWN, "b", 6), script.now)
+    script.say(wire.Status(OWN, "unknown", claim=order.claim))
     assert script.outcomes() == ["unconfirmed: history_lost"]
 
 

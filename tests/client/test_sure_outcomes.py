@@ -140,7 +140,9 @@ def test_a_cursor_stops_short_of_lost_blocks_that_were_not_given(script, reading
 def test_positions_between_a_cursor_and_the_nodes_come_as_lost(script, were_lost):
     order = script.session.resume(Cursor(OWN, "b", 1), script.now, report_gap=True)
     runs = (lost_run(1, 3),) * were_lost
-    script.say(running(LONG, acknowledged=(4, 4), lost=runs), measured(OWN, 4, 2))
+    script.say(
+        running(LONG, acknowledged=(4, 4), lost=runs, claim=order.claim), measured(OWN, 4, 2)
+    )
     gap, rest = script.take(order), script.take(order)
     assert (gap.position, gap.end, gap.lost, gap.in_doubt) == (1, 4, True, not were_lost)
     assert rest.position == 4
@@ -148,7 +150,7 @@ def test_positions_between_a_cursor_and_the_nodes_come_as_lost(script, were_lost
 
 def test_periods_between_a_cursor_and_the_nodes_come_as_missed(script):
     order = script.session.resume(Cursor(OWN, "b", 2, period=1), script.now, report_gap=True)
-    script.say(running(STANDING, acknowledged=(6, 6), period=3))
+    script.say(running(STANDING, acknowledged=(6, 6), period=3, claim=order.claim))
     gap, *blocks = iter(lambda: script.take(order), None)
     assert (gap.position, gap.end, gap.period) == (2, 6, None)
     assert [(b.period, b.lost, b.in_doubt) for b in blocks] == [(1, True, True), (2, True, True)]
@@ -160,8 +162,8 @@ def test_a_cursor_times_the_periods_while_the_node_has_no_clock(script):
     script.say(wire.Period(OWN, 0, 100))
     cursor = order.cursor
     script.session.detach(order, script.now)
-    script.session.resume(cursor, script.now)
-    script.say(running(STANDING))
+    order = script.session.resume(cursor, script.now)
+    script.say(running(STANDING, claim=order.claim))
     script.wait(SECOND)
     assert script.told(events.PeriodsMissed)[-1].periods.stop == 9
 

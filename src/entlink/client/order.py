@@ -238,8 +238,8 @@ class Order(OrderState, eq=False):
 
     def receive(self, message: wire.Event, now: int) -> None:
         """Takes any of `news`."""
-        if self.resuming and type(message) is not wire.Status:
-            return  # It is meant for a `resume` that this client has given up.
+        if self.resuming and not (type(message) is wire.Status and message.claim == self.claim):
+            return  # It is meant for a request that this client has given up.
         if self.declined is None or type(message) is wire.Recorded:
             if now > self._deadline or self.stream.waiting:
                 self._catch_up(now)

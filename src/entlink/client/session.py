@@ -510,8 +510,7 @@ class Session:
         offer_again = order.resuming and not order.is_requester
         if self._orders.known.get(order.name) is order and not order.detached:
             self._out.send(wire.LetGo(order.name, order.peer, offer_again, now=now))
-            if not offer_again:
-                self._leavings.add(order, now)
+            self._leavings.add(order, offer_again, now)
             if order.has_acknowledged:
                 self._last_words.add(order.last_ack(now))
         order.detach(now)
