@@ -123,6 +123,15 @@ def test_room_is_kept_for_an_order_that_only_a_narrow_margin_admits():
     assert run.share_fulfilled("modest", after_s=10) > 0.65
 
 
+def test_another_flows_easy_orders_do_not_excuse_a_flood():
+    easy = Terms("keep", 1, 0.9, 2000, hold_ms=0)
+    requests = traffic(60, modest=(SENSING, 2), flood=(SENSING, 30), easy=(easy, 15))
+    run = Run(requests, 61, MARGINAL, timing=as_measured(3, 4.5, 9))
+    assert run.share_fulfilled("modest", after_s=10) > 0.78
+    assert run.share_fulfilled("easy") > 0.99
+    assert run.fulfilled("flood") > 200
+
+
 def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin():
     patient = Request(0, "patient", Terms("keep", 2500, 0.8, 60_000, hold_ms=0))
     requests = [Request(1 + n / 2, "modest", SENSING) for n in range(24)]

@@ -330,7 +330,7 @@ class Admission(Schedule):
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
         wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
-        wanted += is_passed and flow.blame > 0
+        wanted += is_passed and shares.blame.of(flow) > 0
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if self._takes_the_reserve(entry, now):

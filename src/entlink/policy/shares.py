@@ -13,6 +13,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.policy.blame import Blame
 from entlink.policy.interface import Job
 from entlink.policy.plans import Plan
 
@@ -26,13 +27,6 @@ _SIGMAS = 3
 _QUICKER, _CLEARLY = 4, 0.85
 _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
-_TOLERATED, _FORGIVEN = 0.045, 1.5
-"""A flow over its share may keep out this part of the modest flows' orders, and so many more."""
-_EASES_AFTER = 12
-"""After so many in a row that it has not kept out, its blame fades twice as fast.
-That is only to keep the link from idling, and so not while bookings take its gaps."""
-_SLOWING, _SLOWEST = 1.5, 8
-"""Each further one slows it by this factor, down to one part in so many of the link."""
 _MOST_SHUT = 0.08
 """Of the time, for orders that are sure to keep theirs out."""
 _MAX_FLOWS = 16_384
@@ -91,8 +85,6 @@ class Flow:
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
-    blame: float = 0.0
-    """How many more orders of modest flows its own have kept out than is tolerated."""
     rests_until: int = 0
     offers_at: int = 0
     """When it may next have counter-offers, if it is over its share."""
@@ -132,6 +124,7 @@ class Shares:
         """Of the expected flows' deadlines."""
         self.light_part = 0.0
         """Of the link, that is asked for by flows which would each fit in the reserve."""
+        self.blame = Blame(2 * MEMORY_NS)
         self._asked = self._lately = 0.0
         self._at = 0
         self._survey_at = 0
@@ -139,9 +132,8 @@ class Shares:
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] = []
         self._in_the_way: tuple[Flow, float] | None = None  # the last over its share, until when
-        self._blamed: list[Flow] = []
         self._kept_out: Flow | None = None
-        self._answered_at = self._unharmed = self._blames_from = 0
+        self._answered_at = self._blames_from = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
         if (flow := self.flows.get(job.flow)) is None:
@@ -193,7 +185,7 @@ class Shares:
             return
         self._in_the_way = flow, until
         if now < self._answered_at + 2 * MEMORY_NS:
-            slowing = _SLOWING ** (flow.blame - _FORGIVEN) if flow.blame > _FORGIVEN else 0
+            slowing = self.blame.slowing(flow)
             flow.rests_until = now + int(max(time_ns * slowing, shut_ns / _MOST_SHUT))
 
     def left(self, flow: Flow, now: int) -> None:
@@ -203,23 +195,17 @@ class Shares:
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
         """A modest flow's order. No forecast can keep room where two orders never fit together."""
-        is_forgotten, self._answered_at = now > self._answered_at + 2 * MEMORY_NS, now
-        self._unharmed += 1
-        ease = 1 + self._unharmed / _EASES_AFTER * would_idle
-        for flow in self._blamed:
-            flow.blame = 0.0 if is_forgotten else max(flow.blame - _TOLERATED * ease, 0)
+        self._answered_at = now
+        self.blame.answered(job.flow, would_idle, now)
         if is_crowded_out and self._in_the_way and self._needs_room(job):
             self._kept_out = self.flows.get(job.flow)
             flow, until = self._in_the_way
             if self._blames_from <= (placed := job.deadline - job.terms.deadline_ns) < until:
                 # It counts for more if no luck could have let this one wait for it.
                 blame = 1 + (flow.plan.alone.time[0] > job.terms.deadline_ns) / 2
-                flow.blame = min(flow.blame + blame, _FORGIVEN + math.log(_SLOWEST, _SLOWING))
-                self._blamed.append(flow)
+                self.blame.kept_out(job.flow, flow, blame, now)
                 # One that came sooner would have had to wait for this one anyway.
-                self._blames_from, self._unharmed = placed + job.terms.deadline_ns // 2, 0
-        if self._blamed:
-            self._blamed = [flow for flow in dict.fromkeys(self._blamed) if flow.blame]
+                self._blames_from = placed + job.terms.deadline_ns // 2
 
     def is_light(self, flow: Flow) -> bool:
         """Whether it is within its share of what bookings leave, or else within the reserve."""
