@@ -4,7 +4,7 @@ import pytest
 
 from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
-from tests.support.virtual import key, link, run_to_end
+from tests.support.virtual import delivered, key, link, run_to_end
 from tests.virtual.test_lines import LINK, keep
 from tests.virtual.test_workloads import restart_with
 
@@ -142,3 +142,24 @@ def test_no_newcomer_fails_behind_the_place_of_an_order_whose_reader_is_gone(fau
     run_to_end(cluster, later)
     may_return = target == "a"  # A lead that has restarted cannot tell.
     assert (may_return and later.declined) or later.outcome.fulfilled
+
+
+@pytest.mark.parametrize(("fault", "target"), RESTARTS)
+@pytest.mark.parametrize("others", [0, 16], ids=["alone", "planned in a later turn"])
+def test_a_restart_does_not_give_a_hold_the_qubits_of_a_standing_order(others, fault, target):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e5)], ["holder", "loop"])
+    holder = cluster.app("a", "holder").order("b", Terms("keep", 15, 0.8, 90_000, True, 30_000))
+    cluster.run(0.02)
+    cluster.app("b", "holder").kill()
+    cluster.run(2)
+    for _ in range(others):
+        other = cluster.app("b", "loop").order("a", Terms.standing(1, 0.8, 5000, 3))
+        cluster.run(0.1)
+        assert other.chance
+    standing = cluster.app("a", "loop").order("b", Terms.standing(8, 0.8, 250, 48))
+    cluster.run(1)
+    cluster.app("b", "holder").revive()
+    cluster.run(2)
+    cluster.inject(fault, target, for_s=0.1)
+    assert run_to_end(cluster, standing, holder) == ["fulfilled"] * 2
+    assert len(delivered(cluster, "a", standing)) >= 8 * 44

@@ -158,6 +158,11 @@ def missing(record: Record) -> int:
     return record.ticket.terms.pairs - record.committed + _lost_before(record, record.committed)
 
 
+def has_had_every_period(record: Record) -> bool:
+    """Whether both applications of a standing order have."""
+    return min(cursor.period for cursor in record.cursors) >= (record.ticket.terms.periods or 0)
+
+
 def has_lost_too_much(record: Record) -> bool:
     """A stored order may lose nothing. A resumable one has no limit, if it can be settled."""
     requester, receiver = record.cursors

@@ -176,9 +176,30 @@ class Admissions:
             reason = Reason.DEADLINE
         if reason and reason is not Reason.LINK_NOISY:
             self._fail(order, reason, now)
+        elif self._must_follow_standing(order, now):
+            self._pacing.defer(order, now)
+            return False
         elif reason:
             self._plan_again(order, self.policy.suspend, now)
         return not (reason or order.failing)
+
+    def _must_follow_standing(self, order: Order, now: int) -> bool:
+        """A stored order that has lost its place is judged beside them, so they are planned first.
+
+        Returns whether some are left for the next turn.
+        """
+        if order.standing or not (order.stored and self._places.has_lapsed(order)):
+            return False
+        unplanned = [
+            other
+            for other in self._end.book.open.values()
+            if other.standing
+            and not (other.name in self.jobs or other.failing or other.record.ended)
+            and not (other.record.verdict or rules.has_had_every_period(other.record))
+        ]
+        for other in unplanned:
+            self.job_of(other, now)
+        return not all(other.name in self.jobs or other.failing for other in unplanned)
 
     def guarded(
         self, order: Order, now: int, step: Callable[..., _Result], *args: Any

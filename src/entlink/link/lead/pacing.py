@@ -26,9 +26,12 @@ class Pacing:
         if order.name in self._planned or len(self._planned) < _PLANNED_AT_ONCE:
             self._planned.add(order.name)
             return True
+        self.defer(order, now)
+        return False
+
+    def defer(self, order: Order, now: int) -> None:
         self.put_off[order] = None
         self._alarms[self._plan_more, None] = now + MS
-        return False
 
     def _plan_more(self, _: None, now: int) -> None:
         orders, self.put_off = self.put_off, {}

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from entlink.link.end import End
+from entlink.link.history import rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
 from entlink.link.order import Order
@@ -33,9 +34,8 @@ class StandingOrders:
 
     def is_over(self, order: Order, attended: bool, now: int) -> bool:
         """Whether both applications have had its last period, or are there after its end."""
-        end, record, terms = self._end, order.record, order.record.ticket.terms
-        assert terms.periods is not None
-        if min(record.cursors[0].period, record.cursors[1].period) >= terms.periods:
+        end, record = self._end, order.record
+        if rules.has_had_every_period(record):
             return True
         if not self._epochs.is_equipped():
             return False
