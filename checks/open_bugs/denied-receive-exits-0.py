@@ -1,6 +1,6 @@
 """`entlink receive --orders N` exits with 0 and a traceback if its node denies it during the last order.
 
-Promises: L24 and L26. Without `--orders`, the command says why in one line, and exits with 2.
+Promises: L24 and L26. Without `--orders`, the command exits with 2.
 Steps: the command reads a key order. The operator removes its application. The command has printed part of the
 order and no outcome, yet a script that runs it sees success.
 Control: the same without `--orders`.
