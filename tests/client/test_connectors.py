@@ -17,8 +17,10 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 import pytest
 import qlink_interface as qlink
 
-from entlink import AsyncClient, AsyncOrder, Client, Lost, NodeUnreachable, Terms
+from entlink import AsyncClient, AsyncOrder, Client, Denied, Lost, NodeUnreachable, Terms
 from entlink.cli import order as order_module
+from entlink.cli import receive as receive_module
+from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
 from entlink.client.qlink import QlinkAdapter, _bases, _Voids
 from entlink.client.session import Session
@@ -56,6 +58,13 @@ def test_a_line_is_written_whole_however_little_each_write_takes(capfd, monkeypa
         patch.setattr(os, "write", write_some)
         Printer(as_json=False).say("pair", "a whole line")
     assert capfd.readouterr().out == "a whole line\n" and next(sizes, None) is None
+
+
+def test_receive_fails_if_it_is_denied_during_its_last_order(monkeypatch):
+    monkeypatch.setattr(receive_module.pairs, "Client", MagicMock())
+    monkeypatch.setattr(Printer, "follow", Mock(side_effect=Denied("bob was removed")))
+    with pytest.raises(CommandError, match="bob was removed"):
+        receive_module.run(Mock(json=False, who=None, senders=None, orders=1))
 
 
 def test_a_void_is_printed_while_no_block_comes(capfd):

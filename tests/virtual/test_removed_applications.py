@@ -56,3 +56,16 @@ def test_their_orders_give_up_their_part_of_the_link(node, terms):
     cluster.run(6)
     found = cluster.operator("b").ask(wire.LookUp, order=orders[0].name)
     assert (refusal(), found.state, found.reason) == (None, "failed", "cancelled")
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_their_orders_are_cancelled_though_they_are_added_again_at_once(node):
+    cluster = Cluster([link()], ["app", "old"], seed=1)
+    order = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    cluster.run(2.5)
+    cluster.reload(node, without=["old"])
+    cluster.run(0.01)
+    cluster.reload(node)
+    cluster.run(6)
+    found = cluster.operator("b").ask(wire.LookUp, order=order.name)
+    assert (found.state, found.reason) == ("failed", "cancelled")

@@ -9,7 +9,7 @@ from typing import Any
 from entlink.cli import numbers, pairs
 from entlink.cli.printer import Printer
 from entlink.client.blocking import BlockingOrder
-from entlink.client.errors import ClientClosed
+from entlink.client.errors import ClientClosed, EntlinkError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,17 +29,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     printer = Printer(as_json=args.json)
     senders = args.senders or ["*/*"]
-    failures: list[OSError] = []
+    failures: list[OSError | EntlinkError] = []
 
     def read(order: BlockingOrder[Any]) -> None:
         try:
             with suppress(ClientClosed):  # by Ctrl-C, or by another reader
                 printer.follow(client, order)
-        except OSError as error:  # nothing more can be printed
+        except (OSError, EntlinkError) as error:  # nothing more can be printed, or read
             failures.append(error)
             client.close()
 
-    with pairs.connected(args) as client, suppress(ClientClosed):
+    def receive() -> None:
         client.accept(*senders, bases=args.bases)
         who = f"{client.credential.node}/{client.credential.app}"
         printer.say("accepting", f"{who} accepts orders from {', '.join(senders)}", senders=senders)
@@ -54,6 +54,10 @@ def run(args: argparse.Namespace) -> int:
         client.accept()
         for reader in readers:
             reader.join()
-    if failures:
-        raise failures[0]
+
+    with pairs.connected(args) as client:
+        with suppress(ClientClosed):
+            receive()
+        if failures:
+            raise failures[0]
     return 0

@@ -174,6 +174,9 @@ class Node:
         config = msgspec.structs.replace(config, retention_s=self._clients.config.retention_s)
         self._clients.reconfigure(config)
         self._links.configure(config, now)
+        for link in self._links:
+            if link.end.replica.caught_up:  # The others do it with their housekeeping.
+                link.holders.cancel_for_removed_applications(now)
 
     def use_lifelines(self, is_alive: Callable[[str], bool | None]) -> None:
         """A host on a real machine can tell a client that is cut off from one that is gone."""
