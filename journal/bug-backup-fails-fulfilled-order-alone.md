@@ -12,9 +12,6 @@ disk does not name the later one.
 
 **Cost.** After a restore with no peer, such a receiver waits like any whose order may have been fulfilled.
 
-**Left open.** A disk that goes back without `restore` gives the same false `failed`. To the node that is a plain restart. Never taking
-the receiver's word cures it, and passes the virtual tests of removals. We did not keep that: after any restart beside a dead
-neighbour, every receiver would wait past its deadline, for the retention time or for as long as that node stays in the network.
+**Later.** Disks that go back without `restore` [did the same](bug-old-disks-fail-fulfilled-order.md), and the rule is now the same for all.
 
 **Test.** `test_an_old_disk_fails_no_order_that_another_receiver_finished` in tests/virtual/test_last_words_of_removed_links.py.
-The open case is an expected failure in tests/virtual/test_open_removals.py.

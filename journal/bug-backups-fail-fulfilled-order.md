@@ -11,7 +11,6 @@ from before that. The first receiver woke and heard `failed`.
 
 **Cost.** With the holder gone and the station restarted, such an order is `unconfirmed` after its deadline, where it was `failed` at once.
 
-**Left open.** Disks that go back without `restore` look like a plain restart of both nodes, and still give the false `failed`. We did
-not try to cure that. It would leave every order whose holder died in such a restart `unconfirmed`, unless the station still knew.
+**Later.** Disks that go back without `restore` [did the same](bug-old-disks-fail-fulfilled-order.md), and the rule is now the same for all.
 
-**Test.** tests/virtual/test_replaced_receivers_and_old_disks.py, with the open case as an expected failure.
+**Test.** tests/virtual/test_replaced_receivers_and_old_disks.py.

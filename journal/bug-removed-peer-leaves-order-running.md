@@ -5,7 +5,7 @@
 **How it showed.** The receiving program restarted during a key order. The requester's node died, the receiver's restarted, and the
 first was removed. With 14% of the pairs made, the receiver waited for the retention time.
 
-**Cause.** The restarted end may have an old disk, and takes only a first receiver's word that the order was short.
+**Cause.** The restarted end may have an old disk, so it takes no receiver's word that the order was short.
 
 **Why it stays.** Each of the two answers that it could give is wrong in a run that it cannot tell from this one.
 

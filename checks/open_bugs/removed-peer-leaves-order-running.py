@@ -7,8 +7,8 @@ restarted, and a is removed while b runs. Long after the deadline bob still wait
 `look_up` and `explain` say `running`, "with 0 ms to go". That lasts for the retention time, which
 each restart of b begins anew.
 Control: b does not restart. Bob is told `failed` at once.
-Cause: `Removal._speak_for_peer` (link/removal.py) gives no verdict on a doubted order that has had a
-second reader, and `_give_up_on_holders` only does so after the retention time. Until then the status
+Cause: `Removal._speak_for_peer` (link/removal.py) gives no verdict on a doubted key order,
+and `_give_up_on_holders` only does so after the retention time. Until then the status
 of an order with no verdict is `running`, though it has ended and its deadline has passed.
 Why it stays: b cannot tell this from an old disk that lacks a third client, which finished the order.
 See journal/bug-removed-peer-leaves-order-running.md.

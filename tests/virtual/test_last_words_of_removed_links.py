@@ -162,7 +162,8 @@ def told_after_another_receiver_had_the_rest(cluster, *, is_first, is_restored):
     return [told.state for told in recorded(cluster, records.Outcome, order=order)]
 
 
-@pytest.mark.parametrize(("is_first", "is_restored"), [(True, True), (False, True), (False, False)])
+@pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize("is_restored", [True, False])
 def test_an_old_disk_fails_no_order_that_another_receiver_finished(cluster, is_first, is_restored):
     told = told_after_another_receiver_had_the_rest(
         cluster, is_first=is_first, is_restored=is_restored

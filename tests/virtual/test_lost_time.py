@@ -123,9 +123,9 @@ def test_a_take_over_with_no_deadline_goes_by_the_wall_clock(requester, receiver
     audited(cluster)
 
 
-@pytest.mark.parametrize(("killed", "state"), [("ab", "unconfirmed"), ("a", "failed")])
-def test_an_order_whose_deadline_nobody_knows_still_ends(killed, state):
-    """A receiver that comes back without all its pairs shows that it was not fulfilled."""
+@pytest.mark.parametrize("killed", ["ab", "a"])
+def test_an_order_whose_deadline_nobody_knows_still_ends(killed):
+    """A receiver that comes back short proves nothing: old disks may lack its successor."""
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", key(1000, deadline_ms=10_000))
     cluster.run(0.5)
@@ -136,7 +136,7 @@ def test_an_order_whose_deadline_nobody_knows_still_ends(killed, state):
     cluster.run(9)
     assert look_up(cluster, "b", order).state == "running"
     cluster.run(65)
-    assert look_up(cluster, "b", order).state == state
+    assert look_up(cluster, "b", order).state == "unconfirmed"
     audited(cluster)
 
 

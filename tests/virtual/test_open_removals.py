@@ -9,10 +9,7 @@ from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, restart
 from tests.support.virtual import ONE_PAIR, delivered, key, link, recorded, run_to_end
 from tests.virtual.test_last_words import die_for_good, failed_unread, voided
-from tests.virtual.test_last_words_of_removed_links import (
-    just_fulfilled,
-    told_after_another_receiver_had_the_rest,
-)
+from tests.virtual.test_last_words_of_removed_links import just_fulfilled
 from tests.virtual.test_settling_removed_links import FOR_GOOD_S, remove
 
 
@@ -57,13 +54,6 @@ def test_unsaved_pairs_are_void_after_a_removal_and_one_lost_disk():
     restart(cluster, {"b": None})
     cluster.run(200)
     assert voided(cluster, "a", order) == {True}
-
-
-@still_open("nothing shows that the disk is old, or that its first receiver was replaced")
-def test_a_disk_that_goes_back_unseen_fails_no_order_that_another_receiver_finished():
-    cluster = Cluster([link()], seed=1, retention_s=30)
-    told = told_after_another_receiver_had_the_rest(cluster, is_first=True, is_restored=False)
-    assert "failed" not in told
 
 
 def removed_from_a_dead_neighbour(restarts):

@@ -9,12 +9,8 @@ from tests.support.virtual import link, recorded
 from tests.virtual.test_last_words import die_for_good
 from tests.virtual.test_last_words_of_removed_links import finished_by_another_receiver
 
-UNSEEN = pytest.mark.xfail(
-    reason="it looks like a plain restart of both", raises=AssertionError, strict=True
-)
 
-
-@pytest.mark.parametrize("is_restored", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("is_restored", [True, False])
 def test_two_old_disks_fail_no_order_that_another_receiver_finished(is_restored):
     cluster = Cluster([link()], seed=1)
     order, old = finished_by_another_receiver(cluster)

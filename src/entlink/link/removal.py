@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.left import from_backups
-from entlink.link.old_disks import is_from_backups
 from entlink.link.order import Order
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
@@ -215,9 +214,8 @@ class Removal:
         end, record = self._end, order.record
         if record.verdict and record.verdict.state != "unconfirmed":
             return
-        # A backup may lack a later client that had the rest. A standing order goes by its times.
-        is_old = is_from_backups(record) and not order.standing
-        is_short = order.seen_unfulfilled and not (record.notes.reader[0] or is_old)
+        # An old disk may lack a later receiver that had the rest, so only a timetable is proof.
+        is_short = order.seen_unfulfilled and order.standing
         if record.failure and (is_short or not record.doubted):
             verdict = Verdict("failed", _reason(order, record.failure, now))
             end.replica.publish(Decided(order.name, verdict), Pace.URGENT)

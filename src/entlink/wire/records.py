@@ -110,7 +110,7 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     forsaken: tuple[int, int] = (0, 0)
     """By side: no client is left to acknowledge its pairs before this position."""
     short: tuple[int, int] = (0, 0)
-    """An epoch in which a client came back without all its pairs, and that epoch's lineage."""
+    """An epoch in which it was shown not to have been fulfilled, and that epoch's lineage."""
     restored: int = 0
     """`BOTH_SIDES` once each end has come back with a backup or no disk. Less means nothing."""
     cancelled: bool = False
@@ -132,6 +132,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The last few receiving clients before that in `reader`, with which they change."""
     forgetful: int = 0
     """A bit for each side whose disk may have lost what it had alone since the removal."""
+    disputed: tuple[int, int] = (0, 0)
+    """As `short`, but on the word of a receiver, whose successor an old disk may lack."""
 
 
 class Record(Struct, array_like=True):

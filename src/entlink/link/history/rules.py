@@ -269,7 +269,10 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry
     )
     successor, forgetful = max(one.successor, other.successor), one.forgetful | other.forgetful
-    return replace(joined, successor=successor, earlier=earlier, forgetful=forgetful)
+    disputed = max(one.disputed, other.disputed)
+    return replace(
+        joined, successor=successor, earlier=earlier, forgetful=forgetful, disputed=disputed
+    )
 
 
 def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:

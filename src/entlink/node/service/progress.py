@@ -280,7 +280,8 @@ class Progress:
         answer.last_seen = statements.landmark(self._end.link, order)
         answer.reading = reading or (not holding and answer.state != "running")
         if holding and _is_short(order, connection, request, now):
-            statements.note_short(self._end, order)
+            is_proof = order.standing or order.side == REQUESTER
+            (statements.note_short if is_proof else statements.note_disputed)(self._end, order)
         if holding and request.take_over:
             order.stated_deadline = request.deadline or request.now + remaining_ns
         elif holding and not order.stated_deadline:
@@ -376,14 +377,14 @@ def _answer(connection: Connection, request: client.Resume, answer: client.Statu
 
 
 def _is_short(order: Order, connection: Connection, request: client.Resume, now: int) -> bool:
-    """Whether the client shows that the order cannot have been fulfilled."""
+    """Whether the client has come back without all of a doubted order."""
     record = order.record
     if not record.doubted:
         return False
     if order.standing:
         return statements.has_periods_left(order, now)
     is_new = request.take_over or request.watching or record.notes.reader != (0, connection.client)
-    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0 or is_from_backups(record)):
+    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
         return False  # Another client may have had the rest.
     return max(order.cursor.through, request.through, request.send_from) < record.ticket.terms.pairs
 

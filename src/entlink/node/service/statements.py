@@ -65,10 +65,17 @@ def is_complete(order: Order) -> bool:
 
 
 def note_short(end: End, order: Order) -> None:
-    """A client has come back without all its pairs, so no lost disk had the order fulfilled."""
+    """Its holder, the station or the time shows that no lost disk had the order fulfilled."""
     if order.record.doubted and order.name in end.book.open and not was_short(end, order):
         short = end.book.epoch, end.book.marks.lineage
         end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
+
+
+def note_disputed(end: End, order: Order) -> None:
+    """Its receiver lacks pairs. That is no proof, but the holder's word alone no longer does."""
+    if order.name in end.book.open and not _is_since_restart(end, order.record.notes.disputed):
+        disputed = end.book.epoch, end.book.marks.lineage
+        end.replica.publish(Noted(order.name, Notes(disputed=disputed)), Pace.URGENT)
 
 
 def has_periods_left(order: Order, now: int) -> bool:
@@ -148,14 +155,19 @@ def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
 
 
 def was_short(end: End, order: Order) -> bool:
-    """Since both ends last restarted. What was seen before that may itself be from old disks."""
-    epoch, lineage = order.record.notes.short
+    return _is_since_restart(end, order.record.notes.short)
+
+
+def _is_since_restart(end: End, seen: tuple[int, int]) -> bool:
+    """What was seen before both ends last restarted may itself be from old disks."""
+    epoch, lineage = seen
     return epoch > 0 and lineage == end.book.marks.lineage
 
 
 def _can_be_fulfilled(end: End, order: Order) -> bool:
     record = order.record
-    if record.doubted and not was_short(end, order):
+    is_disputed = _is_since_restart(end, record.notes.disputed)
+    if record.doubted and not (is_disputed or was_short(end, order)):
         return True
     unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
     return is_complete(order) and not unsent and not order.is_spoilt
