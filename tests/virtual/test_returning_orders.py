@@ -104,6 +104,22 @@ def test_an_order_that_lost_its_place_does_not_get_it_back_from_a_restart(fault,
     assert run_to_end(cluster, later, holder) == ["fulfilled"] * 2
 
 
+@pytest.mark.parametrize("node", "ab")
+def test_an_order_that_came_back_last_is_still_last_after_a_restart(node):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=1e6)], ["away", "later"])
+    cluster.app("a", "away").order("b", keep(700, 6000, hold_ms=1))
+    cluster.inject("dark", "a:b", for_s=0.3)
+    cluster.run(0.02)
+    cluster.app("b", "away").kill()
+    cluster.run(2)
+    later = cluster.app("a", "later").order("b", key(600, 5000))
+    cluster.run(0.3)
+    cluster.app("b", "away").revive()
+    cluster.run(0.7)
+    restart_in_the_dark(cluster, node)
+    assert run_to_end(cluster, later) == ["fulfilled"]
+
+
 @pytest.mark.parametrize(("fault", "target"), RESTARTS)
 @pytest.mark.parametrize("terms", [key(50, 5000), keep(50, 5000, hold_ms=1)], ids=["key", "keep"])
 def test_an_order_that_had_passed_a_long_one_is_still_first_after_a_restart(terms, fault, target):

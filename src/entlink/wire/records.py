@@ -314,6 +314,8 @@ class Granted(Struct, frozen=True, array_like=True, tag=12):
 
     name: str
     grant: Grant
+    behind_ns: int | None = None
+    """Its place by then, as in `Record`. An earlier release did not say."""
 
 
 class Closed(Struct, frozen=True, array_like=True, tag=13):

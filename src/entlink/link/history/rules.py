@@ -51,8 +51,10 @@ def apply(record: Record, change: Change) -> None:
             record.committed = commit.end
             terms = record.ticket.terms
             record.ended = terms.mode == "keep" and commit.end >= terms.pairs
-        case Granted(_, grant) if grant.stamp > record.revision:
+        case Granted(_, grant, behind_ns) if grant.stamp > record.revision:
             record.revision, record.grant = grant.stamp, grant
+            if behind_ns is not None:
+                record.behind_ns = behind_ns
         case Closed(_, stamp, ceiling, in_doubt) if stamp > record.revision:
             record.revision = stamp
             if record.grant:

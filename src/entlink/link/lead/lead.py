@@ -10,6 +10,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.places import behind_ns
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import Streams
 from entlink.link.order import Order
@@ -247,7 +248,8 @@ class Lead:
             self._standing.regranting(order, job, now)
         if planned := admissions.grant(order, job, now):
             count, slot = planned
-            granted = records.Granted(order.name, self._epochs.grant(record.committed, count))
+            grant = self._epochs.grant(record.committed, count)
+            granted = records.Granted(order.name, grant, behind_ns(job))
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
             end.opened(order, slot, now)
 
