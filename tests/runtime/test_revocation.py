@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event, Thread
 
 import pytest
@@ -218,3 +219,9 @@ def test_what_root_writes_belongs_to_the_folders_owner(layout):
         os.chown(path, nobody, nobody)
     assert command(layout, "stop", "a") == command(layout, "app", "add", "carol") == 0
     assert {path.stat().st_uid for path in layout.directory.rglob("*")} == {nobody}
+
+
+@pytest.mark.parametrize("unit", ["entlink", "entlink-node", "entlink-station"])
+def test_every_unit_reloads_by_the_command_that_fails_if_a_part_has_not(unit):
+    text = (Path(__file__).parents[2] / "deploy" / f"{unit}@.service").read_text()
+    assert "\nExecReload=/opt/entlink/bin/entlink reload\n" in text

@@ -293,3 +293,17 @@ def test_a_backup_is_still_known_to_be_old_after_a_restart_with_no_catch_up(clus
     cluster.inject("kill", "a", for_s=0.1)
     cluster.nodes["b"].is_restored = True
     assert run_to_end(cluster, order) == ["failed: history_lost"]
+
+
+@ENDS
+def test_two_backups_ask_a_holder_for_its_verdict_long_before_the_deadline(requester, receiver):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(400, 3_600_000))
+    cluster.run(0.3)
+    backups = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(1)
+    restore(cluster, backups, "ab")
+    cluster.run(5)
+    found = [cluster.operator(node).ask(wire.LookUp, order=order.name) for node in "ab"]
+    assert [status.state for status in found] == ["fulfilled"] * 2

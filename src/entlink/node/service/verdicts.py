@@ -2,6 +2,7 @@
 
 from entlink.link.end import End
 from entlink.link.history import deadlines
+from entlink.link.old_disks import is_from_backups
 from entlink.link.order import Order
 from entlink.model.limits import (
     DEADLINE_SLACK_NS,
@@ -121,6 +122,7 @@ class Verdicts:
         """A holder that is told that its order runs repeats a lost verdict, or else lets go.
 
         Before its deadline, one that is still placing the order could take that for its answer.
+        An order that two backups have ended has no other to get.
         """
         for order in self._end.book.open.values():
             record = order.record
@@ -128,7 +130,8 @@ class Verdicts:
             if order.side != REQUESTER or (record.verdict and not is_peers):
                 continue
             holder = self._clients.find(order.app, order.holder)
-            if holder and not self._readers.has_holder(order) and now >= deadlines.passed_at(order):
+            is_due = now >= deadlines.passed_at(order) or (record.ended and is_from_backups(record))
+            if holder and is_due and not self._readers.has_holder(order):
                 holder.send(status(self._end, order, now, holding=True))
 
     def note_missing(self, now: int) -> None:
