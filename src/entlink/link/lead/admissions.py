@@ -301,7 +301,9 @@ class Admissions:
         self.policy.holds(job, herald.halves, herald.bound_at)
 
     def remove(self, order: Order, now: int) -> None:
-        if order in self._kept and not (order.failing or order.record.ended):
+        """But its place is kept from a change of the hardware until the new epoch has served it."""
+        is_kept = order in self._kept or not self._epochs.is_equipped()
+        if is_kept and not (order.failing or order.record.ended):
             return
         if job := self.jobs.pop(order.name, None):
             self._places.lose(order, job)
