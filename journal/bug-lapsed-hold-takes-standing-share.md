@@ -10,7 +10,6 @@ The set rightly waited, until the station or the lead was killed for 0.1 s. It w
 **Fix.** Before a stored order that has lost its place is planned, every standing order is. If that takes more turns, it waits for them.
 The check is in `may_serve`, which also comes before an order is suspended on a noisy link.
 
-**Cost.** A restarted lead cannot tell whether a stored order with no grant had lost its place. If a newer order is open, it now waits
-for standing orders as it does for key orders.
+**Cost.** A waiting order that [a restarted lead takes to have lapsed](bug-lead-restart-lapses-waiting-set.md) now waits for standing orders too.
 
 **Test.** `test_a_restart_does_not_give_a_hold_the_qubits_of_a_standing_order`.

@@ -13,7 +13,6 @@ def slow_link():
     return cluster
 
 
-@pytest.mark.xfail(reason="no record says that it had a place", raises=AssertionError)
 def test_a_set_that_waits_its_turn_keeps_it_through_a_restart_of_the_lead():
     cluster = slow_link()
     first = cluster.app("a", "first").order("b", Terms("keep", 500, 0.8, 10_000, False, 2))

@@ -186,6 +186,8 @@ class Record(Struct, array_like=True):
     """The part of the link that it was admitted with: of a booking's time, or a hold's qubits."""
     behind_ns: int = 0
     """It was queued as if its deadline were this much later, as it could not pass the others."""
+    overlooked: int = 0
+    """The stamp of the newest stored order that had no place when this one was admitted."""
 
     @property
     def granted(self) -> int:

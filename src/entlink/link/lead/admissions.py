@@ -13,7 +13,7 @@ from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
 from entlink.link.lead.pacing import Pacing
-from entlink.link.lead.places import Places, behind_ns
+from entlink.link.lead.places import Places, behind_ns, newest_without_place
 from entlink.link.lead.timing import FOR_DELAYS, Timings
 from entlink.link.lead.track_record import TrackRecord
 from entlink.link.order import Order
@@ -458,6 +458,7 @@ class Admissions:
         record.run = self._epochs.findings.light.run
         record.clock, record.allotted = request.clock, job.allotted
         record.behind_ns = behind_ns(job)
+        record.overlooked = newest_without_place(end.book.open.values(), self.jobs)
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span = record.deadline - job.starts

@@ -1,7 +1,8 @@
 """Where each order stood in the link's queue, and whether others have been promised that since."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 
+from entlink.link.history import rules
 from entlink.link.order import Order
 from entlink.policy.interface import Job
 
@@ -16,14 +17,15 @@ class Places:
     def recall(self, orders: Collection[Order]) -> None:
         """From the records of those that this process has not placed.
 
-        A stored one without a grant may have lost its place at any time.
+        A stored one without a grant has lost its place if a later one may have overlooked it.
         """
         self._newest = max([self._newest, *(order.record.opened for order in orders)])
+        overlooked = max([order.record.overlooked for order in orders], default=0)
         for order in orders:
             if not order.placed_until:
                 record = order.record
-                is_served = record.grant or not order.stored
-                order.placed_until = self._newest if is_served else record.opened
+                has_place = record.grant or not order.stored or record.opened > overlooked
+                order.placed_until = self._newest if has_place else record.opened
                 order.behind_ns = record.behind_ns
 
     def keep(self, order: Order, job: Job) -> None:
@@ -48,6 +50,19 @@ class Places:
 
     def has_lapsed(self, order: Order) -> bool:
         return self._newest > order.placed_until
+
+
+def newest_without_place(orders: Iterable[Order], jobs: Mapping[str, Job]) -> int:
+    """The stamp of that stored order, or 0."""
+    stamps = [
+        order.record.opened
+        for order in orders
+        if order.stored
+        and not (order.record.ended or order.standing)
+        and (order.name not in jobs or jobs[order.name].has_lapsed)
+        and rules.missing(order.record) > 0
+    ]
+    return max(stamps, default=0)
 
 
 def behind_ns(job: Job) -> int:
