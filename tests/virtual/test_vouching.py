@@ -246,6 +246,24 @@ def test_an_untested_link_loses_no_time_over_its_tests(seed):
     assert run_seed(seed, "mixed").failures == []
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_an_untested_link_keeps_no_memory_warm(seed):
+    cluster = Cluster(
+        [link(qubits=1, success_prob=2e-3, fidelity=0.93, decay_ms=20_000)], seed=seed
+    )
+    cluster.inject("power_cut_station", "a:b", 0.3)
+    cluster.inject("kill", "*", 0.3)
+    cluster.run(0.6)
+    assert answer(cluster, Terms("keep", 1, 0.25, 10_000, hold_ms=1)) == "fulfilled"
+    assert loss(cluster) == MAX_LOSS
+    cluster.run(5)
+    assert not loss(cluster)
+
+
+def test_a_key_order_waits_for_no_warm_memory_after_a_reboot():
+    assert run_seed(9300313, "turmoil").failures == []
+
+
 @pytest.mark.xfail(reason="test pairs take time, and can be unlucky", raises=AssertionError)
 def test_a_link_serves_within_a_second_of_a_restart_of_all_its_parts():
     for seed in range(10):

@@ -21,6 +21,7 @@ from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import kept_waiting, refusal, too_busy
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
@@ -314,10 +315,13 @@ class Admissions:
             if self._held_back:
                 self._end.alarms[self._let_go, None] = now
 
-    def make_room_for_tests(self, now: int) -> None:
-        """A memory that is full makes few test pairs, so a recovery would go unseen for long."""
-        warmth = self.policy.warmth
-        self.policy.stop_warming(_UNUSED_NS, self._end.clock.at_least(now))
+    def make_room_for_tests(self, fidelity_loss: float, now: int) -> None:
+        """A memory that is full makes few test pairs, so a recovery would go unseen for long.
+
+        Pairs of which the link vouches for nothing are not worth keeping at all.
+        """
+        warmth, unused_ns = self.policy.warmth, _UNUSED_NS if fidelity_loss < MAX_LOSS else 0
+        self.policy.stop_warming(unused_ns, self._end.clock.at_least(now))
         self._follow_warmth(warmth)
 
     def _watch_the_lines(self) -> None:

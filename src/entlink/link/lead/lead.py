@@ -379,7 +379,7 @@ class Lead:
         self._policy.set_rate(self._findings.light.rate_left)
         self._standing.set_rate(self._findings.light.rate, now)
         if self.measurements.fidelity_loss and self._epochs.is_equipped():
-            self._admissions.make_room_for_tests(now)
+            self._admissions.make_room_for_tests(self.measurements.fidelity_loss, now)
 
     def _on_measured(self, batch: station.Measured, now: int) -> None:
         """Only this commit gives a measured pair to an order."""
