@@ -17,3 +17,7 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - qlink's `_number("")` would raise on a void without pair IDs.
 - `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.
 - Seen: a sole receiver was told `in_doubt`, probably by `_note_reader`.
+
+**Chances**
+- Seen in three runs, with no control: on an idle link whose messages take 40 ms, single stored pairs with deadlines of 230, 250 and 260 ms
+  were told 0.998 or more, and failed. The script is `checks/open_bugs/stored-chance-omits-a-trip.py` as it was before f419063.
