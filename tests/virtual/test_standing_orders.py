@@ -242,3 +242,15 @@ def test_a_late_readers_standing_order_leaves_a_key_order_the_reserve(late):
     assert len(delivered(cluster, "b", order)) >= 5
     cluster.run(1)
     audited(cluster)
+
+
+@pytest.mark.parametrize("late", "ab")
+def test_a_reader_that_is_always_late_leaves_a_key_order_the_reserve_for_good(late):
+    cluster = Cluster([link_with(qubits=1, success_prob=5e-3)], ("late", "key"))
+    cluster.app(late, "late").player.habits = Habits(brink=1)
+    cluster.run(0.5)
+    order = cluster.app("a", "key").order("b", Terms("measure", 1000, 0.8, 10_000))
+    cluster.run(0.05)
+    cluster.app("a", "late").order("b", Terms.standing(1, 0.8, 50, 240, hold_ms=5))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)

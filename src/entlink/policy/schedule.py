@@ -239,13 +239,17 @@ class Schedule:
         self.queue.held.overstays(flow, first_half, end, count, until, now)
 
     def takes_reserve_at(self, job: Job, first_half: int) -> int:
-        """Half of the reserve, as a single period's lateness says little."""
-        held = self.queue.held.by_half.get(first_half)
-        if not (held and held.count and (self.bookings.active or self.queue.entries)):
+        """Half of the reserve, as a single period's lateness says little.
+
+        A hold is expected to end as late as its reader usually is, but the part that standing
+        orders leave allows only for the planned hold.
+        """
+        held, booking = self.queue.held.by_half.get(first_half), self.standing.bookings.get(job)
+        if not (booking and held and held.count and (self.bookings.active or self.queue.entries)):
             return NEVER
         room = max(self.standing.free - self.reserve / 2, 0)
         late_ns = max(room * job.terms.period_ns * self.link.qubits / held.count, _LEAST_LATE_NS)
-        at = held.due_at + int(late_ns)
+        at = held.due_at + int(late_ns - max(held.kept_ns - booking.rhythm.plan.kept_ns, 0))
         return at if at < held.free_at else NEVER
 
     def forget_holds(self) -> None:
