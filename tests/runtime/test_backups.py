@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -76,6 +77,14 @@ def test_the_only_copy_of_a_history_is_kept_and_can_be_put_back(cluster, tmp_pat
     assert command(layout, "restore", "a", kept(layout)[0]) == command(layout, "start", "b") == 0
     await_link(layout, "a", "b")
     assert is_known(cluster, name)
+
+
+def test_a_stopped_node_starts_with_its_disks_folder_gone(cluster):
+    layout = cluster.layout
+    assert command(layout, "stop", "b") == 0
+    shutil.rmtree(layout.node_disk("b"))
+    assert command(layout, "start", "b") == 0
+    await_link(layout, "a", "b")
 
 
 def test_a_disk_from_which_a_neighbour_is_catching_up_stays(cluster, tmp_path, monkeypatch, capsys):

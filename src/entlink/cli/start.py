@@ -3,6 +3,7 @@
 import argparse
 
 from entlink.cli import steering
+from entlink.cli.options import layout_of
 from entlink.runtime.config import files
 
 
@@ -11,9 +12,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    layout = steering.own_layout(args)
-    with steering.alone(layout, args):
-        files.remove([layout.hold(args.node, "stopped")])
+    layout = layout_of(args)
+    if (hold := layout.hold(args.node, "stopped")).exists():  # Its drive may have been replaced.
+        files.make_private_directory(layout.node_disk(args.node))
+    with steering.alone(steering.own_layout(args), args):
+        files.remove([hold])
     steering.await_start(layout, args)
     with steering.operator(args) as client:
         drained = client.inspect().draining
