@@ -13,6 +13,10 @@ def test_a_memory_that_is_warm_for_another_order_holds_up_no_turn(draw, seed):
     assert run_seed(seed, draw).failures == []
 
 
+def test_a_restarted_lead_does_not_plan_for_a_reader_that_has_turned_late():
+    assert run_seed(881243, "standing").failures == []
+
+
 def test_no_period_is_owed_after_a_removal_that_the_holder_did_not_live_to_hear_of():
     assert run_seed(30298, "removal").failures == []
 

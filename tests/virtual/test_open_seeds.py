@@ -9,7 +9,6 @@ SEEDS = {
     ("standing", 9135787): "after a restart of all its parts, a link needs a second sample",
     ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
-    ("standing", 881243): "a restarted lead plans for a late reader, and then finds few sets",
     ("turmoil", 8400485): "a slow link waits for tests, as its wall clock came back 22 min ahead",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from entlink.model.delays import Delay
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.time import NEVER
@@ -188,6 +189,8 @@ class Record(Struct, array_like=True):
     """It was queued as if its deadline were this much later, as it could not pass the others."""
     overlooked: int = 0
     """The stamp of the newest stored order that had no place when this one was admitted."""
+    taking: Delay | None = None
+    """How long a standing order's applications took to take pairs when it was admitted."""
 
     @property
     def granted(self) -> int:

@@ -244,6 +244,8 @@ class Admissions:
         job = self.jobs[order.name] = self._job(record.ticket, order.due, now, with_stalls=False)
         if order.standing:
             job.starts, job.share = record.starts, record.chance
+            if record.taking and not order.first_delays:  # The lead has restarted.
+                order.first_delays = job.delays._replace(taking=record.taking)
             job.first_delays = order.first_delays
         else:
             job.remaining, job.made = max(rules.missing(record), 0), record.committed
@@ -465,7 +467,7 @@ class Admissions:
         record.overlooked = newest_without_place(end.book.open.values(), self.jobs)
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
-            record.span = record.deadline - job.starts
+            record.span, record.taking = record.deadline - job.starts, job.delays.taking
         known = Known(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
