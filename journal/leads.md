@@ -17,7 +17,15 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - qlink's `_number("")` would raise on a void without pair IDs.
 - `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.
 - Seen: a sole receiver was told `in_doubt`, probably by `_note_reader`.
+- Seen: `entlink receive --orders 1` lets a second order at the same moment be acknowledged, and then fail. An ended order that was left over uses up its one place too.
+- Seen: a `receive` that is stopped just after its last acknowledgement prints no outcome, nor does its successor.
+- Seen once in 15 runs: after two disks went back without `restore`, a look-up said `unconfirmed`, but a replaced receiver had no outcome by the run's end.
 
-**Chances**
-- Seen in three runs, with no control: on an idle link whose messages take 40 ms, single stored pairs with deadlines of 230, 250 and 260 ms
-  were told 0.998 or more, and failed. The script is `checks/open_bugs/stored-chance-omits-a-trip.py` as it was before f419063.
+**Standing orders**
+- Seen: one with no holder ends as `unconfirmed: history_lost` if its periods run out while both nodes restart, though no disk was lost.
+- Seen: if the nodes restart while their station is paused, one makes the link refuse newcomers for about 5 s.
+- Seen on the virtual cluster: one that was admitted just after messages turned slow missed 20 to 60% of its periods for a minute.
+
+**What an operator is told**
+- Seen: a link that is removed and added again raises `station_restarted`, though the station's process ran on.
+- Seen once: during a rotation, one more `not_accepting` refusal was counted than the clients had.

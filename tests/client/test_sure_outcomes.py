@@ -168,6 +168,16 @@ def test_a_cursor_times_the_periods_while_the_node_has_no_clock(script):
     assert script.told(events.PeriodsMissed)[-1].periods.stop == 9
 
 
+def test_a_detached_order_is_not_resumed_before_its_verdict_is_recorded(script):
+    order = script.acknowledged(MEASURE)
+    script.wait(MEASURE.deadline_ns + SECOND)
+    script.session.detach(order, script.now)
+    with pytest.raises(InvalidRequest):
+        script.session.resume(order.cursor, script.now)
+    script.say(wire.Recorded(OWN))
+    assert script.session.resume(order.cursor, script.now).resuming
+
+
 def test_the_answer_to_a_resumption_that_was_given_up_is_not_taken_for_a_later_ones(script):
     first = script.session.resume(Cursor(OWN, "b"), script.now)
     script.session.detach(first, script.now)

@@ -223,7 +223,7 @@ class Session:
     def is_recording(self, name: str) -> bool:
         """Whether its verdict on the order is on its way. It cannot resume it until then."""
         decided = self._orders.unrecorded.get(name)
-        return decided is not None and decided.chance is not None and not decided.detached
+        return decided is not None and decided.chance is not None
 
     def peer_of(self, name: str) -> str | None:
         """Where this client has placed or received the order, if it remembers."""
