@@ -217,6 +217,29 @@ def it_is_unconfirmed_while_its_holder_runs(order):
     next(x for x in order.ends.values() if order.side(x) == 1)["state"] = "unconfirmed"
 
 
+def succeeded(order, word):
+    """Lines of a later client that its node calls `word`, and that is told `unconfirmed`."""
+    end = order.ends[order.acknowledged["client"]]
+    heir = end | dict(client="heir", t=end["t"] + 1)
+    status = {"type": "status", "order": order.name, "state": "running", word: True}
+    return [
+        heir | dict(kind="wire", line=status, passed=True, connection="heir"),
+        heir | dict(kind="OrderResumed", position=order.terms["pairs"]),
+        heir | dict(t=end["t"] + S // 4, state="unconfirmed"),
+    ]
+
+
+@plant("C19", key)
+def a_reader_is_told_unconfirmed_beside_the_holder(order):
+    return succeeded(order, "reading")
+
+
+@plant("C19", key)
+def a_new_holder_is_told_unconfirmed(order):
+    detached = order.acknowledged | dict(kind="OrderDetached", t=order.acknowledged["t"] + 1)
+    return [detached, *succeeded(order, "holding")]
+
+
 @plant("C20", plain)
 def pairs_come_with_no_acknowledgement(order):
     drop(order.acknowledged)

@@ -130,10 +130,17 @@ def unconfirmed(record, order):
     ]
     if not holders or not order.reports:
         return
-    holder = max(holders, key=lambda x: x["t"])
+    # So does one whose node said `reading`, and never `holding`.
+    reading, holding = (
+        {x["client"] for x in order.of["wire status"] if x["line"].get(word)}
+        for word in ("reading", "holding")
+    )
+    readers = reading - holding - order.holders.keys()
+    holder = max(holders, key=lambda x: (x["client"] not in readers, x["t"]))
     doubts = [x for x in order.reports if x["state"] == "unconfirmed"]
     detached = any(x["client"] == holder["client"] for x in order.of["OrderDetached"])
-    living = [x for x in doubts if x["t"] < record.left_at(holder) and not detached]
+    holds_on = not detached and holder["client"] not in readers
+    living = [x for x in doubts if x["t"] < record.left_at(holder) and holds_on]
     text = (
         living
         and f"{living[0].get('process', 'a look-up')} was told `unconfirmed` while its holder ran"
