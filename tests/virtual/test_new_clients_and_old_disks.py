@@ -1,0 +1,31 @@
+"""Old disks lack the last acknowledgements, and new clients cannot repeat them."""
+
+import pytest
+
+from entlink.model.orders import Terms
+from entlink.virtual.cluster import Cluster
+from entlink.wire import client_messages as wire
+from tests.support.disks import acknowledged, copy_disks, restart
+from tests.support.virtual import delivered, link, run_to_end
+
+FORGOTTEN = pytest.mark.xfail(
+    reason="nobody is left who knows that they were handed over", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("replaced", ["", "a", pytest.param("ab", marks=FORGOTTEN)])
+def test_two_old_disks_void_no_stored_pair_of_a_fulfilled_order(replaced):
+    cluster = Cluster([link()], seed=1, retention_s=30)
+    order = acknowledged(cluster, "a", "b", Terms("keep", 400, 0.8, 4000, hold_ms=20))
+    cluster.run_until(lambda: len(delivered(cluster, "a", order)) >= 345)
+    old = copy_disks(cluster)
+    if run_to_end(cluster, order) != ["fulfilled"]:
+        pytest.fail("the order should be fulfilled first")
+    cluster.run(0.2)
+    for node in replaced:
+        cluster.inject("kill_app", node, for_s=1)
+    restart(cluster, old)
+    for _ in range(8):
+        cluster.run(10)
+        for node in "ab":
+            assert not cluster.operator(node).ask(wire.LookUp, order=order.name).void
