@@ -38,3 +38,16 @@ def test_a_withdrawn_token_fails_no_stored_order():
         cluster.inject("disconnect", "b/app", for_s=0.01)
         assert run_to_end(cluster, order) == ["fulfilled"]
         cluster.run(0.5)
+
+
+@pytest.mark.xfail(
+    reason="heralds are cut off with the session", raises=AssertionError, strict=True
+)
+def test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order():
+    cluster = Cluster([link(success_prob=2e-3)])
+    for _ in range(10):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        cluster.run(0.02)
+        cluster.inject("rekey", "b", for_s=0.01)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
