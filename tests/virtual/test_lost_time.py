@@ -229,3 +229,19 @@ def test_a_holder_that_is_lost_with_its_node_is_unconfirmed_after_a_minute(reque
     assert 60 * SECOND < cluster.loop.now - killed_at < 62 * SECOND
     assert look_up(cluster, receiver, order).state == "unconfirmed"
     audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("restarted", ["a", "b", "ab"])
+def test_a_first_reading_from_a_paused_station_does_not_shorten_a_deadline(
+    requester, receiver, restarted
+):
+    cluster = Cluster([link()])
+    order = cluster.app(requester).order(receiver, key(10_000))
+    cluster.run(0.5)
+    cluster.inject("pause_station", "a:b", for_s=1.5)
+    for node in restarted:
+        cluster.inject("kill", node, for_s=0.1)
+    cluster.run(6)
+    for node in "ab":
+        assert_remaining(cluster, node, order)

@@ -149,6 +149,7 @@ class Link:
         if not (end.book.open and end.replica.caught_up):
             return end.config.is_removed
         for order in end.book.open.values():
+            deadlines.refine(order, end.clock)
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
             self._forsake_if_unread(order)

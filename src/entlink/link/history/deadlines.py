@@ -31,6 +31,12 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     order.due = clock.at_most(order.expires + order.uncertainty_ns)
 
 
+def refine(order: Order, clock: RemoteClock) -> None:
+    """The first reading of the link's clock can be poor, as when its station was paused."""
+    if clock.known and order.record.clock == clock.name and order.expires is not None:
+        order.expires = max(order.expires, clock.local_before(order.record.deadline))
+
+
 def note_without_clock(order: Order, now: int) -> None:
     """A removed link has none, so an end that has restarted knows only how late it can be."""
     if order.expires is None:
