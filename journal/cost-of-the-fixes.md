@@ -55,7 +55,7 @@ should have left undecided.
 
 ## At e6f28c7
 
-With the seed 7301, in turn. All twelve runs passed the audit. [performance.md](../docs/performance.md#this-release-beside-020) has the ranges.
+With the seed 7301, in turn. All twelve runs passed the audit.
 
 | Run | `overload`: fulfilled in 20 s | kept | `tidewater`: fulfilled | one-sided pairs | CPU of both, s | Waits for the host's CPUs, s |
 |---|---|---|---|---|---|---|
@@ -65,3 +65,18 @@ With the seed 7301, in turn. All twelve runs passed the audit. [performance.md](
 | e6f28c7 | 5,660 | 98.63% | 9,236 | 1 | 325 | 1.1 |
 | 0.2.0 | 5,800 | 98.96% | 9,307 | 0 | 262 | 1.7 |
 | e6f28c7 | 5,666 | 98.70% | 9,244 | 27 | 305 | 0.9 |
+
+## At 622945f
+
+With the seed 7401, in turn. All twelve runs passed the audit.
+
+| Run | `overload`: orders fulfilled | kept | cores | `tidewater`: possible orders fulfilled | kept | cores | one-sided pairs | Waits for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 61.77% | 98.56% | 2.23 | 95.75% | 99.43% | 3.93 | 18 | 1.9 |
+| 622945f | 60.30% | 98.77% | 2.54 | 94.43% | 99.27% | 4.93 | 19 | 0.5 |
+| 0.2.0 | 62.03% | 98.65% | 2.13 | 95.57% | 99.45% | 3.84 | 35 | 0.9 |
+| 622945f | 60.43% | 98.74% | 2.57 | 95.22% | 99.36% | 4.25 | 27 | 0.5 |
+| 0.2.0 | 62.15% | 98.75% | 1.98 | 95.57% | 99.46% | 4.11 | 15 | 11 |
+| 622945f | 60.71% | 98.67% | 2.52 | 94.35% | 99.23% | 4.96 | 33 | 2.2 |
+
+By the medians, `overload` fulfils 2.6% fewer orders for 19% more CPU, and `tidewater` 1.2% fewer for 25% more.
