@@ -3,7 +3,9 @@
 import pytest
 
 from entlink.audit import records
+from entlink.model.orders import Terms
 from entlink.virtual.cluster import Cluster
+from entlink.virtual.search.sweep import run_seed
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.virtual import delivered, key, link, recorded
@@ -169,3 +171,25 @@ def test_an_old_disk_fails_no_order_that_another_receiver_finished(cluster, is_f
         cluster, is_first=is_first, is_restored=is_restored
     )
     assert told == ["fulfilled", "unconfirmed"]
+
+
+@ENDS
+@pytest.mark.parametrize("terms", [key(200), Terms.standing(1, 0.8, 50, 10)])
+def test_an_order_that_was_once_short_is_not_failed_after_its_fulfilment(
+    requester, receiver, terms
+):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, terms)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.05)
+    cluster.run_until(lambda: order.outcome)
+    assert order.outcome.fulfilled
+    cluster.inject("kill", requester, for_s=0.3)
+    die_for_good(cluster, requester)
+    remove(cluster, for_s=1)
+    cluster.run(70)
+    assert "failed" not in [told.state for told in recorded(cluster, records.Outcome, order=order)]
+
+
+def test_a_count_from_before_an_order_began_does_not_fail_it():
+    assert run_seed(16010842, "removal").failures == []

@@ -66,7 +66,8 @@ def is_complete(order: Order) -> bool:
 
 def note_short(end: End, order: Order) -> None:
     """Its holder, the station or the time shows that no lost disk had the order fulfilled."""
-    if order.record.doubted and order.name in end.book.open and not was_short(end, order):
+    is_news = not _is_since_restart(end, order.record.notes.short)
+    if order.record.doubted and order.name in end.book.open and is_news:
         short = end.book.epoch, end.book.marks.lineage
         end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
 
@@ -155,7 +156,10 @@ def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
 
 
 def was_short(end: End, order: Order) -> bool:
-    return _is_since_restart(end, order.record.notes.short)
+    """That says nothing of a later seal, which an end that has restarted may abandon."""
+    record = order.record
+    is_made = order.standing or record.committed >= record.ticket.terms.pairs
+    return _is_since_restart(end, record.notes.short) and not (record.notes.abandoned and is_made)
 
 
 def _is_since_restart(end: End, seen: tuple[int, int]) -> bool:

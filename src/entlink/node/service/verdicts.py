@@ -166,11 +166,10 @@ class Verdicts:
         """With no holder, the station or the time may show that it cannot have been fulfilled."""
         end = self._end
         is_timed = order.standing and not order.uncertainty_ns
-        if end.old_disks.had_too_few(order.record) or (
-            is_timed and statements.has_periods_left(order, now)
-        ):
+        is_early = is_timed and statements.has_periods_left(order, now)
+        if is_early or end.old_disks.had_too_few(order.record):
             statements.note_short(end, order)
-        order.seen_unfulfilled |= statements.was_short(end, order)
+        order.seen_unfulfilled |= is_early or statements.was_short(end, order)
 
     def await_verdict(self, order: Order, now: int) -> None:
         """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
