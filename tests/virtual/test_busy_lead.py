@@ -15,8 +15,8 @@ from tests.support.virtual import link, run_to_end
 PAIR = Terms("keep", 1, 0.8, 300, hold_ms=5)
 SPOKES = [f"spoke{number}" for number in range(12)]
 FEW_PER_S, MANY_PER_S = 50, 300
-FALLS_BEHIND = pytest.mark.xfail(
-    reason="a lead refuses only one expired order a turn", raises=AssertionError, strict=True
+MISNAMED = pytest.mark.xfail(
+    reason="the follower gives up on some before the lead refuses them", raises=AssertionError, strict=True
 )
 
 
@@ -42,11 +42,10 @@ def fulfilled(orders):
     return sum(str(order.outcome) == "fulfilled" for order in orders)
 
 
-@pytest.mark.parametrize("per_s", [FEW_PER_S, pytest.param(MANY_PER_S, marks=FALLS_BEHIND)])
+@pytest.mark.parametrize("per_s", [FEW_PER_S, pytest.param(MANY_PER_S, marks=MISNAMED)])
 def test_its_refusals_name_the_cpu(per_s):
     assert {order.declined.cause for order in orders_to_hub(per_s) if order.declined} <= {"cpu"}
 
 
-@FALLS_BEHIND
 def test_more_orders_do_not_make_it_fulfil_fewer():
     assert fulfilled(orders_to_hub(MANY_PER_S)) >= 0.8 * fulfilled(orders_to_hub(FEW_PER_S))

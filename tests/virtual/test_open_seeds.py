@@ -10,6 +10,8 @@ SEEDS = {
     ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
     ("turmoil", 8400485): "a slow link waits for tests, as its wall clock came back 22 min ahead",
+    ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
+    ("turmoil", 12005685): "a receiver that was told `unknown` gives up the sets of later disks",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",
 }

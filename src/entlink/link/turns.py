@@ -86,8 +86,24 @@ class Turns:
             allowance.charge(took_ns, now + took_ns)
             self._allowances.put(flow, allowance, now)
 
-    def step(self, links_with_news: int, now: int) -> str:
-        """Returns the link that it has worked on, if any."""
+    def step(self, links_with_news: int, now: int) -> list[str]:
+        """Returns the links that it has worked on."""
+        return [*self._refuse_expired(now), self._take_one(links_with_news, now)]
+
+    def _refuse_expired(self, now: int) -> list[str]:
+        """All at once. At one a turn, a line could grow until it had no other orders."""
+        links = []
+        for flow in [flow for flow, line in self.new.items() if line[0].until <= now]:
+            while (line := self.new.get(flow)) and line[0].until <= now:
+                link, request, judge, _ = line.popleft()
+                if not line:
+                    del self.new[flow]
+                judge(request, True, now)
+                links.append(link)
+        return links
+
+    def _take_one(self, links_with_news: int, now: int) -> str:
+        """Returns its link, if there is a step to take."""
         is_calm = links_with_news <= CALM_LINKS
         for end, since in self.unarmed.items():
             if not is_calm and now - since < _LONGEST_UNARMED_NS:
@@ -98,13 +114,13 @@ class Turns:
             end.arm(now)
             return end.link
         flow = next((flow for flow in self.new if self._due_at(flow) <= now), None)
-        if flow is None or (not is_calm and now < self.new[flow][0].until):
+        if flow is None or not is_calm:
             return ""
         line, began = self.new.pop(flow), self.cpu_ns()
-        link, request, judge, until = line.popleft()
+        link, request, judge, _ = line.popleft()
         if line:
             self.new[flow] = line
-        judge(request, now >= until, now)
+        judge(request, False, now)
         self.charge(flow, began, now)
         return link
 

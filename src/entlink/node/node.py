@@ -123,7 +123,8 @@ class Node:
             links.tell_lags(now)
         turns = self._host.turns
         if turns.unarmed or turns.new:
-            links.use(turns.step(len(links.stirred), now))
+            for name in turns.step(len(links.stirred), now):
+                links.use(name)
         turns.is_taken = False
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
