@@ -16,7 +16,9 @@ PAIR = Terms("keep", 1, 0.8, 300, hold_ms=5)
 SPOKES = [f"spoke{number}" for number in range(12)]
 FEW_PER_S, MANY_PER_S = 50, 300
 MISNAMED = pytest.mark.xfail(
-    reason="the follower gives up on some before the lead refuses them", raises=AssertionError, strict=True
+    reason="the follower gives up on some before the lead refuses them",
+    raises=AssertionError,
+    strict=True,
 )
 
 
