@@ -12,6 +12,9 @@ SEEDS = {
     ("turmoil", 8400485): "a slow link waits for tests, as its wall clock came back 22 min ahead",
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
     ("turmoil", 12005685): "a receiver that was told `unknown` gives up the sets of later disks",
+    ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
+    ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
+    ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",
 }
