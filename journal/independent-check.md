@@ -4,6 +4,33 @@ The audit was written beside the service and could share its blind spots. So
 [checks/independent](../checks/independent) was written from the documents alone, and runs real
 processes. The runs at 4a3e918, 61d849f and 3ce167d each had a virtual machine of their own; the earlier ones shared a 32-core machine.
 
+## The last check, at 4d9d205 and fa47a9d
+
+**No wrong outcome or lost pair was found. Promise 5 breaks, and one outcome was 0.6 ms late.** Each run was made once, on eight cores
+of a busy 32-core machine. The runs of 120 s had 4d9d205, but for the last seconds of 9505. All else had fa47a9d.
+
+| | Seed 9500 | 9501, datagrams | 9502, long gap | 9503, hub | 9504, disks | 9505, tunable |
+|---|---|---|---|---|---|---|
+| Faults | 114 | 31 | 7 | 117 | 44 | 101 |
+| Orders fulfilled | 4,128 | 5,890 | 7,546 | 4,598 | 5,072 | 4,790 |
+| 5.5, calm modest orders fulfilled | **50 of 120** | **62 of 198** | **37 of 212** | **2 of 96** | **68 of 183** | **33 of 87** |
+| Also broken | | | | **3.2, 5.7, 5.19** | | |
+
+- **5.5** is far worse than at 77529f1, which had machines of its own. There was no control, so a regression is not ruled out.
+- **5.7** is [a new bug](bug-busy-lead-says-link-down.md), and 5.19 probably is the same. For **3.2**, the cores were full and the client kept stalling.
+
+Four of the 68 drills broke (seed 9506). All had passed at 77529f1, and none was changed.
+
+| Check | Found | Why |
+|---|---|---|
+| 3.14 | A silent holder's order was still `running` after 63 s. | The drill is out of date. Nodes now wait for a connected holder that answers no ping. |
+| 3.19 | A cancelled order was `failed`, and not `unconfirmed`. | The drill is out of date. The station may now show that it was not fulfilled. |
+| 5.10 | Of a flood's 10,000 orders, 284 were refused as `link_down`, and 454 had no answer. | Probably the new bug; not shown. |
+| 5.21 | Behind 96 bookings, 7 of a newcomer's 20 were refused as `overloaded`. | The drill records no cause. A separate trial, on busy cores, had only `cpu`. |
+
+[checks/record](../checks/record) passed 10 of the ten seeds 9601 to 9610, with 9,249 orders and 433 faults. `plant.py` caught all 47 planted faults.
+`doctor` was stopped after 7 minutes at idle priority, and gave no result.
+
 ## The release candidate, at 77529f1
 
 **No wrong outcome or lost pair was found. The modest application still misses its 85%, and one outcome was late after a take-over.**
