@@ -2,11 +2,11 @@
 
 Promise: a refusal names its true cause. Here no fault happens, and every link is up.
 Steps: 8 applications at each of 12 neighbours send the hub 1,500 orders a second in all, for one
-pair within 300 ms. A quarter have 2 s instead. A third or more of the refusals then
+pair within 300 ms. A quarter have 2 s instead. About a third of the refusals then
 say `link_down`.
 Cause: `Turns._refuse_expired` in link/turns.py looks only at the head of each flow's line, which
 is in the order of arrival. While that may still wait, followers give up on the orders behind it.
-Control: all have 300 ms. Under a tenth of the refusals are then misnamed.
+Control: all have 300 ms. Then 5 to 22% were misnamed, so a busy machine can cross the bar.
 """
 
 import asyncio
@@ -73,7 +73,7 @@ def scenario(net):
     misnamed = answers["link_down", None]
     refused = answers.total() - answers["admitted"] - answers["unanswered"]
     got = f"{misnamed} of {refused} refusals say `link_down`; {answers['admitted']} admitted"
-    return verdict(misnamed > refused / 5, got, "at most about a sixth")
+    return verdict(misnamed > refused / 4, got, "at most about a sixth")
 
 
 main(scenario)
