@@ -16,10 +16,11 @@ In virtual time, with 12 links and turns of 5 ms, for 3 s:
 | 300 | 400 | 32 | 0 | 868 |
 | 300, if each turn refuses all that have expired | 77 | 155 | 629 | 116 |
 
-**Fix.** Each turn refuses all that have expired, as in the last row.
+**Fix.** Each turn refuses all that have expired at the heads of the lines, as in the last row. With seed 9503, 5.7 then held.
 
 **Cost.** Such a turn is longer by those refusals.
 
-**Left open.** The follower still gives up on some orders first, and calls that `link_down`.
+**Left open.** The follower still gives up on some orders first, and calls that `link_down`. An expired order also waits behind a patient
+one of its flow: checks/open_bugs/expired-orders-wait-behind-patient-one.py.
 
 **Test.** tests/virtual/test_busy_lead.py, with an expected failure for the refusals' names.
