@@ -9,7 +9,7 @@ from itertools import count
 from pathlib import Path
 
 from entlink.model.time import SECOND
-from entlink.storage.interface import Filed
+from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import CHECKPOINT_ENTRIES, open_ledger
 from tests.support.ledgers import sync
 
@@ -45,7 +45,9 @@ def measure(directory: str, size: int) -> None:
 
     def archive(orders: int) -> tuple[float, float]:
         for _, number in zip(range(orders), numbers, strict=False):
-            ledger.file(Filed(name(number), LINKS[number % len(LINKS)], number, number, BODY))
+            ledger.file(
+                ArchivedOrder(name(number), LINKS[number % len(LINKS)], number, number, BODY)
+            )
         return timed(ledger.checkpoint, [bytes(5000)], number * SECOND)
 
     with closing(open_ledger(directory, retention_s=size)) as ledger:

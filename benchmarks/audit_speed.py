@@ -14,9 +14,9 @@ from pathlib import Path
 
 import msgspec
 
-from entlink.audit import records as r
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.scenario import Link, Order, Scenario, write_scenario
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.scenario import Link, Order, Scenario, write_scenario
 
 LINKS = 1200
 ORDERS_PER_S = 500

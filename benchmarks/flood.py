@@ -19,9 +19,9 @@ from pair_cost import FAST
 from waits import HOPELESS, KEY, SENSING
 
 from entlink import Client, Refused, Unanswered
-from entlink.clock import now_ns
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
+from entlink.system.clock import now_ns
 
 REQUESTS_PER_S = 5000
 SECONDS = 5

@@ -17,10 +17,10 @@ from pathlib import Path
 from random import Random
 
 from entlink import AsyncClient, Calibration, Client, Refused, Terms
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.scenario.capacity import physical_limit
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from entlink.scenario.blocks import arrivals
-from entlink.scenario.capacity import physical_limit
 
 LINK = Calibration(20, 20, km=10, attempt_hz=1e5, success_prob=1e-4, fidelity=0.98, decay_ms=689.2)
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)

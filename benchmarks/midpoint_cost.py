@@ -13,14 +13,14 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.station import StationProcess
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.model.time import MS, SECOND
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.station import StationProcess
 from tests.support.midpoint import Rig, stream
 from tests.support.virtual import ONE_PAIR, SENSING, key, link
 

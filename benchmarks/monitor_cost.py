@@ -15,11 +15,11 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from urllib.request import Request, urlopen
 
+from entlink.lab.scenario.blocks import metro
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import cpu_s, pss_bytes
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from entlink.scenario.blocks import metro
 
 ENTLINK = [sys.executable, "-m", "entlink"]
 WARM_UP_S = 6

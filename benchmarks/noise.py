@@ -17,7 +17,7 @@ from entlink.hardware.device import MIN_CUTOFF_NS, Keep, Rule, Sample
 from entlink.model.time import MS, SECOND
 from entlink.station.fidelity_meter import Tests
 from entlink.station.sampler import Sampler
-from entlink.wire.station_messages import Light
+from entlink.wire.station_messages import LinkHealth
 from tests.support.midpoint import Rig, link_config, recipe, stream
 
 HARDWARE = {"qubits": 20, "emitters": 20, "success_prob": 1e-4, "fidelity": 0.97, "decay_ms": 782}
@@ -56,7 +56,7 @@ def seconds_until(rig, load, condition, limit_s=2000):
     start = rig.now
     while not condition(rig.measured()) and rig.now < start + limit_s * SECOND:
         load(rig)
-        lights = [entry for entry in rig.received if type(entry[-1]) is Light]
+        lights = [entry for entry in rig.received if type(entry[-1]) is LinkHealth]
         rig.received = [e for e in rig.received if type(e[-1]) is Sample] + lights[-1:]
     return (rig.now - start) / SECOND
 

@@ -15,12 +15,12 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from entlink.audit.records import Stored
+from entlink.lab.audit.records import Stored
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.cost import cost_of
 from entlink.model.orders import Terms
-from entlink.scenario import Link
 from entlink.station import sampler
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.cost import cost_of
 
 LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 689.2)
 KINDS = {

@@ -13,11 +13,11 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.time import SECOND
 from entlink.policy import plans, tuning
 from entlink.policy.service import Emitters, gathering
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import ONE_PAIR, SENSING, flood, recorded, tunable
 
 RULES, WORKERS = ("fixed", "constant", "ramp"), 6

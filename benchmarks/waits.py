@@ -25,7 +25,7 @@ from pair_cost import FAST, use
 from entlink import AsyncClient, Client, Refused, Terms
 from entlink.client.errors import EntlinkError
 from entlink.link.history.book import Book
-from entlink.link.history.log import Log
+from entlink.link.history.log import SharedLog
 from entlink.model.delays import Samples
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -101,7 +101,7 @@ def clock(what: str, action, repeats: int, *, before=lambda: None) -> None:
 
 
 def fill_archives(layout: Layout, count: int) -> None:
-    done = records.Cursor(SENSING.pairs)
+    done = records.AckCursor(SENSING.pairs)
     for node in "ab":
         shutil.rmtree(layout.node_disk(node), ignore_errors=True)
         ledger = open_ledger(layout.node_disk(node), retention_s=3600)
@@ -111,9 +111,9 @@ def fill_archives(layout: Layout, count: int) -> None:
             stamp = (1 << records.STAMP_BITS) + 3 * number + 1
             ticket = records.Ticket(f"a/app/old-{number:012}", "app", SENSING, (), 1.0)
             record = records.Record(ticket, 0.99, stamp, stamp + 1, 1 << 60, "0" * 16, 8, (), True)
-            record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
-            book.apply(records.Filed(stamp + 2, record))
-        Log(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+            record.cursors, record.verdict = (done, done), records.RecordedVerdict("fulfilled")
+            book.apply(records.OrderArchived(stamp + 2, record))
+        SharedLog(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
         ledger.close()
 
 

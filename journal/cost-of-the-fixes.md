@@ -27,7 +27,7 @@ Bytecodes of the service for one order, by `benchmarks/order_cost.py` on Python 
 | measured | 63,000 | 64,469 | 67,000 |
 | refused | 4,300 | 4,398 | 4,600 |
 
-Part of the rise goes to [remembering each outcome](bug-late-receiver-unconfirmed.md) until its receiver is known to have heard it.
+Part of the rise goes to [remembering each outcome](bugs/late-receiver-unconfirmed.md) until its receiver is known to have heard it.
 
 All twelve runs with the seed 7201 passed the audit.
 With the seed 7202 the host withheld the machine's CPUs from most runs, so only the row of 031aace with a wait of 1 s compares.
@@ -48,7 +48,7 @@ With the seed 7202 the host withheld the machine's CPUs from most runs, so only 
 | | 031aace | 5,603 | 2.70 | 6,359 | 5.54 | 423 | 254 | 0 |
 
 Only the number of violations was kept, not their kinds. The audit of 031aace is stricter, and excuses no refusal for CPU.
-Runs on a throttled machine gave [no wrong answer](bug-thawed-applications-held-late.md), and mostly late outcomes that the audit
+Runs on a throttled machine gave [no wrong answer](bugs/thawed-applications-held-late.md), and mostly late outcomes that the audit
 should have left undecided.
 
 `tidewater` delivers 2.5 to 4% fewer pairs than 0.2.0, and takes 0.7 GB more. Neither was traced in full.

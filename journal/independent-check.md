@@ -17,7 +17,7 @@ of a busy 32-core machine. The runs of 120 s had 4d9d205, but for the last secon
 | Also broken | | | | **3.2, 5.7, 5.19** | | |
 
 - **5.5** is far worse than at 77529f1, which had machines of its own. There was no control, so a regression is not ruled out.
-- **5.7** is [a new bug](bug-busy-lead-says-link-down.md), and 5.19 probably is the same. For **3.2**, the cores were full and the client kept stalling.
+- **5.7** is [a new bug](bugs/busy-lead-says-link-down.md), and 5.19 probably is the same. For **3.2**, the cores were full and the client kept stalling.
 
 Four of the 68 drills broke (seed 9506). All had passed at 77529f1, and none was changed.
 

@@ -25,10 +25,10 @@ tests/virtual/test_open_seeds.py has a seed of each kind.
 | 3 | An order ends `unconfirmed` or `forgotten` after old disks or the retention time, where the audit wants more. |
 | 2 | Chances were too high. |
 | 1 | The audit wants pairs for an order that has ended. |
-| 1 | A link [never catches up](bug-unreadable-archives-never-catch-up.md). |
+| 1 | A link [never catches up](bugs/unreadable-archives-never-catch-up.md). |
 
-The 75,000 before them found [two outcomes for one order](bug-stale-proof-fails-fulfilled-order.md), and
-[deadlines that were too early](bug-paused-station-shortens-deadlines.md).
+The 75,000 before them found [two outcomes for one order](bugs/stale-proof-fails-fulfilled-order.md), and
+[deadlines that were too early](bugs/paused-station-shortens-deadlines.md).
 
 **`storm` and `tidewater`** passed the audit after the last change. Three more runs of `storm`, on another machine, did too. They fulfilled
 83 to 95% of their orders while the host withheld 21 to 81 s of CPU, where 2c46129 fulfilled 94 to 96% with up to 31 s withheld.

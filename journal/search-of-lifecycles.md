@@ -14,9 +14,9 @@ open orders as `no_such_link`, and cost both ends their held qubits, as a restar
 
 ## With a fix taken out
 
-- A failed read gives no bytes, as in [read-error-at-start-drops-outcomes](bug-read-error-at-start-drops-outcomes.md):
+- A failed read gives no bytes, as in [read-error-at-start-drops-outcomes](bugs/read-error-at-start-drops-outcomes.md):
   found by seeds 2, 11 and 35. A test keeps that so.
-- Closing fails every held order, as in [closed-then-fulfilled](bug-closed-then-fulfilled.md): **not found** in 397
+- Closing fails every held order, as in [closed-then-fulfilled](bugs/closed-then-fulfilled.md): **not found** in 397
   seeds. That bug needs a close while the node is down and then a repeat of the ID, and the player takes a closed order
   as done. The draw `closing` was added for that, and finds it within 40 seeds. A test keeps that so.
 

@@ -38,7 +38,7 @@ static Ns reading(clockid_t clock) {
     return time.tv_sec * SECOND + time.tv_nsec;
 }
 
-/* The clock of entlink/clock.py, which stays in Python so that clients need no native code. */
+/* The clock of entlink/system/clock.py, which stays in Python so that clients need no native code. */
 Ns now_ns(void) {
     static Ns suspended_ns = -NEVER;
     Ns boottime = reading(CLOCK_BOOTTIME);

@@ -9,11 +9,11 @@ import pytest
 
 import entlink
 from entlink import Client, _native, now_ns
-from entlink.clock import MAX_OVERSLEEP_NS, sleep_ns
 from entlink.model.time import MS, SECOND, US
 from entlink.runtime.io import loop as loop_module
 from entlink.runtime.io.loop import Loop
-from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.clock import LinkClock, MachineClocks
+from entlink.system.clock import MAX_OVERSLEEP_NS, sleep_ns
 from tests.support.clocks import Machine, boot_id, former_cursor_clock
 
 HOUR = 3600 * SECOND
@@ -93,7 +93,7 @@ def test_a_links_clock_runs_on_through_the_upgrade_under_its_name(monkeypatch, s
     machine = Machine(monkeypatch)
     machine.slewed_ns = slewed_ns
     old = msgspec.convert([boot_id(), 0, 1_800_000_000 * SECOND], LinkClock)
-    host = msgspec.structs.replace(Host.this_machine(), wall_ns=0)
+    host = msgspec.structs.replace(MachineClocks.this_machine(), wall_ns=0)
     new = LinkClock.start(host, now_ns(), old, not_before=0)
     expected = old.read(machine.read(time.CLOCK_BOOTTIME))
     assert new.read(now_ns()) == pytest.approx(expected, abs=SECOND)

@@ -19,11 +19,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from benchmarks.policy.replay import hardware
+from entlink.lab.scenario import Link
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS
-from entlink.scenario import Link
-from entlink.scenario.blocks import arrivals
-from entlink.virtual.cluster import Cluster
 
 LIMIT = 3
 """Standard deviations."""

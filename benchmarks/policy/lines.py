@@ -13,11 +13,11 @@ from functools import partial
 from random import Random
 
 from benchmarks.policy.replay import hardware
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.scenario.blocks import arrivals
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 
 SECONDS = 30
 APPS = [f"app{number}" for number in range(6)]

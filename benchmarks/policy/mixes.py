@@ -14,12 +14,12 @@ from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
 from benchmarks.policy.replay import hardware, ideal, play, poisson
+from entlink.lab.scenario import Fault, Scenario
+from entlink.lab.virtual.timing import as_measured
 from entlink.model.orders import Terms
 from entlink.policy.explanations import alone
 from entlink.policy.interface import Delays
 from entlink.policy.plans import BARE, plan_for
-from entlink.scenario import Fault, Scenario
-from entlink.virtual.timing import as_measured
 
 ORDERS = 1500
 POLICIES = "entlink", "short-queue"

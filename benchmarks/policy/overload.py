@@ -13,9 +13,9 @@ from pathlib import Path
 from random import Random
 
 from benchmarks.policy.replay import USUAL, hardware, ideal, play, poisson
+from entlink.lab.scenario import Fault, Scenario
+from entlink.lab.scenario.capacity import physical_limit
 from entlink.model.orders import Terms
-from entlink.scenario import Fault, Scenario
-from entlink.scenario.capacity import physical_limit
 
 LINK, SENSING = hardware(20, 20, 80), ("keep", 8, 0.9, 200, True, 5)
 LOADS = (0.5, 1, 1.5, 2, 3, 5)

@@ -7,10 +7,10 @@ from collections import deque
 from pathlib import Path
 from random import Random
 
-from entlink.audit.check import audit_folder
-from entlink.scenario import Link, Order
-from entlink.virtual.replay import replay
-from entlink.virtual.timing import as_measured
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.scenario import Link, Order
+from entlink.lab.virtual.replay import replay
+from entlink.lab.virtual.timing import as_measured
 
 FRESH = 0.98
 USUAL = as_measured(0.9, 1.3, 2.6)

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from benchmarks.policy import mixes
 from benchmarks.policy.replay import hardware, play, poisson
+from entlink.lab.scenario import Fault, Order, Scenario
+from entlink.lab.virtual.timing import as_measured
 from entlink.model.orders import Terms
-from entlink.scenario import Fault, Order, Scenario
-from entlink.virtual.timing import as_measured
 
 LINK = hardware(20, 20, 90)
 SENSING = "keep", 8, 0.9, 200, True, 5

@@ -4,7 +4,7 @@ Steps: the independent check's load for 100 s, with no faults. Its check 5.5 cou
 application's orders, and wants 85% of them fulfilled. It needs about 8 idle cores, and has no control.
 Cause: where hand-overs take 6 ms or more, even an idle link must refuse its orders. Below that,
 applications within their shares keep out a sixth of them, and the flood a tenth. So on a small
-machine it fails with no flood too. journal/bug-easy-orders-excuse-a-flood.md has the figures.
+machine it fails with no flood too. journal/bugs/easy-orders-excuse-a-flood.md has the figures.
 """
 
 import subprocess

@@ -11,7 +11,7 @@ Cause: `Removal._speak_for_peer` (link/removal.py) gives no verdict on a doubted
 and `_give_up_on_holders` only does so after the retention time. Until then the status
 of an order with no verdict is `running`, though it has ended and its deadline has passed.
 Why it stays: b cannot tell this from an old disk that lacks a third client, which finished the order.
-See journal/bug-removed-peer-leaves-order-running.md.
+See journal/bugs/removed-peer-leaves-order-running.md.
 """
 
 import time

@@ -21,9 +21,9 @@ sys.dont_write_bytecode = True
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
 
 import entlink
+from entlink.lab.scenario import read_links
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from entlink.scenario import read_links
 
 PORTS = range(24000, 25000, 10)
 ENTLINK = Path(sys.executable).with_name("entlink")

@@ -3,8 +3,13 @@
 The names below load on first use, because every node process imports this package too.
 """
 
+import sys
 from importlib import import_module
 from typing import TYPE_CHECKING
+
+from entlink._aliases import LabAliases
+
+sys.meta_path.insert(0, LabAliases())
 
 if TYPE_CHECKING:
     from entlink.client.public import *  # noqa: F403

@@ -14,7 +14,7 @@ WINDOW_DATAGRAMS: Final[int]
 _Cipher = Callable[[bytes, bytes, bytes], bytes]
 
 def now_ns() -> int:
-    """Reads the same clock as `entlink.clock.now_ns`, in a fraction of the time."""
+    """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
 class ClockBounds:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.

@@ -7,10 +7,15 @@ silent, and with a defect patched in from here. The product has no switch for an
 import pytest
 from msgspec import structs
 
-from entlink.audit import records
-from entlink.audit.report import Kind
 from entlink.client import events
 from entlink.hardware.device import Discard, Kept
+from entlink.lab.audit import records
+from entlink.lab.audit.report import Kind
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search import checks
+from entlink.lab.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.link.end import End
 from entlink.link.hardware.grants import Grants
 from entlink.link.hardware.heralds import Heralds
@@ -18,21 +23,16 @@ from entlink.link.hardware.operations import Operations
 from entlink.link.hardware.qubits import Qubits
 from entlink.link.lead import admissions, epochs
 from entlink.link.lead.lead import Lead
-from entlink.link.lead.streams import Streams
+from entlink.link.lead.streams import MeasuredStreams
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
-from entlink.node.connection import Connection
-from entlink.scenario import Link
+from entlink.node.connection import ClientConnection
 from entlink.simulator import device
 from entlink.simulator.nature import Nature
 from entlink.station.station import Station
 from entlink.storage.ledger import DiskLedger
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.search import checks
-from entlink.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.wire import client_messages as wire
-from entlink.wire.records import Closed
+from entlink.wire.records import GrantClosed
 from tests.support.defects import tamper, withhold, wrap
 from tests.support.virtual import delivered, recorded
 
@@ -260,7 +260,7 @@ def misstate_closings(patch, change):
     """`change` gets the closing, and the grant that it closes."""
 
     def decide(original, lead, fact):
-        if isinstance(fact, Closed):
+        if isinstance(fact, GrantClosed):
             fact = change(fact, lead._end.book.open[fact.name].record.grant)
         original(lead, fact)
 
@@ -315,7 +315,7 @@ def never_tell_of_voids(patch):
         if not isinstance(event, wire.Void):
             original(connection, event)
 
-    wrap(patch, Connection, "send", send)
+    wrap(patch, ClientConnection, "send", send)
 
 
 def drop_the_outcome(patch):
@@ -332,11 +332,11 @@ def complete_without_the_receiver(patch):
         if isinstance(event, wire.StoredPairs):
             original(connection, wire.Complete(event.order, event.position + len(event.seqs)))
 
-    wrap(patch, Connection, "send", send)
+    wrap(patch, ClientConnection, "send", send)
 
 
 def starve_key_orders(patch):
-    patch.setattr(Streams, "_publish", lambda *_: None)
+    patch.setattr(MeasuredStreams, "_publish", lambda *_: None)
 
 
 def overstate_chances(patch):

@@ -6,16 +6,16 @@ from collections import Counter
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.check import audit
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.audit.evidence.needs import need
-from entlink.audit.script import links_of, schedule_of
+from entlink.lab.audit import records as r
+from entlink.lab.audit.check import audit
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.evidence.needs import need
+from entlink.lab.audit.script import links_of, schedule_of
+from entlink.lab.scenario import Fault, Scenario
+from entlink.lab.scenario.blocks import ONE_PAIR, SENSING, make_link, traffic
+from entlink.lab.scenario.builtin import build
+from entlink.lab.scenario.capacity import physical_limit
 from entlink.model.orders import Terms
-from entlink.scenario import Fault, Scenario
-from entlink.scenario.blocks import ONE_PAIR, SENSING, make_link, traffic
-from entlink.scenario.builtin import build
-from entlink.scenario.capacity import physical_limit
 from tests.support import cases
 
 LINK = make_link(0, 1, 20, 20, 80, 10)

@@ -6,9 +6,9 @@ import random
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.evidence.clocks import Clocks
-from entlink.audit.evidence.links import MS, SECOND
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.clocks import Clocks
+from entlink.lab.audit.evidence.links import MS, SECOND
 from tests.support.histories import KEY, LINK
 
 BORN = SECOND + 40 * MS

@@ -7,10 +7,10 @@ from itertools import product
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.audit.promises.chances import tail
-from entlink.audit.report import Tally
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.promises.chances import tail
+from entlink.lab.audit.report import ChanceTally
 from tests.support.histories import KEY, LINK, PREFIX, SENSING
 
 
@@ -64,7 +64,7 @@ def test_orders_that_a_fault_touched_are_left_out(run, fault, found):
     hundred_orders(run, 9)
     run.fault(*fault)
     assert run.found() == found
-    assert run.audit().chances.all == Tally(100, 9, pytest.approx(1))
+    assert run.audit().chances.all == ChanceTally(100, 9, pytest.approx(1))
 
 
 @pytest.mark.parametrize(

@@ -3,9 +3,9 @@
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.audit.report import Tally
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.report import ChanceTally
 from entlink.runtime.faults import Fault, Timeline
 from tests.support.histories import KEY, LINK
 
@@ -62,7 +62,7 @@ def test_the_time_pauses_while_the_link_stands_still(run, faults, is_excused):
 def test_a_link_at_its_full_rate_excuses_nothing(run):
     run.fault("dim", "a:b", 10, 90, 1)
     failures_from(run, 10)
-    assert run.found() == OVERSTATED and run.audit().chances.off_calibration == Tally()
+    assert run.found() == OVERSTATED and run.audit().chances.off_calibration == ChanceTally()
 
 
 @pytest.mark.parametrize(("factor", "found"), [(0.5, {"standstill"}), (0.01, set())])

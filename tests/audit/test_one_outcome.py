@@ -3,8 +3,8 @@
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.evidence.links import MS, SECOND
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.links import MS, SECOND
 from tests.support.histories import END, KEY, SENSING
 
 DEADLINE = SECOND + 200 * MS

@@ -3,15 +3,15 @@
 import pytest
 from msgspec import structs
 
-from entlink.audit.report import Kind
 from entlink.client import events
 from entlink.client.standing import StandingOrder
+from entlink.lab.audit.report import Kind
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
 from entlink.policy import schedule, standing_admission
 from entlink.policy import standing as standing_policy
 from entlink.policy.admission import Admission
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.defects import tamper, withhold, wrap
 from tests.support.virtual import SENSING, key, link

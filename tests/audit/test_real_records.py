@@ -6,13 +6,13 @@ from contextlib import suppress
 import pytest
 from msgspec import ValidationError, json, structs
 
-from entlink.audit import records as r
-from entlink.audit.check import audit
-from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
-from entlink.audit.report import RecordError
+from entlink.lab.audit import records as r
+from entlink.lab.audit.check import audit
+from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
+from entlink.lab.audit.report import RecordError
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.scenario import Link
-from entlink.virtual.cluster import Cluster
 
 LINKS = {"a:b": LinkPhysics(20, 20, 100_000, 1e-4, 0.98, 690)}
 TIMES = ("t", "until", "asked", "deadline_at")

@@ -8,13 +8,13 @@ import sys
 import msgspec
 import pytest
 
-from entlink.audit import records as r
-from entlink.audit.check import audit_folder
-from entlink.audit.evidence import files
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.audit.evidence.spells import Spells
-from entlink.audit.report import Kind, RecordError
-from entlink.scenario import Link, Order, Scenario, write_scenario
+from entlink.lab.audit import records as r
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.audit.evidence import files
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.evidence.spells import Spells
+from entlink.lab.audit.report import Kind, RecordError
+from entlink.lab.scenario import Link, Order, Scenario, write_scenario
 from tests.support.histories import PREFIX
 
 SCENARIO = Scenario(

@@ -3,9 +3,9 @@
 import pytest
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.evidence.links import MS, SECOND
-from entlink.audit.evidence.truth import pair_id
+from entlink.lab.audit import records as r
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.evidence.truth import pair_id
 from tests.support.histories import END, KEY, LINK, NEXT_PREFIX, PREFIX, SENSING
 
 

@@ -3,7 +3,7 @@ import random
 
 import pytest
 
-from entlink.bench.multihost.beacon import Beacon
+from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.model.time import MS, SECOND
 
 HOSTS = ["a", "b", "c"]

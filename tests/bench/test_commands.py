@@ -12,21 +12,21 @@ import time
 import msgspec
 import pytest
 
-from entlink.audit import records
-from entlink.audit.check import audit_folder
-from entlink.audit.evidence.files import read_truth
-from entlink.bench.multihost.kit import Kit, prepare
-from entlink.bench.outages import NODE_OUTAGES, STATION_OUTAGES
-from entlink.bench.outputs import Outputs
-from entlink.bench.recording import read_part
-from entlink.bench.report.demo import tell
-from entlink.bench.report.summary import summary
-from entlink.bench.settings import Settings
-from entlink.bench.usage import Usage
 from entlink.cli import main
+from entlink.lab.audit import records
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.audit.evidence.files import read_truth
+from entlink.lab.bench.multihost.kit import Kit, prepare
+from entlink.lab.bench.outages import NODE_OUTAGES, STATION_OUTAGES
+from entlink.lab.bench.outputs import Outputs
+from entlink.lab.bench.recording import read_part
+from entlink.lab.bench.report.demo import tell
+from entlink.lab.bench.report.summary import summary
+from entlink.lab.bench.settings import Settings
+from entlink.lab.bench.usage import Usage
+from entlink.lab.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario
+from entlink.lab.scenario.actions import ACTIONS
 from entlink.runtime.config.network_file import load_network
-from entlink.scenario import Fault, Link, Order, Scenario, read_scenario, write_scenario
-from entlink.scenario.actions import ACTIONS
 
 LINKS = [Link(a, b, 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for a, b in ("ab", "cb", "cd")]
 ORDERS = [

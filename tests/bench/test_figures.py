@@ -1,15 +1,15 @@
 import pytest
 
-from entlink.bench.footprint import Footprint
-from entlink.bench.load.pool import deal
-from entlink.bench.report.recovery import recoveries
-from entlink.bench.report.results import Result
-from entlink.bench.report.shares import capacity, count_shares, shares_by
-from entlink.bench.report.timeline import timeline
-from entlink.bench.usage import Sample, Usage
-from entlink.scenario import Fault, Order, Scenario
-from entlink.scenario.blocks import make_link
-from entlink.scenario.builtin import build
+from entlink.lab.bench.footprint import Footprint
+from entlink.lab.bench.load.pool import deal
+from entlink.lab.bench.report.recovery import recoveries
+from entlink.lab.bench.report.results import OrderResult
+from entlink.lab.bench.report.shares import capacity, count_shares, shares_by
+from entlink.lab.bench.report.timeline import timeline
+from entlink.lab.bench.usage import Usage, UsageSample
+from entlink.lab.scenario import Fault, Order, Scenario
+from entlink.lab.scenario.blocks import make_link
+from entlink.lab.scenario.builtin import build
 
 A, B, C = "n0000", "n0001", "n0002"
 LINKS = [make_link(0, 1, 20, 20, 80, 10), make_link(1, 2, 20, 20, 80, 10)]
@@ -23,12 +23,12 @@ def sensing(at_s, peer=A, pairs=8):
 def test_kept_leaves_out_the_refused_the_unanswered_and_the_cancelled():
     shares = count_shares(
         [
-            *[Result(sensing(0), "fulfilled", None)] * 3,
-            Result(sensing(0), "failed", "deadline"),
-            Result(sensing(0), "refused", "overloaded", has_counter_offer=True),
-            Result(sensing(0), "unanswered", "node_unreachable"),
-            Result(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=100),
-            Result(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=99),
+            *[OrderResult(sensing(0), "fulfilled", None)] * 3,
+            OrderResult(sensing(0), "failed", "deadline"),
+            OrderResult(sensing(0), "refused", "overloaded", has_counter_offer=True),
+            OrderResult(sensing(0), "unanswered", "node_unreachable"),
+            OrderResult(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=100),
+            OrderResult(KEY, "failed", "cancelled", outcome_ms=10_000, pairs=99),
         ]
     )
     assert (shares.kept_share, shares.fulfilled_share) == (3 / 4, 3 / 8)
@@ -37,15 +37,15 @@ def test_kept_leaves_out_the_refused_the_unanswered_and_the_cancelled():
 
 
 def test_capacity_counts_the_links_in_use_and_needs_one_shape_on_each():
-    results = [Result(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
+    results = [OrderResult(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
     scenario = Scenario(LINKS, [result.order for result in results])
     assert capacity(scenario, results).fulfilled_share == pytest.approx(10 / 19.2, rel=0.01)
-    assert capacity(scenario, [*results, Result(sensing(1, pairs=2), "refused", "x")]) is None
+    assert capacity(scenario, [*results, OrderResult(sensing(1, pairs=2), "refused", "x")]) is None
 
 
 def test_links_with_different_sets_add_up_their_capacities():
-    results = [Result(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
-    results += [Result(sensing(1, C, pairs=1), "refused", "overloaded")] * 3
+    results = [OrderResult(sensing(n / 10), "fulfilled", None) for n in range(1, 101)]
+    results += [OrderResult(sensing(1, C, pairs=1), "refused", "overloaded")] * 3
     found = capacity(Scenario(LINKS, [result.order for result in results]), results)
     assert found.orders_per_s == pytest.approx(19.2 + 194, rel=0.03)
     assert found.by_link == {f"{A}:{B}": pytest.approx(10 / 19.2, rel=0.01), f"{B}:{C}": 0}
@@ -55,12 +55,12 @@ def test_links_with_different_sets_add_up_their_capacities():
 
 def test_a_minute_has_a_footprint_only_if_every_machine_sampled_it():
     results = [
-        Result(sensing(59), "fulfilled", None, handover_ms=2),
-        Result(sensing(60), "refused", "overloaded"),
-        Result(sensing(120), "fulfilled", None, handover_ms=4),
+        OrderResult(sensing(59), "fulfilled", None, handover_ms=2),
+        OrderResult(sensing(60), "refused", "overloaded"),
+        OrderResult(sensing(120), "fulfilled", None, handover_ms=4),
     ]
-    small = Sample(1, Footprint(10, 1, 5, 2, 1, 0))
-    large = Sample(2, Footprint(20, 2, 7, 6, 3, 1))
+    small = UsageSample(1, Footprint(10, 1, 5, 2, 1, 0))
+    large = UsageSample(2, Footprint(20, 2, 7, 6, 3, 1))
     usages = [Usage(samples={0: small, 1: small}), Usage(samples={1: large})]
     first, second = timeline(results, usages, 120)
     assert (first.orders, first.handover_ms.p50, first.footprint) == (1, 2, None)
@@ -75,11 +75,11 @@ def test_recovery_is_bracketed_by_the_orders_around_a_fault():
         Fault(1, "dark", f"{B}:{C}", 3),
     ]
     results = [
-        Result(sensing(2.1), "refused", "catching_up", answer_ms=2),
-        Result(sensing(2.2), "refused", "overloaded", answer_ms=2),
-        Result(sensing(2.3), "fulfilled", None, answer_ms=4),
-        Result(sensing(2.9), "refused", "link_down", answer_ms=2),
-        Result(sensing(3.5, C), "refused", "link_dark", answer_ms=2),
+        OrderResult(sensing(2.1), "refused", "catching_up", answer_ms=2),
+        OrderResult(sensing(2.2), "refused", "overloaded", answer_ms=2),
+        OrderResult(sensing(2.3), "fulfilled", None, answer_ms=4),
+        OrderResult(sensing(2.9), "refused", "link_down", answer_ms=2),
+        OrderResult(sensing(3.5, C), "refused", "link_dark", answer_ms=2),
     ]
     kill, dark = recoveries(Scenario(LINKS, (), faults), results, {f"{B}:{C}": [0.5, 4.25]})
     assert (kill.links, kill.served_again_ms, kill.last_unserved_ms) == (2, 304, 102)

@@ -6,10 +6,10 @@ from multiprocessing import get_context
 
 import pytest
 
-from entlink.bench.load import pool
 from entlink.cli import main
+from entlink.lab.bench.load import pool
+from entlink.lab.scenario import Link, Order, Scenario, write_scenario
 from entlink.runtime.faults import Fault
-from entlink.scenario import Link, Order, Scenario, write_scenario
 from tests.support import hold_ups
 from tests.support.hold_ups import HOLD_UP_S
 

@@ -1,14 +1,14 @@
 """Outside faults, as inferred from the hosts' probes of each other."""
 
-from entlink.audit.records import VERSION, ClockSample, Fault, Header, Killed
-from entlink.bench.multihost.gaps import Probes
-from entlink.bench.multihost.kit import Plan
-from entlink.bench.settings import Settings
+from entlink.lab.audit.records import VERSION, ClockSample, Fault, Header, Killed
+from entlink.lab.bench.multihost.gaps import Probes
+from entlink.lab.bench.multihost.kit import ReplayPlan
+from entlink.lab.bench.settings import Settings
+from entlink.lab.scenario import Link, Order, Scenario
 from entlink.model.time import MS
-from entlink.scenario import Link, Order, Scenario
 
 LINKS = [Link(a, b, 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for a, b in ("ab", "ac", "bc")]
-PLAN = Plan(
+PLAN = ReplayPlan(
     run="run",
     title="triangle",
     hosts=["x", "y"],

@@ -4,10 +4,10 @@ import asyncio
 import itertools
 from types import SimpleNamespace
 
-from entlink.bench.load import generator
+from entlink.lab.bench.load import generator
+from entlink.lab.scenario import Order
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
-from entlink.scenario import Order
 
 WAKING_UP_NS = 60 * US
 
@@ -53,7 +53,7 @@ def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):
         pacer._applications["a", "x"] = SimpleNamespace(
             player=SimpleNamespace(submit=submit), connection=SimpleNamespace(flush=lambda: None)
         )
-        pacer.begin(generator.Begin(now := linux.now_ns(), now))
+        pacer.begin(generator.BeginLoad(now := linux.now_ns(), now))
         while len(happened) < 6:
             await asyncio.sleep(0.001)
 

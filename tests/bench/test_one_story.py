@@ -6,7 +6,7 @@ import re
 import pytest
 
 from entlink.cli import main
-from entlink.scenario import Fault, Link, Order, Scenario, write_scenario
+from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
 
 LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
 

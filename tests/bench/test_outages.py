@@ -2,8 +2,8 @@ import random
 
 import pytest
 
-from entlink.bench.outages import process_steps
-from entlink.scenario import Fault
+from entlink.lab.bench.outages import process_steps
+from entlink.lab.scenario import Fault
 
 NODES = ["a", "b", "c"]
 STATIONS = {"a:b": "shared", "a:c": "shared", "b:c": "own"}

@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.cli import main
+from entlink.lab.scenario import Fault, Order, Scenario, blocks, write_scenario
+from entlink.lab.virtual.forecast import recorded_traffic
 from entlink.model.orders import Terms
-from entlink.scenario import Fault, Order, Scenario, blocks, write_scenario
-from entlink.virtual.forecast import recorded_traffic
 
 SENSING = "-n", 8, "--together", "--min-fidelity", 0.9, "--deadline-ms", 200, "--hold-ms", 5
 ROOMY = blocks.make_link(0, 1, 8, 8, 60, 2, 2e-3)

@@ -1,11 +1,11 @@
 import pytest
 
-from entlink.audit import records
-from entlink.audit.records import VERSION, Asked, Header
-from entlink.bench.errors import BenchError
-from entlink.bench.load.succession import read_legacy
-from entlink.bench.recording import Recorder, join, next_part, pack, parts_in, read_part
 from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.audit.records import VERSION, Asked, Header
+from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.load.succession import read_legacy
+from entlink.lab.bench.recording import Recorder, join, next_part, pack, parts_in, read_part
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
 

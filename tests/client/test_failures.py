@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from entlink.client.failures import MAX_FAILURES, Failures
+from entlink.client.failures import MAX_FAILURES, HeardFailures
 from entlink.model.orders import Reason
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
@@ -33,7 +33,7 @@ def test_so_is_one_that_the_receiver_only_looked_up():
 
 
 def test_a_flood_of_failures_pushes_out_those_that_could_be_undone_for_least_long():
-    failures = Failures()
+    failures = HeardFailures()
     failures.add("key", "b", replace(MEASURE, deadline_ms=3_600_000), None, 0)
     for number in range(MAX_FAILURES + 10):
         failures.add(str(number), "b", MEASURE, None, number)

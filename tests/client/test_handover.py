@@ -5,9 +5,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from entlink.bench.load.player import Player
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
+from entlink.lab.bench.load.player import Player
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Bell, X, Z, werner_fidelity
 from entlink.model.runs import uncovered, union

@@ -9,12 +9,12 @@ from entlink import AsyncClient, Client, InvalidRequest, Terms
 from entlink.client import events
 from entlink.client.calls import qubits
 from entlink.client.calls.base import BaseClient
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.time import MS
 from entlink.runtime.config import changes
 from entlink.runtime.config.network_file import save_network
-from entlink.scenario import Link
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire.client_messages import Error, Results, Rotation
 from tests.support.cluster import FAST
 from tests.support.scripted_node import Script

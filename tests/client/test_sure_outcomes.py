@@ -7,7 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from entlink import Client, lifeline
+from entlink import Client
 from entlink.client import events
 from entlink.client.calls import orders
 from entlink.client.errors import InvalidRequest
@@ -15,6 +15,7 @@ from entlink.client.reader import Reader
 from entlink.client.stream import Cursor
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
+from entlink.system import lifeline
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import (
     INCOMING,
@@ -203,7 +204,9 @@ def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():
     assert lifeline.is_alive(own.text) is True
     own.cut()
     assert lifeline.is_alive(own.text) is False
-    show = "from entlink.lifeline import *; x = Lifeline(); print(x.text, flush=True); input()"
+    show = (
+        "from entlink.system.lifeline import *; x = Lifeline(); print(x.text, flush=True); input()"
+    )
     with subprocess.Popen([sys.executable, "-c", show], stdin=-1, stdout=-1, text=True) as child:
         text = child.stdout.readline().strip()
         assert lifeline.is_alive(text) is True

@@ -8,8 +8,8 @@ import pytest
 
 from entlink.client import timer
 from entlink.client.timer import Timer, sleep_s
-from entlink.clock import now_ns
 from entlink.model.time import MS, NEVER, US
+from entlink.system.clock import now_ns
 
 
 def test_rounding_makes_a_timer_at_most_a_millisecond_late():

@@ -3,10 +3,10 @@
 import pytest
 
 from entlink.cli import main
-from entlink.conformance.checks import CHECKS
-from entlink.conformance.service import orders_for
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import USUAL
+from entlink.lab.conformance.checks import CHECKS
+from entlink.lab.conformance.service import orders_for
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import USUAL
 from tests.support.virtual import link, run_to_end
 
 MISTAKES = {

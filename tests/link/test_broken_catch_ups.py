@@ -19,7 +19,7 @@ from tests.support.books import LINK, RETENTION_S
 from tests.support.ledgers import sync
 from tests.support.writers import Wire, Writer, catch_up
 
-FULFILLED, CANCELLED = r.Verdict("fulfilled"), r.Verdict("failed", Reason.CANCELLED)
+FULFILLED, CANCELLED = r.RecordedVerdict("fulfilled"), r.RecordedVerdict("failed", Reason.CANCELLED)
 LONG = "a/app/long"
 
 
@@ -33,7 +33,9 @@ def record(name, opened, verdict=None, pairs=0):
 
 def finish(writer, numbers):
     for number in numbers:
-        writer.save(r.Filed(2 * number + 1, record(f"a/app/{number}", 2 * number, FULFILLED)))
+        writer.save(
+            r.OrderArchived(2 * number + 1, record(f"a/app/{number}", 2 * number, FULFILLED))
+        )
     writer.checkpoint()
 
 
@@ -84,22 +86,22 @@ def disks():
     """A link with a long order: its current disk, and an empty one and two older ones."""
     writer = Writer()
     writer.save(r.Epoch(1, 7, cold=True))
-    writer.save(r.Known(record(LONG, 1)))
+    writer.save(r.OrderOpened(record(LONG, 1)))
     finish(writer, range(1, 3))
     expire(writer)
     for number in (10, 11, 12):
-        writer.save(r.Known(record(f"a/app/{number}", 2 * number)))
+        writer.save(r.OrderOpened(record(f"a/app/{number}", 2 * number)))
     before_a_restart = writer.restarted()
     writer.save(r.Epoch(2, 8, cold=True))
     after_it = writer.restarted()
     for number in (10, 11, 12):
         writer.save(r.Decided(f"a/app/{number}", FULFILLED))
-        writer.save(r.Ended(f"a/app/{number}", 2 * number + 1, None))
+        writer.save(r.OrderStopped(f"a/app/{number}", 2 * number + 1, None))
     finish(writer, range(3, 10))
     for number in (10, 11, 12):
-        writer.save(r.Filed(2 * number + 1, writer.book.open[f"a/app/{number}"].record))
+        writer.save(r.OrderArchived(2 * number + 1, writer.book.open[f"a/app/{number}"].record))
     for number in (13, 14, 15):
-        writer.save(r.Known(record(f"a/app/{number}", 2 * number)))
+        writer.save(r.OrderOpened(record(f"a/app/{number}", 2 * number)))
     writer.checkpoint()
     return writer, {"empty": Writer(), "old": after_it, "left": before_a_restart}
 
@@ -170,7 +172,9 @@ def test_what_both_ends_have_is_not_written_again(disks):
     catch_up(one, other)
     sync(one.ledger)
     logged = [msgpack.decode(each, type=r.Entry) for each in DiskLedger(one.disk, 1).recover()]
-    assert sum(isinstance(entry, r.Known | r.Filed) for entry in logged) == len(one.book.open)
+    assert sum(isinstance(entry, r.OrderOpened | r.OrderArchived) for entry in logged) == len(
+        one.book.open
+    )
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
@@ -178,8 +182,8 @@ def test_many_large_orders_go_in_parts(is_finished):
     ahead, behind, sizes = Writer(), Writer(), []
     for number in range(1, 9):
         large = record(f"a/app/{number}", number, pairs=1000)
-        behind.save(r.Known(large))
-        ahead.save(r.Filed(100 + number, large) if is_finished else r.Known(large))
+        behind.save(r.OrderOpened(large))
+        ahead.save(r.OrderArchived(100 + number, large) if is_finished else r.OrderOpened(large))
     send = Wire.send
     with pytest.MonkeyPatch.context() as patch:
         measure = lambda own, m: sizes.append(len(msgpack.encode(m))) or send(own, m)  # noqa: E731
@@ -192,7 +196,7 @@ def test_many_large_orders_go_in_parts(is_finished):
 def test_an_order_that_changes_after_its_part_has_gone_is_sent_again():
     ahead, behind, there, back = Writer(), Writer(), SlowWire(), Wire()
     for number in range(1, 4):
-        ahead.save(r.Known(record(f"a/app/{number}", number, pairs=1000)))
+        ahead.save(r.OrderOpened(record(f"a/app/{number}", number, pairs=1000)))
     sender = CatchUp(ahead.book, there, ahead.save, restarted=False)
     taker = CatchUp(behind.book, back, behind.save, restarted=True)
     sender.receive(back.messages[0])
@@ -207,14 +211,14 @@ def test_an_order_that_changes_after_its_part_has_gone_is_sent_again():
 def test_a_reader_that_keeps_acknowledging_does_not_hold_up_the_catch_up():
     ahead, behind, there, back = Writer(), Writer(), SlowWire(), Wire()
     for number in range(1, 4):
-        ahead.save(r.Known(record(f"a/app/{number}", number, pairs=1000)))
+        ahead.save(r.OrderOpened(record(f"a/app/{number}", number, pairs=1000)))
     sender = CatchUp(ahead.book, there, ahead.save, restarted=False)
     taker = CatchUp(behind.book, back, behind.save, restarted=True)
     sender.receive(back.messages[0])
     for through in range(1, 4):
         taker.receive(there.messages.pop())
         for name in ahead.book.open:
-            ahead.save(r.Acked(name, r.RECEIVER, r.Cursor(through)))
+            ahead.save(r.Acked(name, r.RECEIVER, r.AckCursor(through)))
         sender.send_more()
     taker.receive(there.messages.pop())
     assert sender.sent_all
@@ -234,8 +238,8 @@ def test_the_later_of_two_namesakes_replaces_the_earlier(
     current.save(r.Epoch(1, 7 if history == "the same" else 8, cold=True))
     if history == "begun anew":
         new.opened = new.revision = 2
-    restored.save(r.Filed(old.opened + 1, old) if old_is_filed else r.Known(old))
-    current.save(r.Filed(new.opened + 1, new) if new_is_filed else r.Known(new))
+    restored.save(r.OrderArchived(old.opened + 1, old) if old_is_filed else r.OrderOpened(old))
+    current.save(r.OrderArchived(new.opened + 1, new) if new_is_filed else r.OrderOpened(new))
     assert not break_off([current, restored], [both_restart, True], 1000, Random(0))
     for writer in (current, restored, restored.restarted()):
         assert writer.book.find("a/app/job").record == new
@@ -243,8 +247,8 @@ def test_the_later_of_two_namesakes_replaces_the_earlier(
 
 def test_a_new_order_inherits_nothing_from_an_archived_namesake():
     follower, new = Writer(), record("a/app/job", 60)
-    follower.save(r.Filed(51, record("a/app/job", 50, FULFILLED)))
-    follower.save(r.Known(new))
+    follower.save(r.OrderArchived(51, record("a/app/job", 50, FULFILLED)))
+    follower.save(r.OrderOpened(new))
     assert follower.book.open["a/app/job"].record == new
 
 
@@ -256,7 +260,7 @@ def test_an_order_that_was_never_safe_stays_forgotten_however_old_its_disk(
     """But the orders of a link that has begun anew are not judged by a disk from before that."""
     current, other = Writer(), Writer()
     other.save(r.Epoch(1, 1 if is_same_history else 999, cold=True))
-    other.save(r.Known(record(LONG, 5)))
+    other.save(r.OrderOpened(record(LONG, 5)))
     for number in range(1, restarts + 2):
         current.save(r.Epoch(number, number, cold=True))
     current.checkpoint()
@@ -267,9 +271,9 @@ def test_an_order_that_was_never_safe_stays_forgotten_however_old_its_disk(
 def test_an_acknowledgement_that_comes_by_a_catch_up_erases_outcomes():
     crashed, peer = Writer(), Writer()
     for writer in (crashed, peer):
-        writer.save(r.Known(record(LONG, 1, pairs=5)))
-    crashed.save(r.Outcomes(LONG, 1, bytes(5), b"\1" * 5))
-    peer.save(r.Acked(LONG, r.REQUESTER, r.Cursor(3)))
+        writer.save(r.OrderOpened(record(LONG, 1, pairs=5)))
+    crashed.save(r.SavedOutcomes(LONG, 1, bytes(5), b"\1" * 5))
+    peer.save(r.Acked(LONG, r.REQUESTER, r.AckCursor(3)))
     catch_up(crashed, peer)
     assert crashed.book.open[LONG].outcomes[1].bits == b"\0\0\0\1\1"
 
@@ -279,7 +283,7 @@ def test_the_next_epoch_is_past_every_order_of_an_unfinished_catch_up():
     ahead, behind, stamp = Writer(), Writer(), 6 << r.STAMP_BITS
     ahead.save(r.Epoch(6, 7, cold=True))
     for number in range(1, 4):
-        ahead.save(r.Known(record(f"a/app/{number}", stamp + number, pairs=1000)))
+        ahead.save(r.OrderOpened(record(f"a/app/{number}", stamp + number, pairs=1000)))
     break_off([ahead, behind], [False, True], 4, Random(0))
     assert behind.book.open and behind.book.epoch == 0
     assert behind.book.next_epoch == 7
@@ -288,6 +292,6 @@ def test_the_next_epoch_is_past_every_order_of_an_unfinished_catch_up():
 def test_an_unconfirmed_order_that_a_late_acknowledgement_opens_is_still_past_its_deadline():
     """Or the lead would wait for its holder, and not file it again."""
     writer = Writer()
-    writer.save(r.Filed(2, record(LONG, 1, r.Verdict("unconfirmed"), pairs=5)))
-    writer.save(r.Acked(LONG, r.RECEIVER, r.Cursor(5)))
+    writer.save(r.OrderArchived(2, record(LONG, 1, r.RecordedVerdict("unconfirmed"), pairs=5)))
+    writer.save(r.Acked(LONG, r.RECEIVER, r.AckCursor(5)))
     assert deadlines.passed_at(writer.book.open[LONG]) < 0

@@ -2,10 +2,10 @@
 
 import pytest
 
+from entlink.lab.virtual.search.sweep import run_seed
 from entlink.link.history import rules
 from entlink.model.orders import Reason, Terms
 from entlink.node.service.statements import pair_at
-from entlink.virtual.search.sweep import run_seed
 from entlink.wire import records as r
 from tests.support.books import copy
 
@@ -22,15 +22,19 @@ def after(*changes):
 
 
 def both_had(through):
-    return [r.Acked(NAME, side, r.Cursor(through)) for side in (r.REQUESTER, r.RECEIVER)]
+    return [r.Acked(NAME, side, r.AckCursor(through)) for side in (r.REQUESTER, r.RECEIVER)]
 
 
 def guessed(*changes):
-    return after(r.Closed(NAME, 100, 128, True), r.Ended(NAME, 101, Reason.HISTORY_LOST), *changes)
+    return after(
+        r.GrantClosed(NAME, 100, 128, True),
+        r.OrderStopped(NAME, 101, Reason.HISTORY_LOST),
+        *changes,
+    )
 
 
 def granted_anew():
-    return after(r.Closed(NAME, 3, 24, False), r.Granted(NAME, SECOND), *both_had(32))
+    return after(r.GrantClosed(NAME, 3, 24, False), r.Granted(NAME, SECOND), *both_had(32))
 
 
 def test_the_pairs_in_doubt_follow_those_that_the_applications_had():
@@ -41,7 +45,7 @@ def test_the_pairs_in_doubt_follow_those_that_the_applications_had():
 
 
 def test_no_pair_is_in_doubt_after_those_of_a_sealed_order():
-    sealed = after(r.Closed(NAME, 3, 24, False), *both_had(24), r.Ended(NAME, 4, None))
+    sealed = after(r.GrantClosed(NAME, 3, 24, False), *both_had(24), r.OrderStopped(NAME, 4, None))
     merged = rules.merge(guessed(), sealed)
     assert (merged.committed, merged.commits) == (24, ())
 

@@ -3,15 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.process import Step
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.station import station
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.process import Step
-from entlink.virtual.timing import Span, Timing
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart, states
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import audited, delivered, key, link, occupied, recorded, run_to_end

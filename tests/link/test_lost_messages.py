@@ -4,11 +4,11 @@ import itertools
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.runtime.faults import Fault
-from entlink.virtual.cluster import Cluster
 from tests.support.disks import ENDS
 from tests.support.virtual import key, link, recorded
 

@@ -35,7 +35,7 @@ def some_copy(rng, first, changes):
     optional = Accepted | Decided if first.grant else Accepted | Acked | Decided
     kept = [c for c in seen if not isinstance(c, optional) or rng.random() < 0.7]
     record = after(first, kept)
-    record.doubted = rng.random() < 0.2
+    record.both_ends_restarted = rng.random() < 0.2
     return record
 
 
@@ -63,7 +63,7 @@ def test_merging_changes_neither_copy_and_shares_no_state_with_them(histories):
 def test_an_old_copy_adds_nothing_to_a_whole_one(histories):
     for rng, first, changes in histories:
         whole, old = after(first, changes), some_copy(rng, first, changes)
-        whole.doubted = old.doubted
+        whole.both_ends_restarted = old.both_ends_restarted
         assert rules.merge(old, whole) == whole
 
 

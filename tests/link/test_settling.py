@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history import rules
-from entlink.virtual.cluster import Cluster
 from tests.support.books import copy
 from tests.support.raw_client import RawClient, pair_ids, terms
 from tests.support.restarts import PEER, shrink_bounds

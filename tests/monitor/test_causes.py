@@ -1,9 +1,9 @@
 """Refusals with one reason and several causes, which need a virtual link to come on cue."""
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Cause, Reason
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.table import setbacks_as_text
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import SENSING, link
 
 

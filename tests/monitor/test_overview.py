@@ -11,7 +11,7 @@ from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
 from entlink.monitor.probe import NoAnswer
 from entlink.monitor.table import MAX_ROWS, as_text
-from entlink.monitor.watch import Snapshot
+from entlink.monitor.watch import NetworkSnapshot
 from entlink.runtime.setup import plan_network
 from entlink.wire.client_messages import LinkState
 from tests.support.cluster import FAST
@@ -99,7 +99,7 @@ def test_a_noisy_link_is_trouble_and_its_measurements_are_shown():
     overview = assess(network, readings)
     assert overview.health == "degraded"
     assert "a:b noisy 0 0 0 0 0 198.7 0.801 test pairs" in " ".join(as_text(overview).split())
-    snapshot = Snapshot(0, 1, overview, {}, (), readings, ())
+    snapshot = NetworkSnapshot(0, 1, overview, {}, (), readings, ())
     for name, value, needs_token in (
         ("measured_fidelity", 0.8014, True),
         ("measured_pairs_per_second", 198.7, True),

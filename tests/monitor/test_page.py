@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from entlink import Refused
-from entlink.scenario.blocks import metro
+from entlink.lab.scenario.blocks import metro
 from tests.support.monitor import PATIENCE_S
 
 playwright = pytest.importorskip("playwright.sync_api")

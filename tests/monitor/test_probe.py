@@ -19,7 +19,7 @@ def test_questions_that_wait_behind_a_silence_do_not_wait_for_it_again(monkeypat
             raise NodeUnreachable("no answer")
 
     async def ask_twice():
-        node = probe.Probe(Layout(tmp_path), "a", 2)
+        node = probe.NodeProbe(Layout(tmp_path), "a", 2)
         return [*await asyncio.gather(*map(node.inspect, "bcdefg")), await node.inspect()]
 
     monkeypatch.setattr(probe, "AsyncClient", Silent)

@@ -112,7 +112,7 @@ def test_no_list_of_refusals_speaks_for_a_silent_node(layout, monkeypatch, capsy
     async def silence(*_):
         return NoAnswer("silent")
 
-    monkeypatch.setattr(probe.Probe, "inspect", silence)
+    monkeypatch.setattr(probe.NodeProbe, "inspect", silence)
     assert main(["refusals", "-d", str(layout.directory)]) == 1
     assert capsys.readouterr().out.startswith("None of the nodes that answered")
 
@@ -136,7 +136,7 @@ def test_explaining_costs_one_time_out_however_many_are_silent(layout, monkeypat
         told = await story.investigate(layout, "b/alice/1", TIMEOUT_S)
         return asyncio.get_running_loop().time(), {end.node for end in told.ends}
 
-    monkeypatch.setattr(probe.Probe, "look_up", silence)
+    monkeypatch.setattr(probe.NodeProbe, "look_up", silence)
     assert run(timed()) == (TIMEOUT_S, {*"abc"})
 
 

@@ -1,13 +1,13 @@
 """A node does no more disk work than it must, and none of it in large lumps."""
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history.book import Book
-from entlink.link.history.log import Log
+from entlink.link.history.log import SharedLog
 from entlink.link.load import Load
 from entlink.model.limits import LAZY_SYNC_NS
 from entlink.model.time import SECOND
 from entlink.storage.archive import Archive
 from entlink.storage.ledger import DiskLedger
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from entlink.wire import records
 from tests.support.virtual import ONE_PAIR, link, run_to_end
@@ -30,7 +30,7 @@ def test_a_quiet_node_still_syncs_in_time():
     cluster.inject("power_cut", "a", for_s=60)
     ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
     book = Book("a:b", "a", ledger, {})
-    for name, entry in Log(ledger, Load(), 0).recover():
+    for name, entry in SharedLog(ledger, Load(), 0).recover():
         if name == book.link:
             book.apply(entry)
     assert book.find(order.name).record.verdict.state == "fulfilled"
@@ -41,15 +41,15 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
     cluster.inject("kill", "a", for_s=0.1)
     cluster.inject("wipe", "b", for_s=0.1)
     ledger = DiskLedger(cluster.nodes["a"].disk, retention_s=3600)
-    book, done = Book("a:b", "a", ledger, {}), records.Cursor(1)
+    book, done = Book("a:b", "a", ledger, {}), records.AckCursor(1)
     book.apply(records.Epoch(9, 1, cold=False))
     for number in range(count):
         stamp = (9 << records.STAMP_BITS) + 3 * number + 1
         ticket = records.Ticket(f"a/app/{number}", "app", ONE_PAIR, (), 1.0)
         record = records.Record(ticket, 0.99, stamp, stamp + 1, 0, "gone", 1, (), True)
-        record.cursors, record.verdict = (done, done), records.Verdict("fulfilled")
-        book.apply(records.Filed(stamp + 2, record))
-    Log(ledger, Load(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+        record.cursors, record.verdict = (done, done), records.RecordedVerdict("fulfilled")
+        book.apply(records.OrderArchived(stamp + 2, record))
+    SharedLog(ledger, Load(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
 
     sizes, add = [], Archive.add
     monkeypatch.setattr(Archive, "add", lambda own, rows: sizes.append(len(rows)) or add(own, rows))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from entlink.wire.client_messages import VERSION
 from tests.support.raw_client import RawClient
 from tests.support.virtual import link

@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.hostile import Hostile
 from tests.support.raw_client import RawClient

@@ -7,11 +7,11 @@ from itertools import product
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.lead import admissions
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
-from entlink.node.connection import Connection
-from entlink.virtual.cluster import Cluster
+from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import Accept
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import delivered, key, link, run_to_end
@@ -180,7 +180,7 @@ def test_a_client_cannot_make_a_record_grow_without_end(cluster, client):
 
 
 def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
-    connection = Connection(1, {}, 0)
+    connection = ClientConnection(1, {}, 0)
     words = ["".join(letters) for n in range(1, 6) for letters in product("ab*", repeat=n)]
     texts = [word for word in words if "*" not in word]
     for pattern in words:

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, audited, key, link, run_to_end

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import link
 

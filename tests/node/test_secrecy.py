@@ -7,7 +7,7 @@ import logging
 import pytest
 
 from entlink import Client
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import link
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link import turns
 from entlink.model.orders import Cause, Reason, Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire.client_messages import VERSION
 from tests.support.raw_client import RawClient, pair_ids, terms
 from tests.support.virtual import link

@@ -14,7 +14,7 @@ from entlink import Client
 from entlink.cli import steering
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import desk, disk_swap, locks
-from entlink.runtime.parts.desk import Answer, Question
+from entlink.runtime.parts.desk import DeskAnswer, Question
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import backups, disks
 from entlink.storage.interface import DiskError
@@ -91,7 +91,7 @@ def test_a_disk_from_which_a_neighbour_is_catching_up_stays(cluster, tmp_path, m
     layout = cluster.layout
     assert command(layout, "backup", "b", tmp_path / "b") == command(layout, "stop", "b") == 0
     before = disks.copy(layout.node_disk("b"))
-    halfway = {"a": Answer(histories={"b": "interrupted"})}
+    halfway = {"a": DeskAnswer(histories={"b": "interrupted"})}
     monkeypatch.setattr(steering, "report", lambda _layout, node, _: halfway.get(node))
     assert command(layout, "restore", "b", tmp_path / "b", "--timeout", 0) == 2
     assert "catch-up with a" in capsys.readouterr().err

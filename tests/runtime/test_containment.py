@@ -28,9 +28,9 @@ from entlink.runtime.parts.name_book import NOWHERE, NameBook
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import fleet
 from entlink.runtime.supervisor import Supervisor
-from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.clock import LinkClock, MachineClocks
 from entlink.simulator.midpoint import Midpoint
-from entlink.simulator.store import NatureStore, Snapshot
+from entlink.simulator.store import NatureSnapshot, NatureStore
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.midpoint import link_config
@@ -188,16 +188,18 @@ def test_a_network_survives_an_early_reload_and_a_parent_that_ignores_its_childr
 
 @pytest.mark.parametrize("was_saved", [False, True])
 def test_a_links_clock_starts_from_no_date_past_the_end_of_time(was_saved):
-    config, far = link_config(), Host("boot", NEVER + NEVER // 3)
+    config, far = link_config(), MachineClocks("boot", NEVER + NEVER // 3)
     store = NatureStore.in_memory(config)
     if was_saved:
-        store.save(Snapshot(LinkClock("boot", 0, far.wall_ns), far.wall_ns, 1, False, {}, ({}, {})))
+        store.save(
+            NatureSnapshot(LinkClock("boot", 0, far.wall_ns), far.wall_ns, 1, False, {}, ({}, {}))
+        )
     Midpoint(config, store, seed=1, host=far, random_bytes=os.urandom, now=MS)
     assert 0 <= store.load().saved_at < NEVER // 2
 
 
 def test_a_damaged_header_of_a_nature_file_is_mended(tmp_path):
-    snapshot = Snapshot(LinkClock("boot", 0, 0), 7, 1, False, {}, ({}, {}))
+    snapshot = NatureSnapshot(LinkClock("boot", 0, 0), 7, 1, False, {}, ({}, {}))
     with contextlib.closing(NatureStore.open(tmp_path, link_config())) as store:
         store.save(snapshot)
     path = tmp_path / "a:b.nature"

@@ -12,7 +12,7 @@ from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.keyring import Identity
 from entlink.runtime.io import listener as limits
-from entlink.runtime.io.listener import Listener
+from entlink.runtime.io.listener import ClientListener
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.tls import server_context
 from entlink.runtime.linux import now_ns
@@ -28,7 +28,7 @@ class Rig:
         self.apps = defaultdict(lambda: "app")
         self.loop = stack.enter_context(contextlib.closing(Loop()))
         self.address = LOOPBACK, next(free_ports(LOOPBACK))
-        self.listener = Listener(self.loop, self.address, self, tls, self.apps.__getitem__)
+        self.listener = ClientListener(self.loop, self.address, self, tls, self.apps.__getitem__)
         self.connected, self.closed, self.data = [], [], defaultdict(bytes)
 
     def client_connected(self, connection, now):

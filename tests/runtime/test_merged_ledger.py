@@ -12,13 +12,15 @@ from entlink.model.time import SECOND
 from entlink.runtime.parts import merged_ledger
 from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.storage import directory
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
 from entlink.wire.records import Marks
 from tests.node.test_old_ledgers import FIXTURES, assert_opens_whole
 
 LINKS = ("a:b", "a:c", "a:d")
-FILED = {name: [Filed(f"{name}/{n}", name, n // 2, 9, b"x") for n in range(7)] for name in LINKS}
+FILED = {
+    name: [ArchivedOrder(f"{name}/{n}", name, n // 2, 9, b"x") for n in range(7)] for name in LINKS
+}
 
 
 @pytest.fixture
@@ -28,7 +30,7 @@ def disk(tmp_path, monkeypatch):
     for number, links in enumerate((LINKS[:1], LINKS[1:])):
         with closing(open_ledger(tmp_path / "a" / "workers-2" / str(number), 1)) as ledger:
             for name in links:
-                ledger.file(Filed(f"{name}/old", name, 0, 5, b""))
+                ledger.file(ArchivedOrder(f"{name}/old", name, 0, 5, b""))
             ledger.checkpoint([], now=0)
             for entry in itertools.chain(*map(FILED.get, links)):
                 ledger.file(entry)

@@ -5,7 +5,7 @@ import pytest
 from entlink.cli import reload
 from entlink.model.time import SECOND
 from entlink.runtime.parts.control import PartOptions
-from entlink.runtime.parts.desk import Answer
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import fleet
 from tests.support.cluster import CHAIN
@@ -25,8 +25,8 @@ class Clock:
 def test_a_reload_fails_only_for_a_new_part_that_goes_on_failing(starts_at_s, fails, monkeypatch):
     def ask_all(layout, questions, timeout_s):
         if clock.now_s < starts_at_s:
-            return {"up": Answer(failing={"station.1": "its link is in use"})}
-        return {"up": Answer(), "station.1": Answer()}
+            return {"up": DeskAnswer(failing={"station.1": "its link is in use"})}
+        return {"up": DeskAnswer(), "station.1": DeskAnswer()}
 
     monkeypatch.setattr(reload, "time", clock := Clock())
     monkeypatch.setattr(reload, "_ask_all", ask_all)
@@ -49,8 +49,8 @@ def test_a_new_station_is_soon_tried_again_however_late_the_old_one_answers(
             parts.rearrange()
         parts.tend()
         if tried_at_s[-1] >= free_at_s:
-            return {"up": Answer(), station: Answer()}
-        return {"up": Answer(failing=parts.errors)}
+            return {"up": DeskAnswer(), station: DeskAnswer()}
+        return {"up": DeskAnswer(failing=parts.errors)}
 
     parts = fleet.Fleet(None, create_network(tmp_path, CHAIN), None, PartOptions(), pin=False)
     monkeypatch.setattr(parts, "_fork", fork)

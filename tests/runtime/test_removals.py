@@ -13,7 +13,7 @@ from entlink.runtime.config import changes
 from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
-from entlink.runtime.parts.desk import Answer
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
@@ -94,6 +94,6 @@ def test_restore_waits_for_the_other_end_of_a_removed_link(layout, monkeypatch):
     with Supervisor(layout) as supervisor:
         supervisor.wait_ready()
         eventually(lambda: steering.report(layout, "a", 5).histories == {"b": "merged"})
-    behind = {"a": Answer(histories={"b": "interrupted"})}
+    behind = {"a": DeskAnswer(histories={"b": "interrupted"})}
     monkeypatch.setattr(steering, "report", lambda _, node, timeout_s: behind.get(node))
     assert restore._catching_up(layout, load_network(layout), "b") == ["a"]

@@ -13,7 +13,7 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.slow_disk import SlowDisk
-from entlink.storage.interface import Filed
+from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import DiskLedger
 
 PATIENT = Terms("measure", 1, 0.9, 60_000)
@@ -27,7 +27,7 @@ def test_every_sync_of_a_checkpoint_waits_for_the_nodes_own_faults(tmp_path, mon
         slower_ms = {"a": 3, "*": 4, "b": 50}
         faults = [Fault(0, "disk_slow", node, 600, ms) for node, ms in slower_ms.items()]
         disk.timeline = Timeline([*faults, Fault(600, "disk_slow", "a", 1, 50)], now_ns())
-        ledger.file(Filed("order", "a:b", 1, 1, b""))
+        ledger.file(ArchivedOrder("order", "a:b", 1, 1, b""))
         ledger.checkpoint([b"record"], now=0)
     assert waits == [0.007] * 3
 

@@ -13,7 +13,7 @@ from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.station_host import StationHost
 from entlink.runtime.setup import create_network
 from entlink.simulator import driver
-from entlink.simulator.midpoint import Conditions
+from entlink.simulator.midpoint import HardwareConditions
 from tests.support.cluster import CHAIN
 
 WORK_NS = 200 * US
@@ -54,7 +54,7 @@ class Machine:
 
 class Midpoint:
     def __init__(self, machine, link, store):
-        self._machine, self._link, self._conditions = machine, link, Conditions()
+        self._machine, self._link, self._conditions = machine, link, HardwareConditions()
         self.close = lambda _now: store.close()
         self.channel_ids = [link.encode().ljust(8)]
 
@@ -127,9 +127,9 @@ def test_a_late_process_applies_faults_and_commands_in_the_order_of_their_times(
     machine.now += 4 * SECOND
     host.turn()
     assert [(what, at - began) for link, what, at in machine.calls if link == "b:c"] == [
-        (Conditions(brightness=0.5), SECOND),
+        (HardwareConditions(brightness=0.5), SECOND),
         ("command", 1500 * MS),
-        (Conditions(brightness=0.5, fidelity_loss=0.25), 2 * SECOND),
-        (Conditions(fidelity_loss=0.25), 3 * SECOND),
+        (HardwareConditions(brightness=0.5, fidelity_loss=0.25), 2 * SECOND),
+        (HardwareConditions(fidelity_loss=0.25), 3 * SECOND),
         ("advance", 4 * SECOND),
     ]

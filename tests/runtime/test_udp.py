@@ -10,7 +10,7 @@ from entlink.model.time import MS, SECOND, US
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.io.stamps import Clocks, time_of
+from entlink.runtime.io.stamps import ArrivalClock, time_of
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.wire.datagram import Route
@@ -67,7 +67,9 @@ def test_the_time_of_arrival_is_right_when_the_wall_clock_is_slewed_or_jumps(
 ):
     def clocks(now):
         slewed = round(now * (1 + slew))
-        return Clocks(now, slewed, 1_800_000_000 * SECOND + slewed + jump_ns * (now > jumps_at))
+        return ArrivalClock(
+            now, slewed, 1_800_000_000 * SECOND + slewed + jump_ns * (now > jumps_at)
+        )
 
     arrived_at = time_of(clocks(5 * SECOND).wall, clocks(0), clocks(5 * SECOND + 30 * MS))
     assert arrived_at == pytest.approx(5 * SECOND, abs=US)
@@ -75,7 +77,10 @@ def test_the_time_of_arrival_is_right_when_the_wall_clock_is_slewed_or_jumps(
 
 @pytest.mark.parametrize(("stamp", "expected"), [(0, 100), (10**19, 200)])
 def test_a_senseless_stamp_gives_a_time_between_the_readings(stamp, expected):
-    assert time_of(stamp, Clocks(100, 0, 10**18), Clocks(200, 100, 10**18 + 100)) == expected
+    assert (
+        time_of(stamp, ArrivalClock(100, 0, 10**18), ArrivalClock(200, 100, 10**18 + 100))
+        == expected
+    )
 
 
 @pytest.mark.parametrize("host", [LOOPBACK, "::1"])

@@ -3,12 +3,12 @@ import math
 
 import pytest
 
+from entlink.lab.scenario import read_scenario, write_scenario
+from entlink.lab.scenario.blocks import SENSING, make_link
+from entlink.lab.scenario.builtin import SCENARIOS, build
+from entlink.lab.scenario.capacity import physical_limit
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
-from entlink.scenario import read_scenario, write_scenario
-from entlink.scenario.blocks import SENSING, make_link
-from entlink.scenario.builtin import SCENARIOS, build
-from entlink.scenario.capacity import physical_limit
 
 REFERENCE_DIGESTS = {
     "tidewater": "277d623004f60a87",

@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from entlink.scenario import Fault, Link, Order, ScenarioError, read_links, read_scenario
+from entlink.lab.scenario import Fault, Link, Order, ScenarioError, read_links, read_scenario
 
 LINKS = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
 ORDERS = "at_s,app,node,peer,mode,pairs,min_fidelity,deadline_ms,together,hold_ms\n"

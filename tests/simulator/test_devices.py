@@ -5,7 +5,6 @@ from itertools import pairwise
 
 import pytest
 
-from entlink.audit.records import HalvesEnded
 from entlink.hardware.device import (
     MAX_BATCH,
     Begin,
@@ -18,9 +17,10 @@ from entlink.hardware.device import (
     Rule,
     Streams,
 )
+from entlink.lab.audit.records import HalvesEnded
 from entlink.model.physics import Basis, X, Z
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.wire.station_messages import Measured
+from entlink.wire.station_messages import BatchMeasured
 from tests.support.midpoint import ENDS, FOLLOWER, HOUR, LEAD, Rig, recipe, stream
 
 BRIEF = recipe(30 * MS, grace_ns=2 * MS)
@@ -123,7 +123,7 @@ def test_a_stale_command_cannot_hit_a_qubits_next_occupant():
 
 
 def order_of_service(rig):
-    return [(m.stream, len(m.bells)) for m in rig.messages(Measured)]
+    return [(m.stream, len(m.bells)) for m in rig.messages(BatchMeasured)]
 
 
 def test_successes_go_to_the_first_streams_then_to_the_shared_ones_then_to_memory():
@@ -134,7 +134,7 @@ def test_successes_go_to_the_first_streams_then_to_the_shared_ones_then_to_memor
     halves = rig.next_herald(arm).halves
     rig.run(SECOND)
     assert order_of_service(rig) == [(1, 3), (2, 4), (4, 5)]
-    assert max(batch.first_at for batch in rig.messages(Measured)) < halves[0]
+    assert max(batch.first_at for batch in rig.messages(BatchMeasured)) < halves[0]
 
 
 @pytest.mark.parametrize(("second", "total"), [(8, 10), (7, 5)])
@@ -152,7 +152,7 @@ def test_streams_share_by_weight_even_if_the_table_keeps_changing():
     for until in range(1000, 1600):
         rig.measure(stream(1, until, 9, batch_ns=0), stream(2, until, 1, batch_ns=0))
         rig.run(2 * MS)
-    turns = [batch.seq for batch in rig.messages(Measured) if batch.stream == 2]
+    turns = [batch.seq for batch in rig.messages(BatchMeasured) if batch.stream == 2]
     assert len(turns) > 30
     assert {later - earlier for earlier, later in pairwise(turns)} == {10}
 
@@ -175,7 +175,7 @@ def test_an_interrupted_stream_closes_its_batch(interruption):
     assert rig.readings() == []
     interruption(rig)
     rig.run(MS)
-    assert len(rig.messages(Measured)) == 1
+    assert len(rig.messages(BatchMeasured)) == 1
     assert len(rig.readings()) > 10
 
 
@@ -183,7 +183,9 @@ def test_a_batch_closes_by_age():
     rig = Rig(km=0)
     rig.measure(stream(1, batch_ns=30 * MS))
     rig.run(SECOND)
-    ages = [at - m.first_at for at, *_, m in rig.received if isinstance(m, Measured | Outcomes)]
+    ages = [
+        at - m.first_at for at, *_, m in rig.received if isinstance(m, BatchMeasured | Outcomes)
+    ]
     assert len(ages) > 60
     assert set(ages) == {30 * MS}
 

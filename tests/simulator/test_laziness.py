@@ -5,13 +5,13 @@ from random import Random
 
 import pytest
 
-from entlink.audit.records import Born, HalvesEnded, MeasuredBatch
 from entlink.hardware.device import MAX_BATCH, Keep, Outcomes, Release, Rule
+from entlink.lab.audit.records import Born, HalvesEnded, MeasuredBatch
 from entlink.model.physics import X, Z
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.simulator.nature import Nature
 from entlink.station.rate_meter import TICK_NS
-from entlink.wire.station_messages import Herald, Measured, Withdraw
+from entlink.wire.station_messages import BatchMeasured, Herald, Withdraw
 from tests.support.midpoint import ENDS, HOUR, LEAD, MANY, Rig, recipe, stream
 
 
@@ -86,8 +86,8 @@ def test_the_station_is_woken_at_the_first_moment_when_it_can_bind(seed, monkeyp
 @pytest.mark.parametrize("seed", range(20))
 def test_late_wake_ups_only_delay_measured_pairs(seed):
     punctual, late = (play(seed, way, orders=False) for way in (Rig.run, Rig.oversleep))
-    assert punctual.messages(Measured)
-    for kind in (Measured, Outcomes):
+    assert punctual.messages(BatchMeasured)
+    for kind in (BatchMeasured, Outcomes):
         assert late.messages(kind) == punctual.messages(kind)
 
 
@@ -106,7 +106,7 @@ def test_a_stream_costs_one_wake_up_a_batch_besides_those_ticks():
     rig.measure(stream(1, batch_ns=20 * MS), stream(2, weight=3, batch_ns=70 * MS))
     rig.run(SECOND)
     assert len(rig.readings()) > 15_000
-    assert rig.wake_ups <= len(rig.messages(Measured)) + SECOND // TICK_NS
+    assert rig.wake_ups <= len(rig.messages(BatchMeasured)) + SECOND // TICK_NS
 
 
 def test_a_release_that_nothing_waits_for_needs_no_turn_and_is_recorded_with_the_next_datagram():

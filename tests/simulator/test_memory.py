@@ -7,16 +7,16 @@ from statistics import fmean
 import pytest
 from msgspec.structs import asdict
 
-from entlink.audit.records import Born
 from entlink.hardware.device import Begin, Keep, Rule
 from entlink.hardware.optics import Trigger
+from entlink.lab.audit.records import Born
+from entlink.lab.scenario.blocks import make_link
+from entlink.lab.scenario.capacity import physical_limit
 from entlink.model.orders import Terms
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.scenario.blocks import make_link
-from entlink.scenario.capacity import physical_limit
 from entlink.simulator.clock import LinkClock
 from entlink.simulator.nature import Nature
-from entlink.simulator.truth import Truth
+from entlink.simulator.truth import TruthWriter
 from entlink.wire.station_messages import Abandoned, Dropped
 from tests.support.midpoint import ENDS, FOLLOWER, HOUR, Rig, link_config, recipe, stream
 
@@ -26,7 +26,7 @@ TRIALS = 1500
 
 def warm(seed, emitters=QUBITS, rate=RATE):
     config = link_config(qubits=QUBITS, emitters=emitters, success_prob=rate / 1e5, km=0)
-    truth = Truth(config, LinkClock("boot", 0, 0), None)
+    truth = TruthWriter(config, LinkClock("boot", 0, 0), None)
     nature = Nature(config.link, config.calibration, {}, ({}, {}), truth, str(seed), 0)
     for end in ENDS:
         nature.begin(end, Begin(1, 1, [], 0), 0)

@@ -8,12 +8,12 @@ from statistics import correlation, fmean, pstdev
 import numpy as np
 import pytest
 
-from entlink.audit.records import Attempted, Born, HalvesEnded, MeasuredBatch
 from entlink.hardware.device import Keep, Measure, Release, Rotate, Rule
+from entlink.lab.audit.records import Attempted, Born, HalvesEnded, MeasuredBatch
 from entlink.model.names import measuring_nonce, pair_prefix
 from entlink.model.physics import Basis, Bell, X, Y, Z
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.wire.station_messages import Herald, Measured
+from entlink.wire.station_messages import BatchMeasured, Herald
 from tests.support.midpoint import ENDS, FOLLOWER, LEAD, Rig, recipe, stream
 
 PAULI = {
@@ -128,9 +128,9 @@ def test_no_herald_leaves_before_light_has_crossed_the_fibre():
     rig.order(5, recipe(batch=1))
     rig.run(SECOND, poll_ns=100 * US)
     waits = [
-        at - (m.first_at if isinstance(m, Measured) else m.halves[0])
+        at - (m.first_at if isinstance(m, BatchMeasured) else m.halves[0])
         for at, _, end, m in rig.received
-        if isinstance(m, Herald | Measured) and end == LEAD
+        if isinstance(m, Herald | BatchMeasured) and end == LEAD
     ]
     assert waits == [pytest.approx(100e3 * 1.468 / 299_792_458 * SECOND, rel=1e-3)] * 10
 
@@ -294,7 +294,7 @@ def test_the_truth_names_pairs_as_granted_and_times_them_on_the_hosts_clock():
     ]
     rig.measure(stream(1, until=20, batch_ns=SECOND), bases=((Z, X), (Z, X, Y)))
     rig.run(SECOND)
-    (batch,), (herald,) = rig.records(MeasuredBatch), rig.messages(Measured)
+    (batch,), (herald,) = rig.records(MeasuredBatch), rig.messages(BatchMeasured)
     assert batch.prefix == pair_prefix("a:b", rig.epoch, measuring_nonce(rig.nonce))
     assert (batch.t, batch.seqs) == (herald.first_at + offset, [*range(1, 21)])
     columns = (batch.bells, batch.bases_a, batch.bits_a, batch.bases_b, batch.bits_b)

@@ -13,17 +13,17 @@ from statistics import fmean
 import msgspec
 import pytest
 
-from entlink.audit.records import Born, Closed, Down, HalvesEnded, Header, TruthRecord
 from entlink.hardware.device import Keep, Measure, Release, Rotate
+from entlink.lab.audit.records import Born, Closed, Down, HalvesEnded, Header, TruthRecord
 from entlink.model.physics import Z
 from entlink.model.time import MS, SECOND
-from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.clock import LinkClock, MachineClocks
 from entlink.simulator.memory import Half, Pair
 from entlink.simulator.store import (
     MAX_OPERATIONS,
     MAX_RESULTS,
+    NatureSnapshot,
     NatureStore,
-    Snapshot,
     StoreError,
 )
 from entlink.simulator.truth import TruthFile
@@ -122,7 +122,7 @@ def test_a_release_that_a_kill_took_with_it_is_made_good_by_the_timer():
 def test_timers_do_not_jump_with_the_clock_at_a_reboot():
     rig = Rig()
     rig.command(Keep(rig.fill(2).halves, rig.link_now + SECOND))
-    rig.start(Host("second boot", WALL_NS + 3600 * SECOND))
+    rig.start(MachineClocks("second boot", WALL_NS + 3600 * SECOND))
     rig.run(990 * MS)
     assert rig.occupied() == (2, 2)
     rig.run(20 * MS)
@@ -166,7 +166,7 @@ def link_time(rig):
 def test_the_clock_runs_on_through_a_kill_whatever_the_wall_clock_does():
     rig = Rig()
     rig.now += 5 * SECOND
-    rig.start(Host(HOST.boot_id, WALL_NS + 3600 * SECOND))
+    rig.start(MachineClocks(HOST.boot_id, WALL_NS + 3600 * SECOND))
     assert link_time(rig) == pytest.approx(rig.link_now, abs=MS)
     assert rig.records(Down) == [Down(SECOND, 6 * SECOND, "a:b")]
 
@@ -180,7 +180,7 @@ def test_after_a_reboot_the_clock_follows_the_wall_but_never_goes_back(wall_erro
         rig.exchange()
     before = rig.link_now
     rig.now = 10 * MS
-    rig.start(Host("second boot", before + wall_error_s * SECOND))
+    rig.start(MachineClocks("second boot", before + wall_error_s * SECOND))
     assert 0 < link_time(rig) - before + MS < max(wall_error_s, 0) * SECOND + 2 * SECOND
     assert link_time(rig) + MS > before + wall_error_s * SECOND
     assert rig.records(Down)[0].truth_lost
@@ -189,14 +189,14 @@ def test_after_a_reboot_the_clock_follows_the_wall_but_never_goes_back(wall_erro
 def test_a_clean_stop_loses_no_truth_even_across_a_reboot():
     rig = Rig()
     rig.midpoint.close(rig.now)
-    rig.start(Host("second boot", WALL_NS))
+    rig.start(MachineClocks("second boot", WALL_NS))
     assert rig.records(Closed) == [Closed(SECOND, "a:b")]
     assert not rig.records(Down)[0].truth_lost
 
 
 @pytest.mark.parametrize("drift_ppm", [-200, 0, 37.5, 200])
 def test_a_drifting_clock_converts_back_exactly(drift_ppm):
-    clock = LinkClock.start(Host("boot", WALL_NS, drift_ppm), 0, None, 0)
+    clock = LinkClock.start(MachineClocks("boot", WALL_NS, drift_ppm), 0, None, 0)
     assert clock.read(SECOND) - WALL_NS == SECOND + drift_ppm * 1000
     random = Random(1)
     for reading in (WALL_NS + random.randrange(10**15) for _ in range(20_000)):
@@ -212,7 +212,7 @@ def snapshot(number, qubits=8):
     results = [None] * (MAX_RESULTS // MAX_OPERATIONS)
     operations = {(big + n, big): results for n in range(MAX_OPERATIONS)}
     clock, timers = LinkClock("b" * 64, big, big, big), dict.fromkeys(pairs, big)
-    return Snapshot(clock, big, number, True, pairs, (operations,) * 2, (timers,) * 2)
+    return NatureSnapshot(clock, big, number, True, pairs, (operations,) * 2, (timers,) * 2)
 
 
 @pytest.mark.parametrize("saves", [1, 2])

@@ -2,11 +2,11 @@ from random import Random
 
 import pytest
 
-from entlink.simulator.stride import Share, deal, turns_until_any
+from entlink.simulator.stride import StrideShare, deal, turns_until_any
 
 
 def shares_of(weights):
-    shares = [Share() for _ in weights]
+    shares = [StrideShare() for _ in weights]
     for share, weight in zip(shares, weights, strict=True):
         share.set_weight(weight)
     return shares

@@ -6,8 +6,8 @@ from statistics import mean
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
 from entlink.hardware.device import Keep, Release, Rule
+from entlink.lab.audit import records
 from entlink.model.slot import Handicap, Ramp
 from entlink.model.time import MS, SECOND
 from entlink.wire.station_messages import Dropped, Herald

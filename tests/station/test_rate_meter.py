@@ -7,7 +7,7 @@ import pytest
 from entlink.hardware.device import MIN_CUTOFF_NS, Keep, Rule
 from entlink.model.time import MS, SECOND
 from entlink.station.rate_meter import RateMeter
-from entlink.wire.station_messages import Herald, Light
+from entlink.wire.station_messages import Herald, LinkHealth
 from tests.support.midpoint import Rig, link_config, recipe, stream
 
 HARDWARE = {"qubits": 20, "emitters": 20, "success_prob": 1e-4}
@@ -57,7 +57,7 @@ def test_dimming_and_recovery_are_noticed_in_time(work, brightness, within_ms, a
         assert rig.rate() > 0.85
         work(rig, 4 * SECOND)
         assert rig.rate() == 1
-        assert len(rig.messages(Light)) < 20
+        assert len(rig.messages(LinkHealth)) < 20
 
 
 def test_a_small_change_is_noticed_too():
@@ -83,7 +83,7 @@ def test_qubits_that_are_held_are_not_taken_for_dimness():
     rig = Rig(qubits=1, emitters=1, success_prob=2e-3)
     for _ in range(400):
         rig.command(Keep(rig.next_herald(rig.order(1, SENSING)).halves, rig.link_now + SECOND))
-    assert {light.rate for light in rig.messages(Light)} == {1}
+    assert {light.rate for light in rig.messages(LinkHealth)} == {1}
 
 
 def readings(random, count):

@@ -6,8 +6,8 @@ from statistics import median
 import pytest
 
 from benchmarks import noise
-from entlink.audit.records import Born
 from entlink.hardware.device import Rule, Sample, Sampled
+from entlink.lab.audit.records import Born
 from entlink.model.slot import Ramp
 from entlink.model.time import MS, SECOND
 from entlink.station import fidelity_meter

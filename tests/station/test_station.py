@@ -3,19 +3,19 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit.records import Born
 from entlink.hardware.device import Release, Rule
+from entlink.lab.audit.records import Born
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, SECOND
 from entlink.policy import admission, standing_admission
 from entlink.station.station import REMEMBERED_GRANTS
 from entlink.wire.channel import Pace
 from entlink.wire.station_messages import (
+    BatchMeasured,
     Counted,
     Dropped,
     Herald,
-    Light,
-    Measured,
+    LinkHealth,
     Waiting,
     Withdraw,
 )
@@ -234,8 +234,8 @@ def test_measured_pairs_are_numbered_afresh_in_each_epoch_and_only_the_lead_hear
         rig.measure(stream(1, until=2, batch_ns=0))
         rig.run(SECOND)
         rig.new_epoch()
-    assert [batch.seq for batch in rig.messages(Measured)] == [1, 2, 1, 2]
-    assert rig.messages(Measured, FOLLOWER) == []
+    assert [batch.seq for batch in rig.messages(BatchMeasured)] == [1, 2, 1, 2]
+    assert rig.messages(BatchMeasured, FOLLOWER) == []
 
 
 def test_the_lead_hears_of_the_light_at_each_session_and_change():
@@ -247,7 +247,7 @@ def test_the_lead_hears_of_the_light_at_each_session_and_change():
     rig.impair(lit=True)
     assert bound_after(rig) == 3
     rig.redial("station", LEAD)
-    assert [light.lit for light in rig.messages(Light)] == [False, True, True]
+    assert [light.lit for light in rig.messages(LinkHealth)] == [False, True, True]
 
 
 @pytest.mark.parametrize("discards", [False, True])

@@ -10,12 +10,14 @@ from random import Random
 import pytest
 
 from entlink.model.time import SECOND
-from entlink.storage.interface import Damaged, Filed
+from entlink.storage.interface import ArchivedOrder, Damaged
 from entlink.storage.ledger import open_ledger
 from tests.support.ledgers import flip_bit, flip_bits, sync
 
 LINKS = ("a:b", "a:c")
-ENTRIES = [Filed(f"order{n}", LINKS[n % 2], n, n, f"<{n}>".encode() * 60) for n in range(1, 600)]
+ENTRIES = [
+    ArchivedOrder(f"order{n}", LINKS[n % 2], n, n, f"<{n}>".encode() * 60) for n in range(1, 600)
+]
 
 
 def opened(directory, retention_s=3600):
@@ -149,7 +151,7 @@ def test_a_new_name_costs_no_read_however_many_are_kept_or_forgotten(tmp_path, m
     with opened(tmp_path, retention_s=100) as ledger:
         for second in range(200):
             for number in range(500):
-                ledger.file(Filed(f"a/app/{second}-{number}", "a:b", 1, 1, b""))
+                ledger.file(ArchivedOrder(f"a/app/{second}-{number}", "a:b", 1, 1, b""))
             ledger.checkpoint([], now=second * SECOND)
         assert all(ledger.find(f"a/app/{second}-7") for second in range(100, 200))
     with opened(tmp_path) as ledger:

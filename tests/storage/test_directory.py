@@ -11,11 +11,13 @@ import pytest
 
 from entlink.model.time import SECOND
 from entlink.storage import log
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
 from tests.support.ledgers import sync
 
-ENTRIES = [Filed(f"order{n}", "a:b", n, n, f"body of order {n};".encode()) for n in range(1, 40)]
+ENTRIES = [
+    ArchivedOrder(f"order{n}", "a:b", n, n, f"body of order {n};".encode()) for n in range(1, 40)
+]
 
 LATER = log.FORMAT_VERSION + 1
 
@@ -83,7 +85,9 @@ def test_disk_use_stays_flat_under_retention(tmp_path):
     with opened(tmp_path, retention_s=10) as ledger:
         for second in range(90):
             for position in range(50 * second, 50 * second + 50):
-                ledger.file(Filed(rng.randbytes(8).hex(), "a:b", position, position, bytes(300)))
+                ledger.file(
+                    ArchivedOrder(rng.randbytes(8).hex(), "a:b", position, position, bytes(300))
+                )
             ledger.checkpoint([], now=second * SECOND)
             sizes.append(sum(path.stat().st_size for path in tmp_path.iterdir()))
     assert max(sizes[60:]) < 1.05 * max(sizes[20:40])
@@ -95,14 +99,14 @@ def test_every_kept_order_is_found_through_restarts_refilings_and_forgetting(tmp
         with opened(tmp_path, retention_s=5) as ledger:
             for second in range(rng.randrange(1, 25)):
                 for name in rng.sample(names, rng.choice((0, 0, 1, 50))):
-                    ledger.file(Filed(name, "a:b", rng.randrange(99), 1, bytes(500)))
+                    ledger.file(ArchivedOrder(name, "a:b", rng.randrange(99), 1, bytes(500)))
                 ledger.checkpoint([], now=second * SECOND)
                 kept = ledger.filed_after("a:b", -1, len(names))
                 assert set(filter(None, map(ledger.find, names))) == set(kept)
 
 
 def test_writes_that_the_file_system_refuses_succeed_on_a_retry(tmp_path):
-    big = Filed("big", "a:b", 1, 1, bytes(200_000))
+    big = ArchivedOrder("big", "a:b", 1, 1, bytes(200_000))
     with opened(tmp_path) as ledger:
         ledger.append(b"r" * 200_000)
         ledger.file(big)

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
 from tests.support.ledgers import finish, sync
@@ -56,7 +56,7 @@ def test_no_crash_or_write_error_loses_a_synced_record_or_splits_log_from_archiv
                 durable = taken
             if rng.random() < 0.2:
                 marker = f"checkpoint {step}".encode()
-                ledger.file(Filed(marker.decode(), "a:b", step, step, bytes(20_000)))
+                ledger.file(ArchivedOrder(marker.decode(), "a:b", step, step, bytes(20_000)))
                 ledger.checkpoint([marker, *history], now=0)
             else:
                 sync(ledger)
@@ -152,7 +152,7 @@ def test_a_snapshot_rolls_back_log_and_archive_together():
     disk = MemoryDisk()
     ledger = synced(disk, [b"early"])
     snapshot = disk.snapshot()
-    ledger.file(Filed("late", "a:b", 1, 1, b""))
+    ledger.file(ArchivedOrder("late", "a:b", 1, 1, b""))
     ledger.checkpoint([b"late"], now=0)
     disk.restore(snapshot)
     ledger = start(disk)

@@ -7,11 +7,11 @@ from contextlib import closing
 import pytest
 
 from entlink.storage.disk import FORMAT_VERSION, ForeignDisk, NewerFormat
-from entlink.storage.interface import Damaged, DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
 from entlink.storage.ledger import open_ledger
 from tests.support.ledgers import sync
 
-ENTRY = Filed("order", "a:b", 5, 4, b"body")
+ENTRY = ArchivedOrder("order", "a:b", 5, 4, b"body")
 
 
 def opened(directory, **options):

@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.model.time import SECOND
-from entlink.storage.interface import Filed
+from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import CHECKPOINT_BYTES, CHECKPOINT_ENTRIES, DiskLedger, open_ledger
 from entlink.storage.memory import MemoryDisk
 from tests.support.ledgers import sync
@@ -30,7 +30,7 @@ def restart(request, tmp_path):
 
 
 def entry(name, position, link="a:b"):
-    return Filed(name, link, position, opened=10 * position, body=name.encode())
+    return ArchivedOrder(name, link, position, opened=10 * position, body=name.encode())
 
 
 def test_synced_records_survive_and_others_do_not(restart):

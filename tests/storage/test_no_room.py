@@ -3,11 +3,11 @@
 import pytest
 
 from entlink.model.time import SECOND
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 
-ENTRY = Filed("order", "a:b", 5, 4, b"body")
+ENTRY = ArchivedOrder("order", "a:b", 5, 4, b"body")
 
 
 def test_entries_wait_in_the_log_and_expire_there():

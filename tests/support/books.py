@@ -13,10 +13,10 @@ from entlink.wire import records as r
 LINK = "a:b"
 RETENTION_S = 10
 VERDICTS = (
-    r.Verdict("unconfirmed"),
-    r.Verdict("failed", Reason.DEADLINE),
-    r.Verdict("failed", Reason.CANCELLED),
-    r.Verdict("fulfilled"),
+    r.RecordedVerdict("unconfirmed"),
+    r.RecordedVerdict("failed", Reason.DEADLINE),
+    r.RecordedVerdict("failed", Reason.CANCELLED),
+    r.RecordedVerdict("fulfilled"),
 )
 
 
@@ -55,7 +55,7 @@ def next_change(rng, record, stamp):
     start = record.cursors[side].through
     through = rng.randint(start, record.granted)
     lost = (Lost(start, through - start, "p", "q"),) * (through > start and rng.random() < 0.3)
-    acked = r.Acked(name, side, r.Cursor(through, lost))
+    acked = r.Acked(name, side, r.AckCursor(through, lost))
     changes = [acked] * 6 + [r.Accepted(name, (X,)), r.Decided(name, rng.choice(VERDICTS))]
     if record.ended:
         return rng.choice(changes)
@@ -65,8 +65,8 @@ def next_change(rng, record, stamp):
     ]
     if record.grant:
         ceiling = rng.randint(max(position, *(c.through for c in record.cursors)), record.granted)
-        return rng.choice(changes + [r.Closed(name, stamp, ceiling, rng.random() < 0.2)] * 3)
-    changes.append(r.Ended(name, stamp, rng.choice((None, Reason.DEADLINE))))
+        return rng.choice(changes + [r.GrantClosed(name, stamp, ceiling, rng.random() < 0.2)] * 3)
+    changes.append(r.OrderStopped(name, stamp, rng.choice((None, Reason.DEADLINE))))
     if record.ticket.terms.mode == "keep":
         changes += [r.Granted(name, new_grant(rng, record, stamp))] * 6
     else:
@@ -94,16 +94,16 @@ def link_history(rng, book, length):
         if order is None or rng.random() < 0.08:
             record = new_record(rng, stamp)
             names.append(record.ticket.name)
-            yield r.Known(record)
+            yield r.OrderOpened(record)
         elif rng.random() < 0.02:
             yield r.Epoch(book.epoch + 1, stamp, cold=rng.random() < 0.5)
         elif order.record.ended and order.name in book.open and rng.random() < 0.4:
-            yield r.Filed(stamp, copy(order.record))
+            yield r.OrderArchived(stamp, copy(order.record))
         else:
             yield (change := next_change(rng, order.record, stamp))
             if isinstance(change, r.Committed):
                 count = len(change.commit.seqs)
-                yield r.Outcomes(order.name, stamp, bytes(count), rng.randbytes(count))
+                yield r.SavedOutcomes(order.name, stamp, bytes(count), rng.randbytes(count))
 
 
 def contents(book):

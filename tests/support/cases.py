@@ -2,8 +2,8 @@
 
 import random
 
-from entlink.scenario import Fault, Order, Scenario
-from entlink.scenario.blocks import arrivals, make_link
+from entlink.lab.scenario import Fault, Order, Scenario
+from entlink.lab.scenario.blocks import arrivals, make_link
 
 HOUR_MS = 3_600_000
 

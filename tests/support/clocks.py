@@ -1,10 +1,10 @@
-"""A machine whose clocks the test bends, as `entlink.clock` sees them. No real clock changes."""
+"""A machine whose clocks the test bends, as the service sees them. No real clock changes."""
 
 import asyncio
 import time
 from pathlib import Path
 
-from entlink import clock
+from entlink.system import clock
 
 
 class Machine:

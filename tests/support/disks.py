@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
 from tests.support.virtual import recorded
 
 ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])

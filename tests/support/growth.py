@@ -6,15 +6,15 @@ from collections import Counter, deque
 from random import Random
 from types import BuiltinFunctionType, FunctionType, ModuleType
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
-from entlink.node.connection import Connection
-from entlink.node.link import Link
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
 from entlink.runtime.parts import heap
 from entlink.simulator.device import Device
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from entlink.wire.channel import Channel
 from tests.support.virtual import ONE_PAIR, link
@@ -148,7 +148,7 @@ def _name_of(function):
 def _function_caches():
     """No process's own objects lead to these."""
     names = [name for name in sys.modules if name.startswith("entlink.")]
-    modules = [sys.modules[name] for name in names if not name.startswith("entlink.bench")]
+    modules = [sys.modules[name] for name in names if not name.startswith("entlink.lab.bench")]
     return {f for module in modules for f in vars(module).values() if hasattr(f, "cache_info")}
 
 
@@ -158,7 +158,12 @@ def _parts(thing, holder, in_table):
     if kind is FunctionType:
         return [(cell, holder, in_table) for cell in thing.__closure__ or ()]
     is_table = isinstance(thing, dict | set | list | deque | Recent)
-    in_table = (in_table or is_table) and kind not in (Link, Channel, Connection, Device)
+    in_table = (in_table or is_table) and kind not in (
+        ServedLink,
+        Channel,
+        ClientConnection,
+        Device,
+    )
     if not in_table and kind.__module__.startswith("entlink."):
         names = {*getattr(thing, "__dict__", ())}
         names.update(*(getattr(base, "__slots__", ()) for base in kind.__mro__))
@@ -170,5 +175,5 @@ def _parts(thing, holder, in_table):
 def _is_foreign(thing):
     module = type(thing).__module__
     shared = isinstance(thing, type | ModuleType | BuiltinFunctionType)
-    simulated = module.startswith(("entlink.virtual", "entlink.storage.memory"))
+    simulated = module.startswith(("entlink.lab.virtual", "entlink.storage.memory"))
     return shared or simulated

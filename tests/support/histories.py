@@ -2,9 +2,9 @@
 
 from msgspec import structs
 
-from entlink.audit import records as r
-from entlink.audit.check import audit
-from entlink.audit.evidence.links import MS, SECOND, LinkPhysics
+from entlink.lab.audit import records as r
+from entlink.lab.audit.check import audit
+from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
 
 LINK = LinkPhysics(
     qubits=20, emitters=20, attempt_hz=100_000, success_prob=1e-4, fidelity=0.98, decay_ms=500

@@ -4,11 +4,11 @@ import os
 import subprocess
 import time
 
-from entlink.bench.load.freezes import FreezeWatch
-from entlink.bench.load.generator import run_generator
-from entlink.bench.load.player import Player
 from entlink.client import events
 from entlink.client.connection import Connection
+from entlink.lab.bench.load.freezes import FreezeWatch
+from entlink.lab.bench.load.generator import run_generator
+from entlink.lab.bench.load.player import Player
 from entlink.runtime import linux
 
 HOLD_UP_S = 0.5

@@ -21,8 +21,8 @@ from entlink.model.config import StationConfig
 from entlink.model.physics import Calibration, Z
 from entlink.model.slot import Recipe, Slot
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.simulator.clock import Host
-from entlink.simulator.midpoint import Conditions, Midpoint
+from entlink.simulator.clock import MachineClocks
+from entlink.simulator.midpoint import HardwareConditions, Midpoint
 from entlink.simulator.store import NatureStore
 from entlink.wire.channel import (
     Channel,
@@ -34,12 +34,12 @@ from entlink.wire.channel import (
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 from entlink.wire.records import Grant
-from entlink.wire.station_messages import Arm, FromStation, Herald, Light, Measured
+from entlink.wire.station_messages import Arm, BatchMeasured, FromStation, Herald, LinkHealth
 
 LEAD, FOLLOWER = ENDS = (0, 1)
 NONCE = 0xC0FFEE
 WALL_NS = 1_800_000_000 * SECOND
-HOST = Host("first boot", WALL_NS)
+HOST = MachineClocks("first boot", WALL_NS)
 MANY = 10**12
 HOUR = 3600 * SECOND
 
@@ -193,7 +193,7 @@ class Rig:
         return sent[0][1]
 
     def impair(self, **conditions):
-        self.exchange(wake=self.midpoint.set_conditions(Conditions(**conditions), self.now))
+        self.exchange(wake=self.midpoint.set_conditions(HardwareConditions(**conditions), self.now))
 
     def begin(self, keep=(), within_ns=0, ends=ENDS):
         self.command(Begin(self.epoch, self.nonce, list(keep), within_ns), ends)
@@ -262,18 +262,20 @@ class Rig:
         return [half for herald in heralds for half in herald.halves]
 
     def count(self, number):
-        return sum(len(m.bells) for m in self.messages(Measured) if m.stream == number)
+        return sum(len(m.bells) for m in self.messages(BatchMeasured) if m.stream == number)
 
     def rate(self):
-        return self.messages(Light)[-1].rate
+        return self.messages(LinkHealth)[-1].rate
 
     def measured(self):
-        return self.messages(Light)[-1].measurements
+        return self.messages(LinkHealth)[-1].measurements
 
     def readings(self):
         """Each measured pair as (label, lead's basis, lead's bit, follower's basis, its bit)."""
         batches = zip(
-            self.messages(Measured), *(self.messages(Outcomes, end) for end in ENDS), strict=True
+            self.messages(BatchMeasured),
+            *(self.messages(Outcomes, end) for end in ENDS),
+            strict=True,
         )
         return [
             row

@@ -3,9 +3,9 @@
 from random import Random
 
 from entlink.client import events
+from entlink.lab.virtual.process import Step
 from entlink.model import runs
 from entlink.model.time import SECOND
-from entlink.virtual.process import Step
 
 WEEK_MS = 7 * 24 * 3600 * 1000
 PEER = {"a": "b", "b": "a"}

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.scenario import Link
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
-from entlink.scenario import Link
 
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)
 ONE_PAIR = Terms("keep", 1, 0.9, 1000, hold_ms=5)

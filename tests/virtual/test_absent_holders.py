@@ -2,10 +2,10 @@
 
 import pytest
 
-from entlink.audit import records
 from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, states
 from tests.support.raw_client import RawClient, terms

@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.client.stream import Cursor
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.disks import ENDS, acknowledged
 from tests.support.virtual import key, link
 

@@ -4,11 +4,11 @@ from random import Random
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.process import Step
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.process import Step
 from entlink.wire import client_messages as wire
 from entlink.wire.records import Forgotten
 from tests.support.raw_client import RawClient

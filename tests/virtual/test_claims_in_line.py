@@ -1,6 +1,6 @@
 """A client whose `resume` waits behind another's is answered once that one has hung up."""
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.disks import acknowledged
 from tests.support.raw_client import RawClient
 from tests.support.virtual import key, link

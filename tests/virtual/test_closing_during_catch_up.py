@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.node.api import parking
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
 from tests.support.raw_client import RawClient, terms

@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.client.session import CLOSING_NS
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged
 from tests.support.raw_client import RawClient

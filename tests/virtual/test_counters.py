@@ -1,6 +1,6 @@
 """What a node tells its operator agrees with what its applications got."""
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.fixtures.write_ledger import pairs_read
 from tests.support.disks import acknowledged
 from tests.support.raw_client import RawClient, terms

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import audited, key, link, run_to_end

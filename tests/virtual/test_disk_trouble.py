@@ -2,11 +2,11 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.time import MS
 from entlink.monitor.overview import assess
 from entlink.runtime.setup import plan_network
 from entlink.storage.interface import DiskError
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.virtual import key, link, run_to_end

@@ -1,8 +1,8 @@
 """Measurement outcomes that an end has had to drop are reported lost, and made up."""
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.hardware import readout
-from entlink.virtual.cluster import Cluster
 from tests.support.disks import acknowledged
 from tests.support.virtual import audited, key, link, recorded, run_to_end
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_full_machine import LINKS, beside_a_flood, share_fulfilled

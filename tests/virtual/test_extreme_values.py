@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from entlink import InvalidRequest
+from entlink.lab.scenario import Link
+from entlink.lab.scenario.reader import read_links
+from entlink.lab.scenario.table import ScenarioError
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import MIN_DEADLINE_MS, Terms
 from entlink.model.physics import LIMITS, MAX_PAIRS_PER_S
 from entlink.runtime.errors import NetworkError
-from entlink.scenario import Link
-from entlink.scenario.reader import read_links
-from entlink.scenario.table import ScenarioError
-from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import audited, delivered, link, run_to_end
 

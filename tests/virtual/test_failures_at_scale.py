@@ -4,11 +4,11 @@ from random import Random
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.process import Step
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.process import Step
-from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import (
     SENSING,
     audited,

@@ -2,9 +2,9 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from tests.support.virtual import delivered, link
 
 

@@ -5,13 +5,13 @@ from collections import Counter
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.scenario import Fault
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits, parity_of
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.model.time import SECOND
-from entlink.scenario import Fault
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits, parity_of
 from entlink.wire import client_messages as wire
 from tests.support.virtual import (
     ONE_PAIR,

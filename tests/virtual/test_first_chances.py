@@ -2,11 +2,11 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import ONE_PAIR, audited, link, run_to_end
 
 FAST = link(success_prob=5e-3)

@@ -5,10 +5,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.model.time import US
-from entlink.scenario.blocks import arrivals
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 FOUR_PAIRS = Terms("keep", 4, 0.9, 200, hold_ms=5)

@@ -4,14 +4,14 @@ import math
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.link.hardware.operations import MAX_WAITING, REMEMBERED
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.model.physics import Z
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient
 from tests.support.virtual import audited, flood, link, occupied, recorded, run_to_end

@@ -2,10 +2,10 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.node.connection import Connection
-from entlink.virtual.cluster import Cluster
+from entlink.node.connection import ClientConnection
 from tests.support.backlogs import idle_reader
 from tests.support.raw_client import RawClient
 from tests.support.virtual import key, link, run_to_end
@@ -27,9 +27,11 @@ def test_the_search_for_a_reader_takes_little_of_any_turn(monkeypatch, accepted)
     for worker in workers:
         worker.send("accept", ref=1, senders=[accepted], max_open=0)
     cluster.run(1)
-    asked_at, accepts = [], Connection.accepts
+    asked_at, accepts = [], ClientConnection.accepts
     monkeypatch.setattr(
-        Connection, "accepts", lambda *both: asked_at.append(cluster.loop.now) or accepts(*both)
+        ClientConnection,
+        "accepts",
+        lambda *both: asked_at.append(cluster.loop.now) or accepts(*both),
     )
     reader.close()
     cluster.run(10)

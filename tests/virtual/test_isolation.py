@@ -4,9 +4,9 @@ import pytest
 
 from entlink.client import events
 from entlink.client.stream import Cursor
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Z
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, delivered, key, link, run_to_end
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import link, run_to_end
 
 

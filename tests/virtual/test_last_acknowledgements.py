@@ -2,8 +2,8 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
 from tests.support.raw_client import RawClient, terms

@@ -2,14 +2,14 @@
 
 import pytest
 
-from entlink.audit import records
 from entlink.client import events
 from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Timing
 from entlink.link.history import untold
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.backlogs import unread_order
 from tests.support.disks import ENDS, acknowledged

@@ -2,10 +2,10 @@
 
 import pytest
 
-from entlink.audit import records
 from entlink.client import book
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import ONE_PAIR, audited, delivered, link, recorded, run_to_end
 
 ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])

@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy.lines import violations_of
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.raw_client import RawClient
 from tests.support.virtual import audited, key, link, run_to_end

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.lead.findings import Findings
 from entlink.model.orders import Reason, Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, restart
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end

@@ -6,13 +6,13 @@ from random import Random
 import msgspec
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.link.history import rules
 from entlink.model import runs
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost
 from entlink.model.time import MS, SECOND
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.restarts import PEER, WEEK_MS, LongOrder, shrink_bounds
 from tests.support.virtual import audited, key, link

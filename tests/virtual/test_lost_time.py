@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Timing
 from entlink.model.time import MS, SECOND
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 

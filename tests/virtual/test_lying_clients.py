@@ -2,11 +2,11 @@
 
 import pytest
 
-from entlink.audit.records import HalvesEnded
+from entlink.lab.audit.records import HalvesEnded
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason
 from entlink.model.time import US
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Timing
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient, pair_ids, terms

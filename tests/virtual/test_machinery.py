@@ -6,12 +6,12 @@ from random import Random
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.loop import Clock, VirtualLoop
+from entlink.lab.virtual.process import Process, Spinning, Step
+from entlink.lab.virtual.timing import Timing
+from entlink.lab.virtual.trace import Tracer
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.loop import Clock, Loop
-from entlink.virtual.process import Process, Spinning, Step
-from entlink.virtual.timing import Timing
-from entlink.virtual.trace import Tracer
 from tests.support.virtual import ONE_PAIR, audited, link, run_to_end
 
 
@@ -19,7 +19,7 @@ class Echo(Process):
     """Takes a millisecond to sync its inputs, then sends them."""
 
     def __init__(self):
-        super().__init__("echo", Loop(), Timing(), Random(0))
+        super().__init__("echo", VirtualLoop(), Timing(), Random(0))
         self.sent, self.wants = [], NEVER
         self.start()
 

@@ -1,10 +1,10 @@
 """Without its token, the dashboard's metrics give nothing away about orders."""
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
-from entlink.monitor.watch import Snapshot
+from entlink.monitor.watch import NetworkSnapshot
 from entlink.runtime.setup import plan_network
-from entlink.virtual.cluster import Cluster
 from tests.support.disks import acknowledged
 from tests.support.virtual import key, link
 
@@ -15,7 +15,7 @@ def open_metrics(*, has_order):
         acknowledged(cluster, "a", "b", key(100_000, 600_000))
     cluster.run(20)
     readings = {node: cluster.inspect(node) for node in "ab"}
-    snapshot = Snapshot(0, 1, assess(network, readings), {}, (), readings, ())
+    snapshot = NetworkSnapshot(0, 1, assess(network, readings), {}, (), readings, ())
     lines = exposition(snapshot, traffic=False).decode().splitlines()
     return [line for line in lines if "_seconds" not in line]
 

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.virtual.search.draw import DRAWS
-from entlink.virtual.search.sweep import run_seed
-from entlink.virtual.search.trial import run_case
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.sweep import run_seed
+from entlink.lab.virtual.search.trial import run_case
 
 
 @pytest.mark.parametrize(("draw", "seed"), [("turmoil", 23755), ("standing", 8400705)])

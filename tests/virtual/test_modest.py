@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import SENSING, audited, link, run_to_end
 
 MARGINAL = link(success_prob=1e-4, decay_ms=600, fidelity=0.97)

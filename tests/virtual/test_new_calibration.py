@@ -4,12 +4,12 @@ from itertools import combinations, permutations
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.names import pair_id
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import Z
-from entlink.simulator.midpoint import Conditions
-from entlink.virtual.cluster import Cluster
+from entlink.simulator.midpoint import HardwareConditions
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged
 from tests.support.virtual import ONE_PAIR, key, link, recorded, run_to_end
@@ -52,7 +52,7 @@ def test_a_link_serves_only_while_its_parts_agree(first, caplog):
 
 def noisy_link():
     cluster = Cluster([link(success_prob=2e-3)], seed=1)
-    mend = cluster.stations["a:b"].impair(Conditions(fidelity_loss=0.18))
+    mend = cluster.stations["a:b"].impair(HardwareConditions(fidelity_loss=0.18))
     cluster.run(20)
     assert report(cluster).state == "noisy"
     return cluster, mend

@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.virtual import delivered, link, run_to_end

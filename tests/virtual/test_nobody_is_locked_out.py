@@ -2,8 +2,8 @@
 
 import pytest
 
-from entlink.audit.check import audit_folder
-from entlink.virtual.replay import replay
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.virtual.replay import replay
 from tests.support import cases
 
 

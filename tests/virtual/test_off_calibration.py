@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Cause, Reason, Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import (
     ONE_PAIR,
     SENSING,

@@ -2,10 +2,10 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, look_up, restart, states
 from tests.support.virtual import delivered, key, link, recorded, run_to_end

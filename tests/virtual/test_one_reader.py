@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.stream import Cursor
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.host import Host
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
 from entlink.link.history import untold
 from tests.support.disks import acknowledged
 from tests.support.virtual import key, recorded

@@ -4,9 +4,9 @@ import pytest
 
 from entlink.client import book
 from entlink.client.stream import Cursor
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms

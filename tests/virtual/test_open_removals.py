@@ -2,9 +2,9 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Reason, Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, restart
 from tests.support.virtual import ONE_PAIR, delivered, key, link, recorded, run_to_end

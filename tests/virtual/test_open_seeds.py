@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.search.sweep import run_seed
+from entlink.lab.virtual.search.sweep import run_seed
 
 SEEDS = {
     ("mixed", 9100080): "after a restart of all its parts, a link's first tests take over a second",

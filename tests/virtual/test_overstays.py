@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from tests.support.virtual import link
 
 SENSING = Terms("keep", 8, 0.9, 200, together=True, hold_ms=5)

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import key, link, run_to_end
 from tests.virtual.test_true_chances import fulfilled, likelihood
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 
 

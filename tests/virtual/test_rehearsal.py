@@ -1,8 +1,8 @@
 import logging
 from collections import Counter
 
-from entlink.audit import records
-from entlink.virtual.rehearsal import rehearse
+from entlink.lab.audit import records
+from entlink.lab.virtual.rehearsal import rehearse
 
 
 def test_the_rehearsal_runs_each_path_often_enough_and_logs_nothing(caplog):

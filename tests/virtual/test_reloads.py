@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.hostile import Hostile

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.backlogs import unread_order
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart

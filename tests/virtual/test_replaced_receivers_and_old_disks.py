@@ -2,8 +2,8 @@
 
 import pytest
 
-from entlink.audit import records
-from entlink.virtual.cluster import Cluster
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.disks import restart
 from tests.support.virtual import link, recorded
 from tests.virtual.test_last_words import die_for_good

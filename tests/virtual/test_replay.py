@@ -8,14 +8,14 @@ import sys
 
 import pytest
 
-from entlink.audit.check import audit_folder
-from entlink.bench.errors import BenchError
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.bench.errors import BenchError
+from entlink.lab.scenario import Fault, Order, Scenario, write_scenario
+from entlink.lab.scenario.actions import ACTIONS
+from entlink.lab.virtual.parts import replay_in_parts
+from entlink.lab.virtual.replay import replay
+from entlink.lab.virtual.split import split
 from entlink.runtime.setup import DEFAULT_POLICY
-from entlink.scenario import Fault, Order, Scenario, write_scenario
-from entlink.scenario.actions import ACTIONS
-from entlink.virtual.parts import replay_in_parts
-from entlink.virtual.replay import replay
-from entlink.virtual.split import split
 from tests.support.virtual import link
 
 VALUES = {"rollback": 0.3, "skew": -5000, "delay": 30, "disk_slow": 30}
@@ -86,7 +86,7 @@ def test_a_replay_in_parts_is_one_record_and_repeats(tmp_path):
 
 
 def test_the_default_split_gives_the_same_bytes_with_any_number_of_cores(tmp_path, monkeypatch):
-    monkeypatch.setattr("entlink.virtual.split.LINKS_PER_PART", 1)
+    monkeypatch.setattr("entlink.lab.virtual.split.LINKS_PER_PART", 1)
     played = scenario(fault("kill_app"))
     played = Scenario([*played.links, link("c", "d"), link("d", "e")], played.orders, played.faults)
     assert len(split(played)) > 1
@@ -121,7 +121,7 @@ def test_a_part_that_dies_ends_the_replay_and_the_other_parts(tmp_path, monkeypa
             os.kill(os.getpid(), signal.SIGKILL)
         signal.pause()
 
-    monkeypatch.setattr("entlink.virtual.parts.replay", die_or_hang)
+    monkeypatch.setattr("entlink.lab.virtual.parts.replay", die_or_hang)
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(2))
     before = multiprocessing.active_children()
     with pytest.raises(BenchError, match="status -9"):

@@ -6,12 +6,12 @@ import pytest
 from msgspec import convert, to_builtins
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.sweep import sweep
 from entlink.model.orders import MAX_DEADLINE_MS, Terms
 from entlink.policy import policies
 from entlink.policy.schedule import Schedule
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.search.sweep import sweep
 from entlink.wire import client_messages as wire
 from tests.support.virtual import ONE_PAIR, key, link, recorded, run_to_end, tunable
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.old_disks import is_from_backups
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.fixtures.write_ledger import pairs_read
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart

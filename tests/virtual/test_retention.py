@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.backlogs import idle_reader, unread_order
 from tests.support.disks import acknowledged, restart

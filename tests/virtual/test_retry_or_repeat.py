@@ -3,8 +3,8 @@
 import pytest
 
 from entlink.client import events
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged
 from tests.support.raw_client import RawClient, terms

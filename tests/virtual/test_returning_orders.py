@@ -2,8 +2,8 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import delivered, key, link, run_to_end
 from tests.virtual.test_lines import LINK, keep
 from tests.virtual.test_workloads import restart_with

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 
 from benchmarks.policy.lines import violations_of
 from benchmarks.policy.replay import USUAL
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import as_measured
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import as_measured
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 from tests.virtual.test_modest import MARGINAL

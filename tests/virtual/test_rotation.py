@@ -5,7 +5,7 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.virtual import audited, link, run_to_end
 from tests.virtual.test_lines import keep
 

@@ -5,13 +5,13 @@ import itertools
 import pytest
 
 from entlink.cli import main
+from entlink.lab.virtual.search import trial
+from entlink.lab.virtual.search.draw import draw_case
+from entlink.lab.virtual.search.sweep import run_seed, shrink, sweep
+from entlink.lab.virtual.search.trial import run_case
 from entlink.link.hardware.qubits import Qubits
 from entlink.link.history import rules
 from entlink.node.service.receiving import Receiving
-from entlink.virtual.search import trial
-from entlink.virtual.search.draw import draw_case
-from entlink.virtual.search.sweep import run_seed, shrink, sweep
-from entlink.virtual.search.trial import run_case
 from entlink.wire import clock
 from entlink.wire.records import Settled
 

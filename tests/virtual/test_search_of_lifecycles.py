@@ -7,11 +7,11 @@ import pytest
 
 from entlink.cli import main
 from entlink.client.session import Session
+from entlink.lab.virtual.search import sweep as sweeping
+from entlink.lab.virtual.search.sweep import run_seed, sweep
 from entlink.model.orders import Reason
 from entlink.storage.interface import DiskError
 from entlink.storage.memory import MemoryDisk
-from entlink.virtual.search import sweep as sweeping
-from entlink.virtual.search.sweep import run_seed, sweep
 
 SHARES = 4
 

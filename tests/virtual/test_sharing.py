@@ -5,11 +5,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.scenario.capacity import physical_limit
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.cost import cost_of
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Reason, Terms
-from entlink.scenario.capacity import physical_limit
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.cost import cost_of
-from entlink.virtual.player import Habits
 from tests.support.virtual import SENSING, audited, delivered, key, link, occupied, run_to_end
 
 GOOD = link(success_prob=1e-4, decay_ms=690)

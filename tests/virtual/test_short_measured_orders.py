@@ -6,7 +6,7 @@ from statistics import median
 import pytest
 from msgspec.structs import replace
 
-from entlink.virtual.cluster import Cluster
+from entlink.lab.virtual.cluster import Cluster
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 FAST = link(success_prob=2e-3)

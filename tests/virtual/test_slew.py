@@ -2,12 +2,12 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.runtime.faults import Fault
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Span, Timing
 from entlink.wire.client_messages import VERSION, LookUp
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, run_to_end

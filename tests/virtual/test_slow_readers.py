@@ -2,10 +2,10 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.lead import admissions
 from entlink.model.limits import MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
 from entlink.node.service import crowding
-from entlink.virtual.cluster import Cluster
 from tests.support.backlogs import idle_reader
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import key, link, run_to_end

@@ -2,11 +2,11 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS
 from entlink.node.node import Node
 from entlink.policy import periods, standing
-from entlink.virtual.cluster import Cluster
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 

@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy.standing import LINK
-from entlink.audit import records
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from tests.support.virtual import (
     ONE_PAIR,
     SENSING,

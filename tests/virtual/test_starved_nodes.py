@@ -4,11 +4,11 @@ from random import Random
 
 import pytest
 
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.cpus import Cpus
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.scenario.blocks import arrivals
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.cpus import Cpus
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)

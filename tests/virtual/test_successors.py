@@ -2,10 +2,10 @@
 
 import pytest
 
-from entlink.audit import records
 from entlink.client.stream import Cursor
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Timing
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
 from entlink.wire.records import RECEIVER, REQUESTER
 from tests.support.disks import acknowledged
 from tests.support.virtual import key, link, recorded, run_to_end

@@ -3,15 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Z, werner_fidelity
 from entlink.model.time import MS, US
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.timing import Span, Timing
 from entlink.wire import client_messages as wire
 from tests.support.virtual import audited, link, run_to_end
 

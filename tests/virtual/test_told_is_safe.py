@@ -4,10 +4,10 @@ import pytest
 
 from entlink.client import events
 from entlink.client.stream import Cursor
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms

@@ -7,11 +7,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
 
 LINK = link(success_prob=1e-4, fidelity=0.97, decay_ms=600)

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit.promises.chances import tail
+from entlink.lab.audit.promises.chances import tail
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.sweep import run_seed
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
-from entlink.virtual.search.sweep import run_seed
 from entlink.wire import client_messages as wire
 from tests.support.virtual import delivered, link, run_to_end
 from tests.virtual.test_lines import LINK, keep

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Reason
 from entlink.monitor.events import Events
 from entlink.monitor.overview import assess
-from entlink.virtual.cluster import Cluster
 from entlink.wire import client_messages as wire
 from tests.monitor.test_overview import PAIR
 from tests.support.scripted_node import MEASURE, Script

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
-from entlink.audit.report import Kind
+from entlink.lab.audit import records
+from entlink.lab.audit.report import Kind
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import SECOND
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import (
     ONE_PAIR,
     SENSING,

@@ -4,10 +4,10 @@ from random import Random
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import QuirkyPlayer
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import QuirkyPlayer
 from tests.support.virtual import link, run_to_end
 
 DELAYS_MS = {

@@ -2,9 +2,9 @@
 
 import pytest
 
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.player import Habits
 from tests.support.virtual import link, run_to_end
 from tests.virtual.test_lines import LINK, keep
 

@@ -5,13 +5,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.sweep import run_seed
 from entlink.link.lead.findings import Findings
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import MAX_LOSS
 from entlink.station.fidelity_meter import FidelityMeter
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.search.sweep import run_seed
 from entlink.wire import client_messages as wire
 from tests.station.test_sampler import samples
 from tests.support.raw_client import RawClient

@@ -2,10 +2,10 @@
 
 import pytest
 
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.model.time import MS
-from entlink.virtual.cluster import Cluster
 from tests.support.virtual import SENSING, audited, key, link, occupied, run_to_end
 
 

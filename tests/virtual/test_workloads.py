@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.policy.calibration import surprise
-from entlink.audit import records
+from entlink.lab.audit import records
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND, US
-from entlink.scenario.blocks import arrivals
-from entlink.virtual.cluster import Cluster
-from entlink.virtual.timing import Span, Timing
 from tests.support.virtual import ONE_PAIR, SENSING, delivered, key, link, recorded
 
 KEY = key(50_000, 3 * 3_600_000)

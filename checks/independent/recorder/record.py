@@ -5,7 +5,7 @@ import json
 import os
 from pathlib import Path
 
-from entlink import clock
+from entlink.system import clock
 
 VERSION = 1
 

@@ -9,9 +9,9 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from entlink.clock import clock_name, now_ns
 from entlink.hardware.driver import DriverError, Site
 from entlink.model.time import MS
+from entlink.system.clock import clock_name, now_ns
 from tabletop.table import Table
 
 _DECODER = msgpack.Decoder(Table)

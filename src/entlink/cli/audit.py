@@ -3,12 +3,12 @@
 import argparse
 from pathlib import Path
 
-from entlink.audit.check import audit_folder
-from entlink.audit.report import RecordError
-from entlink.audit.summary import as_json, as_text
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.scenario import ScenarioError
+from entlink.lab.audit.check import audit_folder
+from entlink.lab.audit.report import RecordError
+from entlink.lab.audit.summary import as_json, as_text
+from entlink.lab.scenario import ScenarioError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -11,23 +11,23 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from entlink.bench.ending import DEFAULT_DRAIN_S
-from entlink.bench.errors import BenchError
-from entlink.bench.leftovers import count_leftovers
-from entlink.bench.local import replay
-from entlink.bench.outputs import Outputs
-from entlink.bench.report.figures import Figures
-from entlink.bench.report.summary import summary
-from entlink.bench.settings import Settings
-from entlink.bench.stage import PROGRESS_EVERY_S
-from entlink.bench.usage import Usage
 from entlink.cli import numbers
 from entlink.cli.delays import add_delays, timing_of
 from entlink.cli.errors import CommandError
+from entlink.lab.bench.ending import DEFAULT_DRAIN_S
+from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.leftovers import count_leftovers
+from entlink.lab.bench.local import replay
+from entlink.lab.bench.outputs import Outputs
+from entlink.lab.bench.report.figures import Figures
+from entlink.lab.bench.report.summary import summary
+from entlink.lab.bench.settings import Settings
+from entlink.lab.bench.stage import PROGRESS_EVERY_S
+from entlink.lab.bench.usage import Usage
+from entlink.lab.scenario import Scenario, ScenarioError, read_scenario
+from entlink.lab.virtual.timing import Timing
 from entlink.policy.policies import NAMES as POLICIES
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
-from entlink.scenario import Scenario, ScenarioError, read_scenario
-from entlink.virtual.timing import Timing
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -121,7 +121,7 @@ def print_summary(figures: Figures, outputs: Outputs) -> int:
 def _replay_virtually(
     scenario: Scenario, outputs: Outputs, settings: Settings, parts: int | None, timing: Timing
 ) -> Usage:
-    from entlink.virtual.parts import replay_in_parts
+    from entlink.lab.virtual.parts import replay_in_parts
 
     told_s = 0.0
 

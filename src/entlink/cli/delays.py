@@ -6,10 +6,10 @@ import statistics
 import sys
 from pathlib import Path
 
-from entlink.bench.outputs import Outputs
 from entlink.cli.errors import CommandError
+from entlink.lab.bench.outputs import Outputs
+from entlink.lab.virtual.timing import IDEAL, USUAL, Timing, as_measured
 from entlink.model.orders import Cause
-from entlink.virtual.timing import IDEAL, USUAL, Timing, as_measured
 
 FEWEST_ORDERS = 30
 _SLOW = Cause.DELAY, Cause.DISK, Cause.CPU

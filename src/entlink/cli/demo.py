@@ -4,15 +4,15 @@ import argparse
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from entlink.bench.ending import DEFAULT_DRAIN_S
-from entlink.bench.local import replay
-from entlink.bench.outputs import Outputs
-from entlink.bench.report.demo import tell
-from entlink.bench.report.summary import summary
-from entlink.bench.settings import Settings
 from entlink.cli.bench import expected_failures, say
+from entlink.lab.bench.ending import DEFAULT_DRAIN_S
+from entlink.lab.bench.local import replay
+from entlink.lab.bench.outputs import Outputs
+from entlink.lab.bench.report.demo import tell
+from entlink.lab.bench.report.summary import summary
+from entlink.lab.bench.settings import Settings
+from entlink.lab.scenario.builtin import LOSS, build
 from entlink.runtime.setup import DEFAULT_POLICY
-from entlink.scenario.builtin import LOSS, build
 
 SECONDS = 10
 

@@ -83,7 +83,7 @@ def _choice(args: argparse.Namespace) -> changes.Drivers:
 
 
 def _check(args: argparse.Namespace, choice: changes.Drivers) -> int:
-    from entlink.conformance.suite import conform
+    from entlink.lab.conformance.suite import conform
 
     links = {link_name(*ends): each for ends, each in read_calibrations(args.links).items()}
     link = link_name(*ends_of(args.link)) if args.link else next(iter(links))

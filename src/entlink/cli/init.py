@@ -12,6 +12,7 @@ from pathlib import Path
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
+from entlink.lab.scenario import ScenarioError, read_links
 from entlink.model.physics import Calibration
 from entlink.policy import policies
 from entlink.runtime import setup
@@ -19,7 +20,6 @@ from entlink.runtime.config import addresses
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.scenario import ScenarioError, read_links
 
 DEFAULT_APP = "app"
 

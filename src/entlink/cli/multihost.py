@@ -10,13 +10,13 @@ Copying the kits out and the output folders back is up to you.
 import argparse
 from pathlib import Path
 
-from entlink.bench.multihost.kit import Kit, prepare
-from entlink.bench.multihost.merge import find_shares, merge
-from entlink.bench.multihost.share import Share, run_share
-from entlink.bench.outputs import Outputs
 from entlink.cli import numbers
 from entlink.cli.bench import add_settings, expected_failures, print_summary, say, settings_of
-from entlink.scenario import read_scenario
+from entlink.lab.bench.multihost.kit import Kit, prepare
+from entlink.lab.bench.multihost.merge import find_shares, merge
+from entlink.lab.bench.multihost.share import ShareFolder, run_share
+from entlink.lab.bench.outputs import Outputs
+from entlink.lab.scenario import read_scenario
 
 DEFAULT_WAIT_S = 300
 
@@ -72,7 +72,7 @@ def _prepare(args: argparse.Namespace) -> int:
 
 
 def _run(args: argparse.Namespace) -> int:
-    run_share(Kit(args.kit), Share(args.out), args.wait, say)
+    run_share(Kit(args.kit), ShareFolder(args.out), args.wait, say)
     return 0
 
 

@@ -16,11 +16,11 @@ import msgspec
 from entlink.cli import numbers
 from entlink.cli.delays import add_delays, timing_of
 from entlink.cli.errors import CommandError
+from entlink.lab.scenario import Link, Order, Scenario, ScenarioError, read_links, read_scenario
+from entlink.lab.virtual import forecast
+from entlink.lab.virtual.forecast import Forecast
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Mode, Terms
-from entlink.scenario import Link, Order, Scenario, ScenarioError, read_links, read_scenario
-from entlink.virtual import forecast
-from entlink.virtual.forecast import Forecast
 
 _USUALLY_QUEUED = 0.02
 _TERMS = {

@@ -18,7 +18,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
-from entlink.runtime.parts.desk import Answer, Question
+from entlink.runtime.parts.desk import DeskAnswer, Question
 
 MAX_NAMED = 8
 TIMEOUT_S = 30
@@ -82,7 +82,9 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     return True
 
 
-def _ask_all(layout: Layout, questions: dict[str, Question], timeout_s: float) -> dict[str, Answer]:
+def _ask_all(
+    layout: Layout, questions: dict[str, Question], timeout_s: float
+) -> dict[str, DeskAnswer]:
     """One that has ended gives no answer, as it reads the files when it starts."""
     deadline_s, answers = time.monotonic() + timeout_s, {}
     while questions:
@@ -106,7 +108,7 @@ def _ask_all(layout: Layout, questions: dict[str, Question], timeout_s: float) -
 
 def _await_starts(
     layout: Layout, parts: list[str], supervisors: list[str], timeout_s: float
-) -> dict[str, Answer]:
+) -> dict[str, DeskAnswer]:
     """The others have reloaded by now, so one that failed before that is tried again at once."""
     deadline_s, answers = time.monotonic() + timeout_s, {}
     of_supervisors = Question("reload")
@@ -120,14 +122,14 @@ def _await_starts(
             if part in reports:
                 answers[part] = reports[part]
             elif part in failing and time.monotonic() > final_s:
-                answers[part] = Answer(f"{failing[part]}. It will be tried again")
+                answers[part] = DeskAnswer(f"{failing[part]}. It will be tried again")
         parts = [part for part in parts if part not in answers]
         time.sleep(POLL_S if parts else 0)
     return answers | dict.fromkeys(parts, _silence(timeout_s))
 
 
-def _silence(timeout_s: float) -> Answer:
-    return Answer(f"no answer in {timeout_s:.3g} s")
+def _silence(timeout_s: float) -> DeskAnswer:
+    return DeskAnswer(f"no answer in {timeout_s:.3g} s")
 
 
 def announce(changed: list[str]) -> None:

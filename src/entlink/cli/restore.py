@@ -18,7 +18,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import disk_swap, locks
-from entlink.runtime.parts.desk import Answer
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.supervision import backups
 from entlink.runtime.supervision.disks import Snapshot
 
@@ -125,8 +125,8 @@ def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
         print(f"{node} has caught up.")
 
 
-def _await_catch_up(layout: Layout, args: argparse.Namespace) -> Answer:
-    since_s, last = time.monotonic(), Answer()
+def _await_catch_up(layout: Layout, args: argparse.Namespace) -> DeskAnswer:
+    since_s, last = time.monotonic(), DeskAnswer()
 
     def awaited() -> list[str]:
         nonlocal last

@@ -4,8 +4,8 @@ import argparse
 from pathlib import Path
 
 from entlink.cli import numbers
-from entlink.scenario import write_scenario
-from entlink.scenario.builtin import LOSS, SCENARIOS, build
+from entlink.lab.scenario import write_scenario
+from entlink.lab.scenario.builtin import LOSS, SCENARIOS, build
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

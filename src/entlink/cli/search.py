@@ -13,10 +13,10 @@ from concurrent.futures import BrokenExecutor
 
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.virtual.search.draw import DRAWS
-from entlink.virtual.search.sweep import shrink, sweep
-from entlink.virtual.search.trial import run_case
-from entlink.virtual.trace import Tracer
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.sweep import shrink, sweep
+from entlink.lab.virtual.search.trial import run_case
+from entlink.lab.virtual.trace import Tracer
 
 SEEDS_SHOWN = 8
 PROGRESS_EVERY_S = 10

@@ -23,7 +23,7 @@ from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.control import STOP_GRACE_S
-from entlink.runtime.parts.desk import Answer, Question
+from entlink.runtime.parts.desk import DeskAnswer, Question
 from entlink.wire.client_messages import LinkReport, Report
 
 POLL_S = 0.05
@@ -107,7 +107,7 @@ def _tidying_on_signals() -> Iterator[None]:
         yield
 
 
-def report(layout: Layout, node: str, timeout_s: float) -> Answer | None:
+def report(layout: Layout, node: str, timeout_s: float) -> DeskAnswer | None:
     """From a node that runs here, once it has started."""
     return desk.ask(layout, node, Question("report"), max(timeout_s, LEAST_WAIT_S))
 

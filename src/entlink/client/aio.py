@@ -13,8 +13,8 @@ from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.timer import sleep_s
-from entlink.clock import now_ns
 from entlink.model.time import NEVER
+from entlink.system.clock import now_ns
 
 P = ParamSpec("P")
 

@@ -11,7 +11,7 @@ from entlink.client.order import Order
 MAX_REPEATING = 256
 
 
-class Backlog:
+class ReconnectBacklog:
     def __init__(self, awaits_answer: Callable[[Order], bool]) -> None:
         self.by_peer: dict[str, deque[Order]] = {}
         self._sent: dict[str, list[Order]] = {}

@@ -28,8 +28,8 @@ from entlink.client.session import logger
 from entlink.client.stream import Cursor
 from entlink.client.threads import ClientThread, assign_thread
 from entlink.client.timer import sleep_s
-from entlink.clock import now_ns
 from entlink.model.time import MS, NEVER
+from entlink.system.clock import now_ns
 
 P = ParamSpec("P")
 CLOSE_WITHIN_S = 2 * LINGER_S

@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Any
 from msgspec import Struct
 
 from entlink.client.frame import outcome_flips
-from entlink.clock import now_ns
 from entlink.model.names import pair_ids
 from entlink.model.physics import Basis, Bell
 from entlink.model.time import MAX_DRIFT, MS
+from entlink.system.clock import now_ns
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray

@@ -5,8 +5,8 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from operator import attrgetter
 
-from entlink.client.backlog import Backlog
-from entlink.client.failures import Failures
+from entlink.client.backlog import ReconnectBacklog
+from entlink.client.failures import HeardFailures
 from entlink.client.order import Order
 from entlink.client.past import MAX_PAST, Past
 from entlink.client.standing import StandingOrder
@@ -31,13 +31,13 @@ class OrderBook:
         self.unrecorded: OrderedDict[str, Order] = OrderedDict()
         self.finished: OrderedDict[str, Order] = OrderedDict()
         self.voidable: OrderedDict[str, Order] = OrderedDict()
-        self.failures = Failures()
+        self.failures = HeardFailures()
         self.past = Recent[str, Past](MAX_PAST)
         """Those that `finished` and `voidable` have no room for."""
         self.follow_ns = MIN_FOLLOW_NS
-        self.requests = Backlog(lambda order: order.is_unanswered and not order.detached)
-        self.verdicts = Backlog(lambda order: self.unrecorded.get(order.name) is order)
-        self.endings = Backlog(attrgetter("is_asking"))
+        self.requests = ReconnectBacklog(lambda order: order.is_unanswered and not order.detached)
+        self.verdicts = ReconnectBacklog(lambda order: self.unrecorded.get(order.name) is order)
+        self.endings = ReconnectBacklog(attrgetter("is_asking"))
         self.wake_at = NEVER
         """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
         self.untimed: dict[Order, None] = {}

@@ -15,8 +15,8 @@ from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolErro
 from entlink.client.events import Event
 from entlink.client.session import Session, logger
 from entlink.client.timer import Timer
-from entlink.clock import IS_STEADY, clock_name, now_ns
 from entlink.model.time import NEVER
+from entlink.system.clock import IS_STEADY, clock_name, now_ns
 
 REDIAL_S = 0.1
 DIAL_TIMEOUT_S = 3.0
@@ -102,7 +102,7 @@ class Connection:
         self._has_threads = lock is not None
         self._lock = lock or threading.RLock()
         self._tls = dialling.tls_context(credential.ca)
-        self._resolver = dialling.Resolver(credential.host, credential.port)
+        self._resolver = dialling.BackgroundResolver(credential.host, credential.port)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._side_door: socket.socket | None = None  # the same connection, for other threads
@@ -302,7 +302,7 @@ class Connection:
             old, new = self.session.credential, Credential.load(self._source)
             if new != old and (new.node, new.app) == (old.node, old.app):
                 self._tls = dialling.tls_context(new.ca)
-                self._resolver = dialling.Resolver(new.host, new.port)
+                self._resolver = dialling.BackgroundResolver(new.host, new.port)
                 self.session.credential = new
         except CredentialError as error:
             if (trouble := str(error)) != self._credential_trouble:

@@ -40,7 +40,7 @@ class Redials:
 _redials = WeakValueDictionary[tuple[str, int], Redials]()
 
 
-class Resolver:
+class BackgroundResolver:
     """Looks a name up in a thread of its own, which neither a dial nor an exit has to wait for."""
 
     def __init__(self, host: str, port: int) -> None:

@@ -10,7 +10,7 @@ MAX_FAILURES = 1024
 """Past this, the one whose deadline is soonest is forgotten."""
 
 
-class Failures:
+class HeardFailures:
     def __init__(self) -> None:
         self._heard: dict[str, tuple[int, wire.Verdict]] = {}  # with until when
 

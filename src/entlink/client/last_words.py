@@ -8,7 +8,7 @@ from entlink.wire.client_messages import Ack, Cancel
 _Word = Ack | Cancel
 
 
-class LastWords:
+class UnrecordedReports:
     def __init__(self) -> None:
         self.ref: int | None = None
         """Of the `sync` that this connection has yet to answer."""

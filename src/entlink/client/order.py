@@ -47,7 +47,7 @@ class Order(OrderState, eq=False):
         self.opened, self.displaced = incoming.opened, False
         if incoming.position or incoming.period:
             self._follow(incoming.position, incoming, now)
-        self.stream.doubted |= incoming.doubted
+        self.stream.both_ends_restarted |= incoming.doubted
         self.reports_gap = True
 
     def resume_from(self, cursor: Cursor, now: int) -> None:
@@ -334,7 +334,7 @@ class Order(OrderState, eq=False):
             return
         if self.stream.terms is None:  # Old disks can bring pairs of an order that had ended.
             self._set_terms(status.terms, status.bases or self.stream.bases)
-        self.stream.doubted |= status.doubted
+        self.stream.both_ends_restarted |= status.doubted
         self._expect_more(False, now)  # a `void` follows if it is still open
         if self.outcome:
             self.unrecorded &= status.state != "unknown"

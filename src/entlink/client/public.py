@@ -20,9 +20,9 @@ from entlink.client.errors import (
 )
 from entlink.client.events import Outcome
 from entlink.client.stream import Cursor
-from entlink.clock import now_ns
 from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Bell, Calibration, X, Y, Z
+from entlink.system.clock import now_ns
 from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Status
 
 __all__ = [

@@ -16,10 +16,10 @@ from entlink.client.events import Outcome
 from entlink.client.order import Order
 from entlink.client.session import Session
 from entlink.client.stream import Cursor
-from entlink.clock import now_ns
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
+from entlink.system.clock import now_ns
 
 T = TypeVar("T")
 B = TypeVar("B", bound=Block, covariant=True)

@@ -23,17 +23,17 @@ from entlink.client.errors import (
     NodeBusy,
     ProtocolError,
 )
-from entlink.client.last_words import LastWords
+from entlink.client.last_words import UnrecordedReports
 from entlink.client.leavings import Leavings
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import Cursor, PairStream
-from entlink.lifeline import Lifeline
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER
+from entlink.system.lifeline import Lifeline
 from entlink.wire import client_messages as wire
 
 logger = logging.getLogger("entlink.client")
@@ -87,7 +87,7 @@ class Session:
         self._reader = LineReader()
         self._orders = OrderBook()
         self._leavings = Leavings()
-        self._last_words = LastWords()
+        self._last_words = UnrecordedReports()
         self._lifeline: Lifeline | None = None
         self._questions: dict[int, Question] = {}
         self._accepting: wire.Accept | None = None

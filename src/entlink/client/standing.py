@@ -28,7 +28,7 @@ class SetStream(PairStream, eq=False, gc=False):
     periods_told: int = 0
     periods_past: int = 0
     """The periods before this have been served, or can no longer be."""
-    periods_doubted: int = 0
+    periods_in_doubt: int = 0
     """Another client has acknowledged those before this."""
 
     def skip_periods(self, period: int) -> None:
@@ -96,7 +96,7 @@ class StandingOrder(Order, eq=False):
             return super().take(now)
         period, stream.periods_given = stream.periods_given, stream.periods_given + 1
         head = self.name, stream.reported, "", list[int](), list[int](), now, True
-        in_doubt = period < stream.periods_doubted
+        in_doubt = period < stream.periods_in_doubt
         return StoredBlock(*head, self.is_requester, [], period=period, in_doubt=in_doubt)
 
     def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
@@ -133,7 +133,7 @@ class StandingOrder(Order, eq=False):
         if news.period > given:
             stream.skip_periods(news.period)
             if self.reports_gap and not self.is_over:
-                stream.periods_given, stream.periods_doubted = given, news.period
+                stream.periods_given, stream.periods_in_doubt = given, news.period
                 self._out.events.append(events.PairsReady(now, self))
 
     def _time(self, period: int, left_ms: float, now: int) -> None:

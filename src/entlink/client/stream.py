@@ -67,7 +67,7 @@ class PairStream(Struct, eq=False, gc=False):
     waiting: list[Pairs] = []  # bounded by the node's window
     expires_at: int = NEVER
     """When the next pairs in line can no longer be handed over."""
-    doubted: bool = False
+    both_ends_restarted: bool = False
     """Whether both nodes have restarted, so that its pairs may differ from an older disk's."""
     last_seen: wire.Landmark | None = None
     _last_pair: tuple[str, int] = ("", 0)  # as prefix and number, which sort as its ID does
@@ -143,7 +143,9 @@ class PairStream(Struct, eq=False, gc=False):
             return "repeated"  # Two old disks have given the order another past.
         self.seen += count - repeated
         self._last_pair = pairs.prefix, pairs.seqs[-1]
-        if self.doubted or type(pairs) is wire.StoredPairs:  # A grant can be closed anew.
+        if (
+            self.both_ends_restarted or type(pairs) is wire.StoredPairs
+        ):  # A grant can be closed anew.
             self.last_seen = self.seen - 1, pair_id(*self._last_pair)
         if not self.waiting:
             self.expires_at = _expiry(pairs)

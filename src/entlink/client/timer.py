@@ -5,11 +5,11 @@ import os
 import sys
 from collections.abc import Callable
 
-from entlink.clock import now_ns, sleep_ns
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.system.clock import now_ns, sleep_ns
 
 if sys.platform == "linux":
-    from entlink.libc import TimerFd
+    from entlink.system.libc import TimerFd
 
 MAX_SLEEP_S = 1.0
 """The loop's timers do not count suspension, and the kernel lets long ones run late."""

@@ -22,7 +22,7 @@ from entlink.link.history.disks import Disks
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.host import Applications, Host
 from entlink.link.old_disks import OldDisks
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
@@ -51,10 +51,10 @@ class Role(Protocol):
 
     def tell(self, notice: peer.Notice, now: int) -> None: ...
 
-    def advance(self, order: Order, now: int) -> None:
+    def advance(self, order: LinkOrder, now: int) -> None:
         """Something has happened to the order."""
 
-    def heralded(self, order: Order, hold: Hold, now: int) -> None: ...
+    def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None: ...
 
     def new_session(self) -> None:
         """With the peer."""
@@ -164,14 +164,16 @@ class End:
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
-            peer.Disk: self.disks.peer_says,
-            peer.Held: self.far_holds.peer_says,
-            station.Failures: self.old_disks.station_says,
+            peer.DiskState: self.disks.peer_says,
+            peer.QubitsHeld: self.far_holds.peer_says,
+            station.FailedOrderHashes: self.old_disks.station_says,
             station.Totals: self.old_disks.station_counted,
             records.Acked: self._on_acked,
             records.Decided: self._on_decided,
-            **dict.fromkeys((records.Accepted, records.Filed, records.Noted), self._on_news),
-            **dict.fromkeys((peer.Summary, peer.Backlog, peer.Merged), self._on_catch_up),
+            **dict.fromkeys(
+                (records.Accepted, records.OrderArchived, records.Noted), self._on_news
+            ),
+            **dict.fromkeys((peer.Summary, peer.ArchiveBacklog, peer.Merged), self._on_catch_up),
             **role.handlers(),
         }
 
@@ -287,19 +289,19 @@ class End:
 
     # What the lead and the applications' side call
 
-    def changed(self, order: Order, now: int) -> None:
+    def changed(self, order: LinkOrder, now: int) -> None:
         if self.replica.caught_up:  # Every open order is gone through once it has.
             record = order.record
             if record.failure and self.leads:
                 self.old_disks.bear_witness(order)
-            elif record.doubted:
+            elif record.both_ends_restarted:
                 self.old_disks.review(order, now)
             if record.notes.cancelled and not record.ended:  # which a restart may have undone
                 self.cancel(order, Reason.CANCELLED, now)
             self.applications.report(order, now)
             self.role.advance(order, now)
 
-    def opened(self, order: Order, slot: Slot | None, now: int) -> None:
+    def opened(self, order: LinkOrder, slot: Slot | None, now: int) -> None:
         """The lead has admitted an order, or has given it another grant."""
         if slot:
             self.grants.enqueue(order, slot)
@@ -309,7 +311,7 @@ class End:
         if slot and not (order.attended and self.grants.generation):
             self.fence(order, now)
 
-    def attend(self, order: Order, present: bool, now: int) -> None:
+    def attend(self, order: LinkOrder, present: bool, now: int) -> None:
         """No pairs are made for an application that is not there to get them."""
         order.attended = present and not order.cancelled
         if not order.record.ended:
@@ -317,33 +319,33 @@ class End:
             if not order.attended:
                 self.fence(order, now)
 
-    def cancel(self, order: Order, reason: Reason, now: int) -> None:
+    def cancel(self, order: LinkOrder, reason: Reason, now: int) -> None:
         """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""
         if order.cancelled is None:
             order.cancelled, order.attended = reason, False
             if reason is Reason.CANCELLED:
                 self.note_cancelled(order)
-            self.role.tell(peer.Cancel(order.name, reason), now)
+            self.role.tell(peer.CancelOrder(order.name, reason), now)
             self.fence(order, now)
             self.changed(order, now)
 
-    def note_cancelled(self, order: Order) -> None:
+    def note_cancelled(self, order: LinkOrder) -> None:
         """On disk, so that it is cancelled after any restart."""
         record, is_open = order.record, order.name in self.book.open
         if is_open and not (record.notes.cancelled or record.failure or record.verdict):
             noted = records.Noted(order.name, records.Notes(cancelled=True))
             self.replica.publish(noted, Pace.URGENT)
 
-    def fence(self, order: Order, now: int) -> None:
+    def fence(self, order: LinkOrder, now: int) -> None:
         if fenced := self.fences.fence(order):
             self.role.tell(fenced, now)
 
-    def closed(self, order: Order, ceiling: int, now: int) -> None:
+    def closed(self, order: LinkOrder, ceiling: int, now: int) -> None:
         """Neither end hands over a pair from the ceiling on, so those need not wait for T."""
         if order.fenced and (withdrawn := self.grants.withdrawn.get(order.fenced.stamp)):
             self.qubits.closed(withdrawn, ceiling, now)
 
-    def measure(self, table: peer.Table) -> None:
+    def measure(self, table: peer.StreamTable) -> None:
         orders = map(self.book.open.get, table.names)
         self.grants.measure(table, [order.bases if order else () for order in orders])
 
@@ -411,7 +413,7 @@ class End:
                 self.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
             self.changed(order, now)
 
-    def _give_up_on_herald(self, order: Order, now: int) -> None:
+    def _give_up_on_herald(self, order: LinkOrder, now: int) -> None:
         if order.record.grant is None and self.grants.fence(order):
             self.changed(order, now)
 
@@ -425,7 +427,9 @@ class End:
         self.watch.forget_sync()
         self._take_safe_facts(now)
 
-    def _on_catch_up(self, message: peer.Summary | peer.Backlog | peer.Merged, now: int) -> None:
+    def _on_catch_up(
+        self, message: peer.Summary | peer.ArchiveBacklog | peer.Merged, now: int
+    ) -> None:
         replica, before = self.replica, list(self.book.open.values())
         catch_up = replica.catch_up
         assert catch_up is not None
@@ -433,7 +437,7 @@ class End:
             self.qubits.orphan_all(now)
             self.role.peer_restarted()
         catch_up.receive(message)
-        if isinstance(message, peer.Backlog) and catch_up.awaits_sync and replica.has_merged:
+        if isinstance(message, peer.ArchiveBacklog) and catch_up.awaits_sync and replica.has_merged:
             self.readout.forgo_unshared(catch_up.their_revisions)
         if isinstance(message, peer.Summary) and not replica.has_merged:
             replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
@@ -496,7 +500,7 @@ class End:
         self.applications.ask_again(now)
         for order in orders:
             if order.cancelled and not order.record.ended:
-                self.role.tell(peer.Cancel(order.name, order.cancelled), now)
+                self.role.tell(peer.CancelOrder(order.name, order.cancelled), now)
             if not order.record.ended:
                 self.role.tell(peer.Attendance(order.name, order.attended), now)
             if order.record.grant and order.record.grant.stamp not in self.grants.queue:

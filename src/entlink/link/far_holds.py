@@ -3,7 +3,7 @@
 from entlink.link.hardware.qubits import Qubits
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Channel
-from entlink.wire.peer_messages import Held
+from entlink.wire.peer_messages import QubitsHeld
 
 _ASK_EVERY_NS = SECOND // 50
 _PATIENCE_NS = 2 * SECOND
@@ -16,7 +16,7 @@ class FarHolds:
         self._channel = channel
         self._asked_at = -NEVER
         self._wanted_since = NEVER
-        self._answer: Held | None = None
+        self._answer: QubitsHeld | None = None
         self._held_until = 0
         self._has_answered = False  # in this drain
 
@@ -44,12 +44,12 @@ class FarHolds:
         self.ask_again()
         self._held_until, self._has_answered = 0, False
 
-    def peer_says(self, held: Held, now: int) -> None:
+    def peer_says(self, held: QubitsHeld, now: int) -> None:
         if held.qubits is None:
             holds = self._qubits.by_pair.values()
             standing = sum(hold.recurs for hold in holds)
             for_ns = max((hold.since + hold.hold_ns - now for hold in holds), default=0)
-            self._channel.send(Held(held.asked_at, len(holds) - standing, standing, for_ns))
+            self._channel.send(QubitsHeld(held.asked_at, len(holds) - standing, standing, for_ns))
             return
         self._has_answered = True
         if held.asked_at >= self._wanted_since:
@@ -63,5 +63,5 @@ class FarHolds:
         is_reached = bool(channel.session) and not channel.is_silent(now)
         if is_reached and now >= self._asked_at + _ASK_EVERY_NS:
             self._asked_at = now
-            channel.send(Held(now))
+            channel.send(QubitsHeld(now))
         return is_reached

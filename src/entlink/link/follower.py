@@ -10,7 +10,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.link.vouching import Vouching
 from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason
@@ -29,14 +29,14 @@ class Follower:
         self._end = end
         self._condition: peer.Condition | None = None  # as the lead last heard it
         self._vouching = Vouching(end)
-        self._timing = peer.Timing()
+        self._timing = peer.FollowerTiming()
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
         self._unheard: dict[int, peer.Freed] = {}  # by first half, those that the lead may lack
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.Ended, records.TakenOver, records.Rebased
+        decisions = records.OrderStopped, records.TakenOver, records.Rebased
         return {
             peer.Serve: self._on_serve,
             peer.Answer: lambda answer, now: end.applications.answered(
@@ -45,12 +45,12 @@ class Follower:
             Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.Draining: self._on_draining,
             peer.Fence: self._on_fence,
-            peer.Table: self._on_table,
+            peer.StreamTable: self._on_table,
             peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
-            records.Known: self._on_known,
+            records.OrderOpened: self._on_known,
             records.Committed: self._on_committed,
-            records.Closed: self._on_closed,
+            records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
             records.Found: self._on_found,
             **dict.fromkeys(decisions, self._on_decision),
@@ -69,15 +69,15 @@ class Follower:
         if is_serving:
             end.peer.send(notice, pace)
 
-    def advance(self, order: Order, now: int) -> None:
+    def advance(self, order: LinkOrder, now: int) -> None:
         """Only the lead moves an order on."""
 
-    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+    def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None:
         self._report_timing((order.app,), Pace.LATER, now)
 
     def new_session(self) -> None:
         self._condition, self._timed_at, self._lags = None, -NEVER, {}
-        self._timing = peer.Timing()
+        self._timing = peer.FollowerTiming()
 
     def peer_restarted(self) -> None:
         """A new lead knows of no holds."""
@@ -127,7 +127,7 @@ class Follower:
         busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
         waits = keeping, end.host.log.saves.delay, load.stalls.delay
-        timing = peer.Timing(load.syncs.delay, *busy, heralds, grace_ns, {}, *waits)
+        timing = peer.FollowerTiming(load.syncs.delay, *busy, heralds, grace_ns, {}, *waits)
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
@@ -149,7 +149,7 @@ class Follower:
         if order := self._end.replica.receive(serve.fact):
             self._end.opened(order, serve.slot, now)
 
-    def _on_known(self, known: records.Known, now: int) -> None:
+    def _on_known(self, known: records.OrderOpened, now: int) -> None:
         if order := self._end.replica.receive(known):
             self._end.opened(order, None, now)
 
@@ -159,7 +159,7 @@ class Follower:
         if self._end.host.log.saves.delay != self._timing.saves:
             self._report_timing((), Pace.LATER, now)
 
-    def _on_closed(self, closed: records.Closed, now: int) -> None:
+    def _on_closed(self, closed: records.GrantClosed, now: int) -> None:
         if order := self._end.replica.receive(closed):
             self._end.closed(order, closed.ceiling, now)
 
@@ -183,5 +183,5 @@ class Follower:
         if order := self._end.book.open.get(fence.name):
             self._end.fence(order, now)
 
-    def _on_table(self, table: peer.Table, now: int) -> None:
+    def _on_table(self, table: peer.StreamTable, now: int) -> None:
         self._end.measure(table)

@@ -5,16 +5,16 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from entlink.link.hardware.qubits import Hold
-from entlink.link.history.log import Log
+from entlink.link.history.log import SharedLog
 from entlink.link.load import Load
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.link.turns import Turns
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
 from entlink.wire.records import Ticket
 
 
-class Lags(Protocol):
+class LagSource(Protocol):
     @property
     def by_app(self) -> dict[str, Lag]: ...
 
@@ -29,9 +29,9 @@ class Host:
     node: str
     policy: str
     reserve: float
-    log: Log
+    log: SharedLog
     load: Load
-    lags: Lags
+    lags: LagSource
     link_of_order: dict[str, str]
     """For every open order."""
     random_bytes: Callable[[int], bytes]
@@ -54,16 +54,16 @@ class Applications(Protocol):
     def answered(self, name: str, quote: Quote, now: int) -> None:
         """The lead has refused an order, or quoted one."""
 
-    def admitted(self, order: Order, now: int) -> None:
+    def admitted(self, order: LinkOrder, now: int) -> None:
         """Give a new order its client: the one that asked, or one that accepts it."""
 
-    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+    def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None:
         """Hand these pairs over."""
 
     def freed(self, hold: Hold, now: int) -> None:
         """The last of these qubits is free."""
 
-    def report(self, order: Order, now: int) -> None:
+    def report(self, order: LinkOrder, now: int) -> None:
         """The order's record has changed, or has become safe."""
 
     def caught_up(self, now: int) -> None:

@@ -7,13 +7,13 @@ recall, and of how many pairs any order has had. And a catch-up marks those that
 from collections.abc import Callable
 
 from entlink.link.history.replica import Replica
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.records import BOTH_SIDES, Record
-from entlink.wire.station_messages import Failures, Totals
+from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 
 def is_from_backups(record: Record) -> bool:
@@ -23,7 +23,7 @@ def is_from_backups(record: Record) -> bool:
 
 class OldDisks:
     def __init__(
-        self, replica: Replica, station: Channel, cancel: Callable[[Order, Reason, int], None]
+        self, replica: Replica, station: Channel, cancel: Callable[[LinkOrder, Reason, int], None]
     ) -> None:
         self._replica = replica
         self._station = station
@@ -31,21 +31,21 @@ class OldDisks:
         self._failed = FailedOrders()
         self._totals: dict[bool, Totals] = {}  # by whether they are of stored pairs
 
-    def bear_witness(self, order: Order) -> None:
+    def bear_witness(self, order: LinkOrder) -> None:
         """At the lead, of an order that has failed, once applications may be told so."""
         record = order.record
         is_news = record.ticket.terms.is_resumable and record.opened not in self._failed.reasons
         verdict = self._replica.safe_verdict(order)
         if is_news and verdict and verdict.state == "failed" and verdict.reason:
             self._failed.add(news := {record.opened: verdict.reason})
-            self._station.send(Failures(news))
+            self._station.send(FailedOrderHashes(news))
 
     def remind_station(self) -> None:
         """It may have restarted."""
         if self._failed.reasons:
-            self._station.send(Failures(self._failed.reasons))
+            self._station.send(FailedOrderHashes(self._failed.reasons))
 
-    def station_says(self, failures: Failures, now: int) -> None:
+    def station_says(self, failures: FailedOrderHashes, now: int) -> None:
         self._failed.add(failures.reasons)
         for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
             self.review(order, now)
@@ -55,7 +55,9 @@ class OldDisks:
 
     def keep_house(self) -> None:
         """Call once caught up."""
-        if self._totals and not any(o.record.doubted for o in self._replica.book.open.values()):
+        if self._totals and not any(
+            o.record.both_ends_restarted for o in self._replica.book.open.values()
+        ):
             self._totals.clear()
 
     def had_too_few(self, record: Record) -> bool:
@@ -67,9 +69,9 @@ class OldDisks:
         unlisted = 0 if record.opened > totals.forgotten_through else NEVER
         return totals.counts.get(record.opened, unlisted) < terms.pairs
 
-    def review(self, order: Order, now: int) -> None:
+    def review(self, order: LinkOrder, now: int) -> None:
         record = order.record
-        if record.doubted and not record.ended:
+        if record.both_ends_restarted and not record.ended:
             if reason := self._failed.reasons.get(record.opened):
                 self._cancel(order, reason, now)
             elif is_from_backups(record):

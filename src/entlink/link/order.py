@@ -15,10 +15,10 @@ from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 from entlink.policy.interface import Delays
 from entlink.wire.peer_messages import Fenced
-from entlink.wire.records import RECEIVER, REQUESTER, Cursor, Outcomes, Record
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record, SavedOutcomes
 
 
-class Order(Struct, eq=False):
+class LinkOrder(Struct, eq=False):
     record: Record
     name: str
     flow: str
@@ -43,7 +43,7 @@ class Order(Struct, eq=False):
     """The runs of those that it has sent to a client, and not as lost. They have no IDs."""
     fenced: Fenced | None = None
     """How far this end got with the last grant that it has stopped serving."""
-    outcomes: dict[int, Outcomes] = field(default_factory=dict)
+    outcomes: dict[int, SavedOutcomes] = field(default_factory=dict)
     """By commit stamp: this end's measurement results, until they are acknowledged."""
 
     # Its deadline
@@ -104,7 +104,7 @@ class Order(Struct, eq=False):
     """Why it is to fail, once its grant is closed."""
 
     @classmethod
-    def at(cls, node: str, record: Record) -> "Order":
+    def at(cls, node: str, record: Record) -> "LinkOrder":
         ticket = record.ticket
         flow = ticket.name.rpartition("/")[0]
         origin, _, requester = flow.partition("/")
@@ -113,11 +113,11 @@ class Order(Struct, eq=False):
         return cls(record, ticket.name, flow, side, app, stored, record.deadline, standing)
 
     @property
-    def cursor(self) -> Cursor:
+    def cursor(self) -> AckCursor:
         return self.record.cursors[self.side]
 
     @property
-    def far_cursor(self) -> Cursor:
+    def far_cursor(self) -> AckCursor:
         return self.record.cursors[1 - self.side]
 
     @property
@@ -160,7 +160,7 @@ class Order(Struct, eq=False):
     def only_holder_knows(self) -> bool:
         """Of an ended order: it is sealed, or two old disks may have lost its fulfilment."""
         record = self.record
-        return record.failure is None or (record.doubted and not self.seen_unfulfilled)
+        return record.failure is None or (record.both_ends_restarted and not self.seen_unfulfilled)
 
     def note_sent(self, start: int, end: int) -> None:
         sent = self.sent
@@ -170,7 +170,7 @@ class Order(Struct, eq=False):
             sent[:] = [run for run in sent if run.end > self.cursor.through]
         insort(sent, Lost(start, end - start, "", ""))
 
-    def keep_outcomes(self, outcomes: Outcomes) -> None:
+    def keep_outcomes(self, outcomes: SavedOutcomes) -> None:
         self.outcomes[outcomes.stamp] = outcomes
         for commit in reversed(self.record.commits):
             if commit.stamp == outcomes.stamp and commit.position >= self.cursor.through:
@@ -185,5 +185,5 @@ class Order(Struct, eq=False):
             if commit.end > through and (kept := outcomes.get(commit.stamp)):
                 if (done := through - commit.position) > 0:
                     bases, bits = (bytes(done) + each[done:] for each in (kept.bases, kept.bits))
-                    kept = Outcomes(kept.name, kept.stamp, bases, bits)
+                    kept = SavedOutcomes(kept.name, kept.stamp, bases, bits)
                 self.outcomes[commit.stamp] = kept

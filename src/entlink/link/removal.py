@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.left import from_backups
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS
@@ -24,11 +24,11 @@ from entlink.wire.records import (
     REQUESTER,
     Decided,
     Forgotten,
-    Known,
     Noted,
     Notes,
+    OrderOpened,
+    RecordedVerdict,
     Untold,
-    Verdict,
 )
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
@@ -43,7 +43,7 @@ class Removal:
         """For how long it has been removed, while this process ran. Pauses do not count."""
         self._peer_gone_ns = 0
         """And for how long it has been alone since the other node left the network."""
-        self._decided_at: dict[Order, int] = {}  # by that count
+        self._decided_at: dict[LinkOrder, int] = {}  # by that count
         self._had: set[int] | None = None
         """The stamps of its open orders at the removal, if this end was sure to have them all."""
 
@@ -86,11 +86,11 @@ class Removal:
             if not (order.saw_removal or order.recalls_removal):
                 self._note_forgetful(order)
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
-                verdict = Verdict("failed", Reason.NO_SUCH_LINK, refused=True)
+                verdict = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
                 end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
             self.review(order, now)
 
-    def review(self, order: Order, now: int) -> None:
+    def review(self, order: LinkOrder, now: int) -> None:
         end, record = self._end, order.record
         if record.notes.removed and not record.ended:
             end.cancel(order, Reason.NO_SUCH_LINK, now)
@@ -144,19 +144,19 @@ class Removal:
         for order in orders:
             end.changed(order, now)
 
-    def _note_forgetful(self, order: Order) -> None:
+    def _note_forgetful(self, order: LinkOrder) -> None:
         """Or a later process would trust the disk, which by then knows of the removal."""
         order.recalls_removal = False
         if not order.record.notes.forgetful >> order.side & 1:
             notes = Notes(forgetful=1 << order.side)
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
-    def _was_never_acknowledged(self, order: Order) -> bool:
+    def _was_never_acknowledged(self, order: LinkOrder) -> bool:
         """Only the lead had it, when the link was removed."""
         record = order.record
         is_new = self._had is not None and record.opened not in self._had
         is_unheard = order.side == REQUESTER and not (record.verdict or record.committed)
-        return is_new and is_unheard and record.doubted
+        return is_new and is_unheard and record.both_ends_restarted
 
     def _note_removal(self, *, is_whole: bool = False) -> None:
         end, was, count = self._end, self._end.book.removed, self._end.config.removals
@@ -194,39 +194,43 @@ class Removal:
         self._end.peer.reset()
         self._end.follow_sessions(now)
 
-    def _doubt(self, order: Order) -> None:
+    def _doubt(self, order: LinkOrder) -> None:
         """An end that has restarted may have an old disk."""
         end, record = self._end, order.record
         is_over = record.notes.abandoned or (record.failure and record.verdict)
         if not (end.replica.has_merged or is_over):
             is_old = end.book.lacks.is_restored
             end.replica.save(
-                Known(from_backups(record) if is_old else replace(record, doubted=True))
+                OrderOpened(
+                    from_backups(record) if is_old else replace(record, both_ends_restarted=True)
+                )
             )
 
-    def _abandon_if_lost(self, order: Order) -> None:
+    def _abandon_if_lost(self, order: LinkOrder) -> None:
         replica = self._end.replica
         if not (order.record.failure or _may_be_fulfilled(order, replica.is_safe(order))):
             replica.save(Noted(order.name, Notes(abandoned=True)), urgent=True)
 
-    def _speak_for_peer(self, order: Order, now: int) -> None:
+    def _speak_for_peer(self, order: LinkOrder, now: int) -> None:
         """The verdict comes from the requester's end, if it can."""
         end, record = self._end, order.record
         if record.verdict and record.verdict.state != "unconfirmed":
             return
         # An old disk may lack a later receiver that had the rest, so only a timetable is proof.
         is_short = order.seen_unfulfilled and order.standing
-        if record.failure and (is_short or not record.doubted):
-            verdict = Verdict("failed", _reason(order, record.failure, now))
+        if record.failure and (is_short or not record.both_ends_restarted):
+            verdict = RecordedVerdict("failed", _reason(order, record.failure, now))
             end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
 
-    def _give_up_on_holders(self, orders: list[Order]) -> None:
+    def _give_up_on_holders(self, orders: list[LinkOrder]) -> None:
         """Their node could have come back with their verdicts, for as long as it keeps those."""
         for order in orders:
             if order.side == RECEIVER and not order.record.verdict:
-                self._end.replica.publish(Decided(order.name, Verdict("unconfirmed")), Pace.URGENT)
+                self._end.replica.publish(
+                    Decided(order.name, RecordedVerdict("unconfirmed")), Pace.URGENT
+                )
 
-    def _forget(self, order: Order, now: int) -> None:
+    def _forget(self, order: LinkOrder, now: int) -> None:
         """The peer's copy is then dropped too, should that node ever be back."""
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
@@ -236,7 +240,7 @@ class Removal:
         end.changed(order, now)
 
 
-def _may_be_fulfilled(order: Order, is_safe: bool) -> bool:
+def _may_be_fulfilled(order: LinkOrder, is_safe: bool) -> bool:
     """A holder is told `complete` only once its node knows that both ends have sealed the order.
 
     It must also have heard that the receiver has every pair, which this end no longer passes on.
@@ -246,7 +250,7 @@ def _may_be_fulfilled(order: Order, is_safe: bool) -> bool:
     return is_sealed and (order.standing or record.cursors[RECEIVER].through >= record.committed)
 
 
-def _reason(order: Order, failure: Reason, now: int) -> Reason:
+def _reason(order: LinkOrder, failure: Reason, now: int) -> Reason:
     """The holder may have had one of its own first."""
     if failure is not Reason.NO_SUCH_LINK:
         return failure

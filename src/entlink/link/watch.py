@@ -6,7 +6,7 @@ copies are lost, whatever should have followed is late, and a probe repairs the 
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
 from entlink.model.time import MAX_DRIFT, MS, SECOND
@@ -22,7 +22,7 @@ class Watch:
         self._alarms = alarms
         self._peer = peer
         self._station = station
-        self._since: dict[Order | None, int] = {}  # since when the peer has owed a word
+        self._since: dict[LinkOrder | None, int] = {}  # since when the peer has owed a word
 
     def expect_sync(self, sync_ns: int, now: int) -> None:
         if _SYNC not in self._since:
@@ -42,7 +42,7 @@ class Watch:
     def answered(self) -> None:
         self._alarms.pop((self._probe_station, None), None)
 
-    def heralded(self, order: Order, now: int) -> None:
+    def heralded(self, order: LinkOrder, now: int) -> None:
         """After a grant's last herald comes the other application's acknowledgement, or verdict."""
         if order.fenced and order.fenced.position == order.heralded:
             if order.side != REQUESTER:
@@ -51,19 +51,19 @@ class Watch:
             elif order.far_cursor.through < order.heralded:
                 self._expect(order, MS, now)
 
-    def acknowledged(self, order: Order) -> None:
+    def acknowledged(self, order: LinkOrder) -> None:
         if order.side == REQUESTER or not order.record.ended:
             self.forget(order)
 
-    def forget(self, owed: Order | None) -> None:
+    def forget(self, owed: LinkOrder | None) -> None:
         if self._since.pop(owed, 0):
             del self._alarms[self._probe_peer, owed]
 
-    def _expect(self, owed: Order | None, usual_ns: int, now: int) -> None:
+    def _expect(self, owed: LinkOrder | None, usual_ns: int, now: int) -> None:
         self._since[owed] = now
         self._alarms[self._probe_peer, owed] = now + usual_ns + self._peer.patience_ns
 
-    def _probe_peer(self, owed: Order | None, now: int) -> None:
+    def _probe_peer(self, owed: LinkOrder | None, now: int) -> None:
         since = self._since[owed]
         if owed and (owed.record.verdict or now - since > _LONGEST_WAIT_NS):
             del self._since[owed]  # keep-alives see to the rest

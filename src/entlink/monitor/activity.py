@@ -25,7 +25,7 @@ class Activity:
     """One of those waits was at least so long."""
 
 
-class Sample(Struct, frozen=True):
+class ActivitySample(Struct, frozen=True):
     """The whole network at one moment. Counts are per second."""
 
     time_s: float
@@ -81,7 +81,7 @@ def add_up(parts: Iterable[Rates]) -> Rates:
     return dict(whole)
 
 
-def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> Sample:
+def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> ActivitySample:
     activities = list(activities)
     rates = add_up(rates for activity in activities for rates in activity.by_link.values())
     waits = add_up(activity.waits for activity in activities)
@@ -89,7 +89,7 @@ def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> 
     reached_ms = max((activity.long_wait_ms for activity in activities), default=0)
     estimates = (quantile(buckets, share, reached_ms) for share in (0.5, 0.9, 0.99))
     p50, p90, p99 = (min(estimate, reached_ms) for estimate in estimates)
-    return Sample(
+    return ActivitySample(
         time_s,
         bool(activities),
         rates.get("fulfilled", 0.0),

@@ -16,7 +16,7 @@ _OF_A_NODE = ("catching_up", "draining")
 logger = logging.getLogger("entlink.monitor")
 
 
-class Event(Struct, frozen=True):
+class NetworkEvent(Struct, frozen=True):
     time_s: float
     """When it was noticed."""
     subject: str
@@ -32,7 +32,7 @@ def has_restarted(old: Report, new: Report) -> bool:
 
 class Events:
     def __init__(self) -> None:
-        self.latest: deque[Event] = deque(maxlen=MAX_EVENTS)
+        self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
         """Newest first."""
         self._states: dict[str, str] = {}
         self._station_runs: dict[str, dict[str, int]] = {}
@@ -40,7 +40,7 @@ class Events:
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
-            self._add(Event(time_s, new.node, "restarted", "its counters begin again"))
+            self._add(NetworkEvent(time_s, new.node, "restarted", "its counters begin again"))
         earlier = {link.peer: link for link in old.links}
         heard, runs = self._station_runs.get(new.node, {}), {}
         for link in new.links:
@@ -48,10 +48,12 @@ class Events:
             last_run = before.station_run or heard.get(link.peer, 0)
             runs[link.peer] = link.station_run or last_run
             if last_run not in (0, runs[link.peer]):
-                self._add(Event(time_s, name, "station_restarted"))
+                self._add(NetworkEvent(time_s, name, "station_restarted"))
             has_fallen = any(link.counters.get(key, 0) < n for key, n in before.counters.items())
             if has_fallen and not is_new_run:
-                self._add(Event(time_s, name, "reset", f"its counters at {new.node} begin again"))
+                self._add(
+                    NetworkEvent(time_s, name, "reset", f"its counters at {new.node} begin again")
+                )
         self._station_runs[new.node] = runs
 
     def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:
@@ -67,8 +69,8 @@ class Events:
                 state = was  # its node's event says so, once for all its links
             self._states[view.name] = state
             if state != was:
-                self._add(Event(time_s, view.name, state, view.why))
+                self._add(NetworkEvent(time_s, view.name, state, view.why))
 
-    def _add(self, event: Event) -> None:
+    def _add(self, event: NetworkEvent) -> None:
         self.latest.appendleft(event)
         logger.info("%s: %s", event.subject, event.kind, extra={"detail": event.detail})

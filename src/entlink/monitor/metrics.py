@@ -12,7 +12,7 @@ from prometheus_client.registry import Collector
 from entlink.model.names import link_name
 from entlink.monitor.overview import SERVING, LinkCondition, by_reason
 from entlink.monitor.setbacks import groups_in
-from entlink.monitor.watch import Snapshot
+from entlink.monitor.watch import NetworkSnapshot
 from entlink.wire.client_messages import WAIT_BUCKETS, Report
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -45,7 +45,7 @@ class _Figures(Collector):
         return self._families
 
 
-def exposition(snapshot: Snapshot, *, traffic: bool) -> bytes:
+def exposition(snapshot: NetworkSnapshot, *, traffic: bool) -> bytes:
     """Without `traffic`, nothing in it depends on anybody's orders."""
     reports = [reading for reading in snapshot.readings.values() if isinstance(reading, Report)]
     families = [*_health(snapshot, reports)]
@@ -55,7 +55,7 @@ def exposition(snapshot: Snapshot, *, traffic: bool) -> bytes:
     return generate_latest(_Figures(families))
 
 
-def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
+def _health(snapshot: NetworkSnapshot, reports: list[Report]) -> Iterator[Metric]:
     overview = snapshot.overview
     yield _family(
         "healthy", "1 if every node and link serves.", "", [([], overview.health == "ok")]
@@ -76,13 +76,15 @@ def _health(snapshot: Snapshot, reports: list[Report]) -> Iterator[Metric]:
     yield _family("node_disk_trouble", "1 if its disk is failing or too slow.", "node", disks)
 
 
-def _measurements(snapshot: Snapshot, fields: dict[str, tuple[str, str]]) -> Iterator[Metric]:
+def _measurements(
+    snapshot: NetworkSnapshot, fields: dict[str, tuple[str, str]]
+) -> Iterator[Metric]:
     for field, (name, meaning) in fields.items():
         values = (([k.name], getattr(k.measured, field, None)) for k in snapshot.overview.links)
         yield _family(name, meaning, "link", ((k, v) for k, v in values if v is not None))
 
 
-def _load(snapshot: Snapshot) -> Iterator[Metric]:
+def _load(snapshot: NetworkSnapshot) -> Iterator[Metric]:
     links = snapshot.overview.links
     census = Counter(link.state for link in links)
     counts = (([state], census[state]) for state in get_args(LinkCondition))

@@ -11,7 +11,7 @@ from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
 from entlink.monitor.probe import (
     NoAnswer,
-    Probe,
+    NodeProbe,
     Reading,
     ask_each,
     credential_trouble,
@@ -92,7 +92,7 @@ async def survey(
     if nodes:
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
         asked = [node for node in asked if node in near or node in nodes]
-    readings = await ask_each(layout, asked, Probe.inspect, timeout_s)
+    readings = await ask_each(layout, asked, NodeProbe.inspect, timeout_s)
     overview = assess(network, readings)
     return overview.around(nodes) if nodes else overview, readings
 

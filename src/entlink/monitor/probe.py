@@ -28,7 +28,7 @@ class NoAnswer(Struct, frozen=True):
 Reading = Report | NoAnswer
 
 
-class Probe:
+class NodeProbe:
     """One connection to one node. After a failure it stays closed until the next question."""
 
     def __init__(self, layout: Layout, node: str, timeout_s: float) -> None:
@@ -101,7 +101,7 @@ def watched_nodes(layout: Layout, network: Network) -> list[str]:
 async def ask_each(
     layout: Layout,
     nodes: Iterable[str],
-    question: Callable[[Probe], Awaitable[T]],
+    question: Callable[[NodeProbe], Awaitable[T]],
     timeout_s: float,
 ) -> dict[str, T]:
     """Ask all at once, so that any number of silent nodes costs one timeout."""
@@ -111,7 +111,7 @@ async def ask_each(
 
 
 async def ask(
-    layout: Layout, node: str, question: Callable[[Probe], Awaitable[T]], timeout_s: float
+    layout: Layout, node: str, question: Callable[[NodeProbe], Awaitable[T]], timeout_s: float
 ) -> T:
-    async with aclosing(Probe(layout, node, timeout_s)) as probe:
+    async with aclosing(NodeProbe(layout, node, timeout_s)) as probe:
         return await question(probe)

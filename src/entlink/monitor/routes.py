@@ -12,7 +12,7 @@ from entlink.monitor import metrics
 from entlink.monitor.detail import LinkDetail
 from entlink.monitor.overview import SERVING, VERSION, Overview
 from entlink.monitor.setbacks import groups_in
-from entlink.monitor.watch import Snapshot, TooManyDetails
+from entlink.monitor.watch import NetworkSnapshot, TooManyDetails
 
 MAX_GROUPS = 100
 OPEN_ROUTES = ("metrics", "healthz")
@@ -34,7 +34,9 @@ class Response(NamedTuple):
 
 class Routes:
     def __init__(
-        self, snapshot: Callable[[], Snapshot | None], detail: Callable[[str], LinkDetail | None]
+        self,
+        snapshot: Callable[[], NetworkSnapshot | None],
+        detail: Callable[[str], LinkDetail | None],
     ) -> None:
         self._snapshot = snapshot
         self._detail = detail
@@ -90,7 +92,7 @@ def error(status: HTTPStatus, message: str) -> Response:
     return _json({"error": message}, status)
 
 
-def _network(snapshot: Snapshot) -> Response:
+def _network(snapshot: NetworkSnapshot) -> Response:
     return _json(
         {
             "version": VERSION,

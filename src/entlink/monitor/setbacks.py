@@ -8,7 +8,7 @@ from msgspec import Struct
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Cause, Reason
 from entlink.monitor.meanings import label, meaning
-from entlink.monitor.probe import NoAnswer, Probe, Reading, ask_each, watched_nodes
+from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each, watched_nodes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.wire.client_messages import LinkReport, Report, Setback
@@ -55,7 +55,7 @@ async def gather(
     With words or `each`, a group has all its recent orders.
     """
 
-    async def ask(probe: Probe) -> Reading:
+    async def ask(probe: NodeProbe) -> Reading:
         report = await probe.inspect()
         if (words or each) and isinstance(report, Report):
             for link in _links_in(report):

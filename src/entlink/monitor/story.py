@@ -34,7 +34,7 @@ class Testimony(Struct, frozen=True):
     no_answer: str | None = None
 
 
-class Story(Struct, frozen=True):
+class Explanation(Struct, frozen=True):
     order: str
     outcome: Outcome
     reason: Reason | None
@@ -45,7 +45,7 @@ class Story(Struct, frozen=True):
     version: int = VERSION
 
 
-async def investigate(layout: Layout, order: str, timeout_s: float) -> Story:
+async def investigate(layout: Layout, order: str, timeout_s: float) -> Explanation:
     """Hear the requester's node, and the peer that it names or else all that it has ever had."""
     origin = _origin_of(order)
     network = load_network(layout)
@@ -68,7 +68,7 @@ async def investigate(layout: Layout, order: str, timeout_s: float) -> Story:
     return piece_together(order, {node: task.result() for node, task in asked.items()})
 
 
-def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Story:
+def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Explanation:
     origin = _origin_of(order)
     known = {node: a for node, a in answers.items() if isinstance(a, Status) and a.terms}
     receiver = known[origin].peer if origin in known else next(iter(known), None)
@@ -79,13 +79,13 @@ def piece_together(order: str, answers: Mapping[str, Status | NoAnswer]) -> Stor
         elif receiver is None and (isinstance(answer, NoAnswer) or answer.state != "unknown"):
             ends.append(_testimony(node, "neighbour", answer))
     if not known:
-        return Story(order, "unknown", None, None, ends)
+        return Explanation(order, "unknown", None, None, ends)
     best = min(known.values(), key=lambda status: _BY_FINALITY.index(outcome_of(status)))
     if origin in known and known[origin].refusal and best.state != "fulfilled":
         best = known[origin]  # which is what the client was told
     if refusal := best.refusal:
-        return Story(order, outcome_of(best), refusal.reason, best, ends, refusal.cause)
-    return Story(order, outcome_of(best), best.reason, best, ends)
+        return Explanation(order, outcome_of(best), refusal.reason, best, ends, refusal.cause)
+    return Explanation(order, outcome_of(best), best.reason, best, ends)
 
 
 def outcome_of(status: Status) -> Outcome:

@@ -13,11 +13,17 @@ from msgspec import Struct
 
 from entlink.model.names import ends_of
 from entlink.monitor import activity
-from entlink.monitor.activity import Activity, Rates, Sample
+from entlink.monitor.activity import Activity, ActivitySample, Rates
 from entlink.monitor.detail import LinkDetail, link_detail
-from entlink.monitor.events import Event, Events, has_restarted
+from entlink.monitor.events import Events, NetworkEvent, has_restarted
 from entlink.monitor.overview import Overview, assess
-from entlink.monitor.probe import Probe, Reading, credential_trouble, has_moved_away, watched_nodes
+from entlink.monitor.probe import (
+    NodeProbe,
+    Reading,
+    credential_trouble,
+    has_moved_away,
+    watched_nodes,
+)
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -37,7 +43,7 @@ MAX_DETAILS = 16
 logger = logging.getLogger("entlink.monitor")
 
 
-class Snapshot(Struct, frozen=True):
+class NetworkSnapshot(Struct, frozen=True):
     """Never changed once made, so other threads may read it."""
 
     time_s: float
@@ -45,9 +51,9 @@ class Snapshot(Struct, frozen=True):
     overview: Overview
     rates: dict[str, Rates]
     """By link, for those on which anything happened."""
-    history: tuple[Sample, ...]
+    history: tuple[ActivitySample, ...]
     readings: dict[str, Reading]
-    events: tuple[Event, ...]
+    events: tuple[NetworkEvent, ...]
 
 
 @dataclass
@@ -76,7 +82,7 @@ class TooManyDetails(Exception):
 
 class Watcher:
     def __init__(self, layout: Layout, interval_s: float | None, timeout_s: float) -> None:
-        self.snapshot: Snapshot | None = None
+        self.snapshot: NetworkSnapshot | None = None
         """None until every node has answered or timed out once."""
         self._layout = layout
         self._network_stamp = self._stamp()
@@ -84,12 +90,12 @@ class Watcher:
         self._watched = watched_nodes(layout, self._network)
         self._chosen_interval_s = interval_s
         self._timeout_s = timeout_s
-        self._probes: dict[str, Probe] = {}
+        self._probes: dict[str, NodeProbe] = {}
         self._pollers: dict[str, asyncio.Task[None]] = {}
         self._readings: dict[str, Reading] = {}
         self._pollings: dict[str, Polling] = {}
         self._activities: dict[str, Activity] = {}
-        self._history: deque[Sample] = deque(maxlen=HISTORY_SAMPLES)
+        self._history: deque[ActivitySample] = deque(maxlen=HISTORY_SAMPLES)
         self._events = Events()
         self._details: dict[str, asyncio.Task[LinkDetail]] = {}
 
@@ -135,12 +141,12 @@ class Watcher:
                 table.pop(node, None)
         for index, node in enumerate(self._watched):
             if node not in self._pollers:
-                self._probes[node] = probe = Probe(self._layout, node, self._timeout_s)
+                self._probes[node] = probe = NodeProbe(self._layout, node, self._timeout_s)
                 self._pollings[node] = Polling()
                 delay_s = 0.9 * self.interval_s * index / len(self._watched)
                 self._pollers[node] = group.create_task(self._poll(node, probe, delay_s))
 
-    async def _poll(self, node: str, probe: Probe, delay_s: float) -> None:
+    async def _poll(self, node: str, probe: NodeProbe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
             old, polling = None, self._pollings[node]
@@ -182,7 +188,7 @@ class Watcher:
         }
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
-        self.snapshot = Snapshot(now_s, self.interval_s, overview, rates, *past)
+        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past)
 
     def _follow_folder(self) -> None:
         try:

@@ -7,7 +7,7 @@ from entlink.model.orders import Lost, Quote, Reason, Terms
 from entlink.model.runs import count_between, union
 from entlink.model.time import in_words
 from entlink.monitor.meanings import label, meaning
-from entlink.monitor.story import Story, Testimony, outcome_of
+from entlink.monitor.story import Explanation, Testimony, outcome_of
 from entlink.wire.client_messages import Status
 
 WIDTH = 96
@@ -22,14 +22,14 @@ _VERDICTS = {
 _PERIODIC = ("fulfilled", "failed", "running")
 
 
-def tell(story: Story) -> str:
+def tell(story: Explanation) -> str:
     why = f" ({label(story.reason, story.cause)})" if story.reason else ""
     headline = f"{story.order}: {story.outcome}{why}"
     sections = [[headline], [*_request(story), *_fate(story)], [*map(_account, story.ends)]]
     return "\n\n".join("\n".join(map(_wrap, lines)) for lines in sections)
 
 
-def _request(story: Story) -> Iterable[str]:
+def _request(story: Explanation) -> Iterable[str]:
     status = story.status
     if status and status.terms:
         node, app, _ = story.order.split("/")
@@ -40,7 +40,7 @@ def _request(story: Story) -> Iterable[str]:
             yield f"It was admitted with a chance of {percent(status.chance)}."
 
 
-def _fate(story: Story) -> Iterable[str]:
+def _fate(story: Explanation) -> Iterable[str]:
     status = story.status
     because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
     if status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
@@ -70,7 +70,9 @@ def _cannot_say(end: Testimony) -> bool:
     return end.role == "requester" and (end.status is None or end.status.state == "catching_up")
 
 
-def _fate_of_standing(story: Story, status: Status, terms: Terms, because: str) -> Iterable[str]:
+def _fate_of_standing(
+    story: Explanation, status: Status, terms: Terms, because: str
+) -> Iterable[str]:
     through = min(status.acknowledged)
     sets = (through - _lost_before(status, through)) // terms.pairs
     served = f"a set in {sets} of its {terms.periods} periods"

@@ -10,8 +10,8 @@ from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.orders import Reason, Terms
-from entlink.node.connection import Connection, wildcards_in
-from entlink.node.histogram import Waits
+from entlink.node.connection import ClientConnection, wildcards_in
+from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
 from entlink.wire.client_messages import VERSION, Accept, Error, Event, Hello, Request, Welcome
 
@@ -19,14 +19,14 @@ ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
 
 
-def takes_periods(connection: Connection, terms: Terms) -> bool:
+def takes_periods(connection: ClientConnection, terms: Terms) -> bool:
     limits, periods = connection.acceptance, terms.periods or 0
     return bool(
         limits and periods <= limits.max_periods and periods * terms.pairs <= limits.max_pairs
     )
 
 
-def has_room_for(connection: Connection, terms: Terms) -> bool:
+def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
     """Whether an order is within the limits of its `accept`."""
     limits = connection.acceptance
     return (
@@ -41,14 +41,14 @@ def has_room_for(connection: Connection, terms: Terms) -> bool:
 class Clients:
     def __init__(self, config: NodeConfig) -> None:
         self.config = config
-        self.connections: dict[int, Connection] = {}
-        self.strangers: dict[Connection, int] = {}
+        self.connections: dict[int, ClientConnection] = {}
+        self.strangers: dict[ClientConnection, int] = {}
         """Those that have yet to say `hello`, and by when they must."""
-        self.outbox: dict[Connection, list[Event]] = {}
-        self._by_app: dict[str, dict[str, Connection]] = {}  # then by client
+        self.outbox: dict[ClientConnection, list[Event]] = {}
+        self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
         self.lags = Lags(self._by_app)
-        self.waits = Waits()
+        self.waits = WaitHistogram()
         """On all links, also those that have been removed."""
 
     @property
@@ -58,11 +58,11 @@ class Clients:
         return self.lags.wake_at
 
     def open(self, number: int, now: int) -> None:
-        connection = Connection(number, self.outbox, now)
+        connection = ClientConnection(number, self.outbox, now)
         self.connections[number] = connection
         self.strangers[connection] = now + HELLO_WITHIN_NS
 
-    def forget(self, connection: Connection) -> None:
+    def forget(self, connection: ClientConnection) -> None:
         connection.closed = True
         connection.incoming.clear()
         if self.connections.pop(connection.number, None):
@@ -75,7 +75,7 @@ class Clients:
             if not clients:
                 del self._by_app[connection.app]
 
-    def greet(self, connection: Connection, hello: Request) -> Connection | None:
+    def greet(self, connection: ClientConnection, hello: Request) -> ClientConnection | None:
         """Returns the same client's earlier connection, which this one replaces."""
         if not isinstance(hello, Hello):
             connection.reject(Error("denied", "the first request must be `hello`"))
@@ -95,7 +95,9 @@ class Clients:
         free = self.config.max_clients - (len(self.connections) - len(self.strangers))
         return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
 
-    def _welcome(self, connection: Connection, hello: Hello, digest: bytes) -> Connection | None:
+    def _welcome(
+        self, connection: ClientConnection, hello: Hello, digest: bytes
+    ) -> ClientConnection | None:
         connection.app, connection.client = hello.app, hello.client
         connection.token_digest, connection.greeted_at = digest, hello.now
         connection.clock.trust(steady=hello.steady is True)
@@ -122,17 +124,17 @@ class Clients:
             if limit <= now:
                 connection.reject(Error("busy", "no `hello` came in time"))
 
-    def is_operator(self, connection: Connection) -> bool:
+    def is_operator(self, connection: ClientConnection) -> bool:
         known = self.config.applications.get(connection.app)  # Last words can outlast a reload.
         return known is not None and known.operator
 
-    def find(self, app: str, client: str) -> Connection | None:
+    def find(self, app: str, client: str) -> ClientConnection | None:
         return self._by_app.get(app, {}).get(client)
 
     def count(self, app: str) -> int:
         return len(self._by_app.get(app, ()))
 
-    def accept(self, connection: Connection, acceptance: Accept) -> bool:
+    def accept(self, connection: ClientConnection, acceptance: Accept) -> bool:
         """If not, the client is told, and goes on accepting what it did."""
         app = connection.app
         wildcards = self._wildcards[app] - connection.wildcards + wildcards_in(acceptance)
@@ -144,14 +146,14 @@ class Clients:
         connection.accept(acceptance)
         return True
 
-    def accepting(self, app: str, order: str) -> list[Connection]:
+    def accepting(self, app: str, order: str) -> list[ClientConnection]:
         return [
             connection
             for connection in self._by_app.get(app, {}).values()
             if not connection.closed and connection.accepts(order)
         ]
 
-    def receiver(self, app: str, order: str, terms: Terms) -> Connection | Reason:
+    def receiver(self, app: str, order: str, terms: Terms) -> ClientConnection | Reason:
         """The connection that would take a new order, or why none would."""
         candidates = self.accepting(app, order)
         for connection in candidates:

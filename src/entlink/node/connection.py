@@ -26,8 +26,10 @@ _REMEMBERED_SENDERS = 1024
 _log = logging.getLogger("entlink.clients")
 
 
-class Connection:
-    def __init__(self, number: int, outbox: "dict[Connection, list[Event]]", now: int) -> None:
+class ClientConnection:
+    def __init__(
+        self, number: int, outbox: "dict[ClientConnection, list[Event]]", now: int
+    ) -> None:
         self.number = number
         self.app = ""
         """Empty until the client has proved who it is."""

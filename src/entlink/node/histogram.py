@@ -7,7 +7,7 @@ from entlink.model.time import MS
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
 
 
-class Waits:
+class WaitHistogram:
     def __init__(self) -> None:
         self.buckets: Counter[str] = Counter()
         self.sum_ms = 0.0

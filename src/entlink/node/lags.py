@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 
 _QUICK_NS = 800 * US
 _CREDIBLE_NS = 20 * MS
@@ -44,7 +44,7 @@ class _Pinging:
 
 
 class Lags:
-    def __init__(self, connections: dict[str, dict[str, Connection]]) -> None:
+    def __init__(self, connections: dict[str, dict[str, ClientConnection]]) -> None:
         """`connections` are by application, then by client."""
         self.by_app: dict[str, Lag] = {}
         self.news: list[str] = []
@@ -52,13 +52,13 @@ class Lags:
         self.wake_at = NEVER
         self._connections = connections
         self._apps: dict[str, _Application] = {}
-        self._pinging: dict[Connection, _Pinging] = {}
+        self._pinging: dict[ClientConnection, _Pinging] = {}
 
-    def opened(self, connection: Connection, now: int) -> None:
+    def opened(self, connection: ClientConnection, now: int) -> None:
         self._pinging[connection] = _Pinging(now)
         connection.ping(now)
 
-    def closed(self, connection: Connection) -> None:
+    def closed(self, connection: ClientConnection) -> None:
         self._pinging.pop(connection, None)
 
     def keep_only(self, applications: Container[str]) -> None:
@@ -92,7 +92,7 @@ class Lags:
                 )
                 connection.ping(now)
 
-    def ponged(self, connection: Connection, now: int) -> None:
+    def ponged(self, connection: ClientConnection, now: int) -> None:
         """The better of the last two counts, so a crowd that dials at once is soon forgotten."""
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
@@ -109,7 +109,7 @@ class Lags:
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
             self.wake_at = min(self.wake_at, pinging.next_at)
 
-    def ordered(self, connection: Connection, now: int) -> None:
+    def ordered(self, connection: ClientConnection, now: int) -> None:
         """An order that answers the welcome can overtake the first pong, and says as much."""
         pinging = self._pinging.get(connection)
         if pinging and not pinging.pause_ns and 0 < now - (pinging.sent_at or now) <= _UNREAD_NS:

@@ -8,7 +8,7 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.host import Host
 from entlink.link.lead.lead import Lead
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.link.removal import Removal
 from entlink.model.config import LinkEnd
 from entlink.model.names import is_quote
@@ -17,24 +17,24 @@ from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.service.crowding import ask_for_room
 from entlink.node.service.holders import Holders
-from entlink.node.service.last_words import LastWords
-from entlink.node.service.losses import forsake
+from entlink.node.service.last_words import OwedReports
+from entlink.node.service.losses import void_through
 from entlink.node.service.placing import Placing
 from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
 from entlink.node.service.receiving import Receiving
 from entlink.node.service.tally import Tally
 from entlink.node.service.verdicts import Verdicts
-from entlink.node.service.waits import Waits
+from entlink.node.service.waits import DiskWaits
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.records import REQUESTER
 
 
-class Link:
+class ServedLink:
     """To its end, this is `Applications`."""
 
     def __init__(
-        self, host: Host, config: LinkEnd, clients: Clients, parking: "Parking[Link]"
+        self, host: Host, config: LinkEnd, clients: Clients, parking: "Parking[ServedLink]"
     ) -> None:
         self.end = end = End(host, config)
         self.lead = Lead(end) if end.leads else None
@@ -46,8 +46,8 @@ class Link:
         self.holders = Holders(end, self.readers, clients)
         self.progress = Progress(end, self.readers, self.verdicts, self.holders)
         self.receiving = Receiving(end, self.readers, clients)
-        self.waits = Waits(end)
-        self.last_words = LastWords(end, self.readers, clients)
+        self.waits = DiskWaits(end)
+        self.last_words = OwedReports(end, self.readers, clients)
         self._lags = clients.lags
         self._parking = parking
         self.objection = self.receiving.objection
@@ -72,7 +72,7 @@ class Link:
             self.tally.answered(quote, now)
         self.placing.answered(name, quote, now)
 
-    def admitted(self, order: Order, now: int) -> None:
+    def admitted(self, order: LinkOrder, now: int) -> None:
         if order.side == REQUESTER:
             self.placing.admitted(order, now)
         else:
@@ -83,7 +83,7 @@ class Link:
         if hold.sent_to:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
 
-    def report(self, order: Order, now: int) -> None:
+    def report(self, order: LinkOrder, now: int) -> None:
         fences = self.end.fences
         if order.record.notes.removed or self.end.config.is_removed:
             self.removal.review(order, now)
@@ -97,14 +97,14 @@ class Link:
         if self.progress.claims:
             self.progress.answer_claim(order, now)
         self.readers.report(order, now)
-        if order.record.doubted:
+        if order.record.both_ends_restarted:
             self.verdicts.speak_for_waiting_heir(order, now)
         if self.verdicts.unrecorded:
             self.verdicts.confirm(order)
         if self.waits.by_order:
             self.waits.review(order, now)
         if not order.attended:
-            self._forsake_if_unread(order)
+            self._void_if_unread(order)
         if order.record.failure:
             self.verdicts.await_verdict(order, now)
 
@@ -124,13 +124,13 @@ class Link:
         self._parking.resume(self, now)
         self.receiving.adopt_orphans(now)
 
-    def _forsake_if_unread(self, order: Order) -> None:
+    def _void_if_unread(self, order: LinkOrder) -> None:
         if order.stored and order not in self.readers and order.name in self.end.book.open:
-            forsake(self.end, order, is_last_chance=False)
+            void_through(self.end, order, is_last_chance=False)
 
     # What its node asks
 
-    def restate(self, order: Order, deadline: int, client_clock: ClientClock, now: int) -> None:
+    def restate(self, order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> None:
         """The holder has said when its deadline is, which the lead may be waiting to hear."""
         if deadlines.restate(order, deadline, client_clock, now):
             self.end.role.new_condition(now)
@@ -152,7 +152,7 @@ class Link:
             deadlines.refine(order, end.clock)
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
-            self._forsake_if_unread(order)
+            self._void_if_unread(order)
         end.hardware.keep_house(has_grants=bool(end.grants.queue))
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)

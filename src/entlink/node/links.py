@@ -8,48 +8,48 @@ from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
-from entlink.node.link import Link
+from entlink.node.link import ServedLink
 from entlink.wire.channel import Channel
 from entlink.wire.records import Entry
 
 
-class Links:
+class NodeLinks:
     def __init__(self, host: Host, clients: Clients) -> None:
-        self.stirred: dict[Link, None] = {}
+        self.stirred: dict[ServedLink, None] = {}
         """Those that may have something to send."""
-        self.wake_at: dict[Link, int] = {}
-        self.by_channel: dict[bytes, tuple[Link, Channel]] = {}
-        self.parking = Parking[Link](clients.is_operator)
-        self._by_name: dict[str, Link] = {}
+        self.wake_at: dict[ServedLink, int] = {}
+        self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
+        self.parking = Parking[ServedLink](clients.is_operator)
+        self._by_name: dict[str, ServedLink] = {}
         self.log = host.log
         self._host = host
         self._clients = clients
         self.get = self._by_name.get
 
-    def __iter__(self) -> Iterator[Link]:
+    def __iter__(self) -> Iterator[ServedLink]:
         """Removed ones too, which answer for their orders like any other."""
         return iter(self._by_name.values())
 
     @property
-    def present(self) -> list[Link]:
+    def present(self) -> list[ServedLink]:
         return [link for link in self if not link.end.config.is_removed]
 
     @property
-    def removed(self) -> list[Link]:
+    def removed(self) -> list[ServedLink]:
         return [link for link in self if link.end.config.is_removed]
 
-    def use(self, name: str) -> Link | None:
+    def use(self, name: str) -> ServedLink | None:
         """The link of this name, which will transmit before the node next sleeps."""
         if link := self._by_name.get(name):
             self.stirred[link] = None
         return link
 
-    def of_order(self, name: str) -> Link | None:
+    def of_order(self, name: str) -> ServedLink | None:
         if (link := self._host.link_of_order.get(name)) is None:
             link = link_of_filed(self._host.log.ledger, name)
         return self.use(link)
 
-    def asked_on(self, name: str) -> Link | None:
+    def asked_on(self, name: str) -> ServedLink | None:
         """The link whose lead has yet to answer for an order of this name."""
         return self._by_name.get(self._host.link_of_request.get(name, ""))
 
@@ -99,12 +99,12 @@ class Links:
         for new in ends.values():
             self._add(new)
 
-    def _add_removed(self, name: str) -> Link:
+    def _add_removed(self, name: str) -> ServedLink:
         (peer,) = {*ends_of(name)} - {self._host.node}
         return self._add(LinkEnd.removed(peer, 0))
 
-    def _add(self, config: LinkEnd) -> Link:
-        link = Link(self._host, config, self._clients, self.parking)
+    def _add(self, config: LinkEnd) -> ServedLink:
+        link = ServedLink(self._host, config, self._clients, self.parking)
         self._by_name[link.end.link] = link
         self.by_channel.update({channel.id: (link, channel) for channel in link.end.channels})
         return link

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from entlink.link.history.log import Log
+from entlink.link.history.log import SharedLog
 from entlink.link.host import Host
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
@@ -19,9 +19,9 @@ from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.requests import Requests
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.link import Link
-from entlink.node.links import Links
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
@@ -52,17 +52,17 @@ class Node:
     ) -> None:
         self._clients = clients = Clients(config)
         self.load = load = Load()
-        self._log = Log(ledger, load, now)
+        self._log = SharedLog(ledger, load, now)
         settings = config.name, config.policy, config.reserve
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes)
         self._host.draining = config.starts_drained
-        self._links = Links(self._host, clients)
+        self._links = NodeLinks(self._host, clients)
         console = Console(self._links, clients, self._host, now)
         self._requests = Requests(self._links, clients, console)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._timers_at = self._timers_set_at = self._disk_done_at = now
-        self._syncing: list[Link] = []
-        self._heralded: Link | None = None  # whose end has an `unnoted` herald
+        self._syncing: list[ServedLink] = []
+        self._heralded: ServedLink | None = None  # whose end has an `unnoted` herald
         self._links.recover(config, now)
 
     @property
@@ -205,7 +205,7 @@ class Node:
         self._log.hurry()
 
     @property
-    def links(self) -> Links:
+    def links(self) -> NodeLinks:
         return self._links
 
     def link_states(self, now: int) -> dict[str, client.LinkState]:
@@ -219,7 +219,7 @@ class Node:
         self._take_lines(output, now)
         return output
 
-    def _note_herald(self, link: Link, now: int) -> None:
+    def _note_herald(self, link: ServedLink, now: int) -> None:
         self._heralded = None
         try:
             link.end.note_herald()
@@ -266,7 +266,7 @@ class Node:
         self._log.report(error, now)
         self._links.tell_condition(now)
 
-    def _fall_out_of_step(self, link: Link, error: DiskError, now: int) -> None:
+    def _fall_out_of_step(self, link: ServedLink, error: DiskError, now: int) -> None:
         """The archive could not be read, so a fact may be half applied: catch up afresh."""
         link.end.peer.reset()
         self._report(error, now)
@@ -292,7 +292,7 @@ class Node:
             if link.verdicts.listening_since:
                 link.verdicts.listening_since = now
 
-    def _hang_up(self, connection: Connection, now: int) -> None:
+    def _hang_up(self, connection: ClientConnection, now: int) -> None:
         if self._heralded:
             self._note_herald(self._heralded, now)
         self._clients.forget(connection)

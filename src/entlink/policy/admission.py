@@ -512,12 +512,12 @@ class Admission(Schedule):
 
     # Standing orders
 
-    def _judge_standing(self, job: Job, now: int) -> standing_admission.Ruling:
+    def _judge_standing(self, job: Job, now: int) -> standing_admission.StandingRuling:
         refusal = standing_admission.beyond_the_hardware(self, self.reserve, job)
         if not refusal and self._has_no_place(job):
             refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)
         if refusal:
-            return standing_admission.Ruling(refusal)
+            return standing_admission.StandingRuling(refusal)
         return standing_admission.judge(self, job, now)
 
     def _admit_standing(self, job: Job, now: int) -> Quote:

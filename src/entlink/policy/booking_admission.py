@@ -25,7 +25,7 @@ _LAST_PAIRS = 12
 """Instalments make up for bad luck, but for that of the last few pairs a line must leave time."""
 
 
-class Ruling(NamedTuple):
+class BookingRuling(NamedTuple):
     chance: float
     cause: Cause | None = None
     line: Line | None = None
@@ -39,7 +39,7 @@ def is_booking(terms: Terms) -> bool:
 
 def judge(
     schedule: Schedule, job: Job, share: float, in_use: float, is_light: bool, now: int
-) -> Ruling:
+) -> BookingRuling:
     """Its flow may book the part `share`, and light flows have the part `in_use` unbooked.
 
     One that `is_light` may use queued orders' reserve, if all that it books would fit in that.
@@ -51,23 +51,27 @@ def judge(
     time = measured_work(plan.source.faster(free), job.remaining, holds).time
     chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
     if chance < job.terms.confidence or not chance:
-        return Ruling(chance, Cause.QUEUE)
+        return BookingRuling(chance, Cause.QUEUE)
     part = job.remaining / plan.source.rate_beside(0) / limit
     if own + part > allowed(1, others, schedule.reserve, in_use):
-        return Ruling(chance, Cause.RESERVE)
+        return BookingRuling(chance, Cause.RESERVE)
     if own + part > share:  # Only a link with time to spare has more.
-        return Ruling(chance, Cause.SHARE)
+        return BookingRuling(chance, Cause.SHARE)
     left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - sum(
         bookings.booked("")
     )
     if bookings.speed < 1 - schedule.reserve and part > left:
-        return Ruling(chance, Cause.QUBITS)
+        return BookingRuling(chance, Cause.QUBITS)
     spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
     line = _line(job, plan, job.remaining, limit, spare_ns, now)
     line.booked, job.setting = min(line.booked, free), plan.setting
     is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
-    return Ruling(chance, Cause.QUEUE) if changes is None else Ruling(chance, None, line, changes)
+    return (
+        BookingRuling(chance, Cause.QUEUE)
+        if changes is None
+        else BookingRuling(chance, None, line, changes)
+    )
 
 
 def restored(schedule: Schedule, job: Job, now: int) -> Line:

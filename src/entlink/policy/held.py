@@ -24,7 +24,7 @@ _REMEMBERED_RELEASES = 256
 
 
 @dataclass(slots=True)
-class Held:
+class QubitHolds:
     flow: str
     count: int
     free_at: int
@@ -56,7 +56,7 @@ class _Habit:
 
 class HeldQubits:
     def __init__(self) -> None:
-        self.by_half: dict[int, Held] = {}
+        self.by_half: dict[int, QubitHolds] = {}
         """By the first half of their herald."""
         self.late_until = 0
         """After this, no flow has overstayed lately."""
@@ -67,7 +67,7 @@ class HeldQubits:
         flow, free_at = job.flow, at + int(kept_ns)
         sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
         self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
-        held = Held(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
+        held = QubitHolds(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
         held.left = self._early.get(halves[0]) or held.left
         if max(held.left):
             self.by_half[halves[0]] = held
@@ -82,7 +82,7 @@ class HeldQubits:
         """In four lots, each until its last is free."""
         for lot in range(4):
             times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
-            self.by_half[-lot] = Held("", len(times), max(times, default=0))
+            self.by_half[-lot] = QubitHolds("", len(times), max(times, default=0))
 
     def freed(self, first_half: int, end: int, left: int, qubits: int, now: int) -> None:
         """The link has so many `qubits`."""
@@ -102,7 +102,7 @@ class HeldQubits:
         self, flow: str, first_half: int, end: int, count: int, until: int, now: int
     ) -> None:
         """The other end is taken to have let its halves go, unless it says so too."""
-        held = self.by_half.setdefault(first_half, Held(flow, 0, now, 0))
+        held = self.by_half.setdefault(first_half, QubitHolds(flow, 0, now, 0))
         if held.due_at == NEVER:
             held.due_at, held.sure_at, held.left = held.free_at, 0, (0, 0)
         held.left = (held.left[0], count) if end else (count, held.left[1])
@@ -114,7 +114,7 @@ class HeldQubits:
             if 0 < held.sure_at <= now:
                 held.free_at = min(held.free_at, held.sure_at)
 
-    def unsure(self, now: int) -> list[Held]:
+    def unsure(self, now: int) -> list[QubitHolds]:
         """The holds that may yet turn out to overstay, of flows that have done so."""
         return [
             held
@@ -145,7 +145,7 @@ class HeldQubits:
         self._habits.forget_before(now - 5 * _MEMORY_NS)
         return habit
 
-    def _learn(self, held: Held, qubits: int, now: int) -> None:
+    def _learn(self, held: QubitHolds, qubits: int, now: int) -> None:
         """With half of the memory held, a set may be unable to gather at all."""
         if (late_ns := now - held.due_at) > _NEWS_NS:
             lost_ns, habit = late_ns * min(2 * held.count / qubits, 1), self._habit(held.flow, now)

@@ -18,7 +18,7 @@ _SERIES_TRIED = 2
 _SPREADS = -1.22, 0, 1.22
 
 
-class Series(NamedTuple):
+class TurnSeries(NamedTuple):
     """One standing order's coming turns."""
 
     first_ns: int
@@ -36,7 +36,7 @@ class Gaps(NamedTuple):
 
 
 class Interruptions:
-    def __init__(self, series: list[Series], wasted: Cumulants) -> None:
+    def __init__(self, series: list[TurnSeries], wasted: Cumulants) -> None:
         """Work that is interrupted at all takes the time `wasted` longer."""
         self.free_ns = min([each.first_ns for each in series], default=NEVER)
         self._series = sorted(series, key=lambda each: -each.each[0])

@@ -18,7 +18,7 @@ from entlink.policy.interface import Job
 from entlink.policy.interruptions import (
     Gaps,
     Interruptions,
-    Series,
+    TurnSeries,
     shares_halves,
     slowing_ns,
     waste,
@@ -278,7 +278,9 @@ def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) ->
         held = booking.rhythm.plan.pairs + booking.others_hold
         mean += booking.rhythm.switch_ns
         mean += max([slowing_ns(plan, held, kept_ns) + lost[0] for plan, lost in wastes.items()])
-        series.append(Series(first_ns, booking.cadence.period_ns, turns, (mean, variance, third)))
+        series.append(
+            TurnSeries(first_ns, booking.cadence.period_ns, turns, (mean, variance, third))
+        )
     mean, variance, third = map(sum, zip(*(wastes[plan][1] for plan in plans), strict=True))
     return Interruptions(series, (mean, variance, third))
 

@@ -55,7 +55,7 @@ _LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
 _RETRY_MS = 250.0
 
 
-class Ruling(NamedTuple):
+class StandingRuling(NamedTuple):
     quote: Quote
     booking: Booking | None = None
     """If it gets in."""
@@ -71,12 +71,12 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
     return replace(quote, counter_offers=_offers(job, link, 1.0, 1 - reserve))
 
 
-def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
+def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     terms, queue, standing = job.terms, schedule.queue, schedule.standing
     if not has_place(PLACES, job.flow, standing.bookings, schedule.reserve):
         ends_in = min([each.cadence.ends - now for each in standing.bookings.values()], default=0)
         retry_ms = float(math.ceil(max(ends_in / MS, _RETRY_MS)))
-        return Ruling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))
+        return StandingRuling(Quote(0.0, Reason.TOO_MANY_ORDERS, retry_ms, cause=Cause.PLACES))
     schedule.count_gap(now)
     most = most_for(terms, schedule.room_for(job))
     rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
@@ -89,7 +89,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
         trial = job.trial = Trial(standing, new)
         if job.leaves_search and len(trial.others) > _TRIED_AT_ONCE:
             job.steps = trial.steps
-            return Ruling(too_busy(int(_RETRY_MS * MS)))
+            return StandingRuling(too_busy(int(_RETRY_MS * MS)))
     deque(trial.steps, 0)
     new.take_figures(trial.new)
     others = trial.others
@@ -117,7 +117,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> Ruling:
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break
         if (changes := queue.interrupting(new, now)) is not None:
-            return Ruling(Quote(share), new, changes, trial)
+            return StandingRuling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
     return _refuse(schedule, job, share, cause, now)
 
@@ -165,7 +165,7 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
     return Cause.CPU if job.delays.is_cpu_short else Cause.DELAY
 
 
-def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> Ruling:
+def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
     """Only the room that bookings leave is sure enough for an offer."""
     retry_ms, offers = _RETRY_MS, tuple[CounterOffer, ...]()
     if cause is Cause.RESERVE:
@@ -174,7 +174,7 @@ def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) 
         most = math.floor(schedule.room_for(job) * 64) / 64
         offers = _offers(job, schedule.link, schedule.rate, most)
     reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
-    return Ruling(Quote(share, reason, float(math.ceil(retry_ms)), offers, cause))
+    return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), offers, cause))
 
 
 @lru_cache(maxsize=256)

@@ -10,8 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from entlink._native import now_ns as now_ns
-from entlink.libc import checked, libc
 from entlink.model.time import SECOND
+from entlink.system.libc import checked, libc
 
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15

@@ -19,7 +19,7 @@ from entlink.runtime.config.network import is_hardware
 from entlink.runtime.errors import NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
-from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, Schedule, Status
+from entlink.runtime.parts.control import STOP_GRACE_S, FaultSchedule, PartOptions, PartStatus
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.runtime.supervision.fleet import Death, Fleet
@@ -121,7 +121,7 @@ class Supervisor:
 
     def set_faults(self, faults: Iterable[Fault], start_ns: int) -> None:
         """Have all parts, present and future, apply the network actions, `dark` and `skew`."""
-        schedule = Schedule(list(faults), start_ns)
+        schedule = FaultSchedule(list(faults), start_ns)
         files.write(self._schedule_file, msgspec.json.encode(schedule), files.PRIVATE)
         self._call(Fleet.signal_all, control.READ_SCHEDULE)
         self._confirm()
@@ -203,10 +203,12 @@ class Supervisor:
         if silent := self._poll(lambda _: True, CONFIRM_TIMEOUT_S):
             raise NetworkError(f"no answer from {_some(list(silent))}")
 
-    def _poll(self, done: Callable[[Status], bool], timeout_s: float) -> dict[str, Status | None]:
+    def _poll(
+        self, done: Callable[[PartStatus], bool], timeout_s: float
+    ) -> dict[str, PartStatus | None]:
         """Ask for reports until each part's is `done`. Returns the last word of the others."""
         deadline_s = time.monotonic() + timeout_s
-        waiting: dict[str, Status | None] = dict.fromkeys(self._call(Fleet.forget_reports))
+        waiting: dict[str, PartStatus | None] = dict.fromkeys(self._call(Fleet.forget_reports))
         while True:
             reports = self._call(Fleet.reports, list(waiting))
             for part, status in reports.items():

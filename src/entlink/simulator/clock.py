@@ -7,15 +7,15 @@ from typing import Self
 from msgspec import Struct
 from msgspec.structs import replace
 
-from entlink.clock import clock_name, former_clock_ahead_ns
 from entlink.model.time import NEVER
+from entlink.system.clock import clock_name, former_clock_ahead_ns
 
 _BILLION = 1_000_000_000
 LATEST_START_NS = NEVER * 9 // 10
 """The year 2101, which leaves a clock 14 years to run. A later date is a wrong one."""
 
 
-class Host(Struct, frozen=True):
+class MachineClocks(Struct, frozen=True):
     """The machine's clocks, as a simulator finds them when it starts."""
 
     boot_id: str
@@ -39,7 +39,7 @@ class LinkClock(Struct, frozen=True, array_like=True):
     """Its name on the host's former clock, from which it was carried over."""
 
     @classmethod
-    def start(cls, host: Host, now: int, previous: Self | None, not_before: int) -> Self:
+    def start(cls, host: MachineClocks, now: int, previous: Self | None, not_before: int) -> Self:
         """Carry on with `previous` if it still applies; otherwise start from the wall clock."""
         unset = cls(host.boot_id, round(host.drift_ppm * 1000), 0)
         if previous and (previous.boot_id, previous.drift_ppb) == (unset.boot_id, unset.drift_ppb):

@@ -60,7 +60,7 @@ class Rota(NamedTuple):
 Course = Round | Rota
 
 
-class Step(NamedTuple):
+class CourseStep(NamedTuple):
     setting: float
     reset: int
     then: Course
@@ -73,9 +73,9 @@ class CoursedSuccesses(Successes):
         super().__init__(random)
         self.course: Course | None = None
         """As of the last success that was taken."""
-        self.steps: list[Step] = []
+        self.steps: list[CourseStep] = []
         """One for each of `times`. Any others are void."""
-        self.steps_taken: list[Step] = []
+        self.steps_taken: list[CourseStep] = []
         """By the last `take`."""
 
     def follow(self, course: Course | None) -> None:
@@ -117,7 +117,7 @@ class CoursedSuccesses(Successes):
             then, reset = course.after(at)
             heappush(self._busy_then, reset)
             times.append(at)
-            steps.append(Step(course.line(at)[0], reset, then))
+            steps.append(CourseStep(course.line(at)[0], reset, then))
             course = then
         self._known_until = at
         return len(times) >= count

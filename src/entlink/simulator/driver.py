@@ -4,7 +4,7 @@ import os
 
 from entlink.hardware.driver import DriverError, Site
 from entlink.model.config import StationConfig
-from entlink.simulator.clock import Host
+from entlink.simulator.clock import MachineClocks
 from entlink.simulator.midpoint import Midpoint
 from entlink.simulator.store import NatureStore, StoreError
 from entlink.simulator.truth import WriteTruth
@@ -23,7 +23,7 @@ def open_link(
         config,
         store,
         seed=seed,
-        host=Host.this_machine(),
+        host=MachineClocks.this_machine(),
         random_bytes=os.urandom,
         now=now,
         write_truth=write_truth,

@@ -8,14 +8,14 @@ from typing import NamedTuple
 from entlink.hardware.device import Rule, Streams
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER
-from entlink.simulator.streams import Progress, Turns
+from entlink.simulator.streams import StreamProgress, StreamTurns
 from entlink.simulator.successes import Successes
 from entlink.simulator.werner import Readings, StreamStatistics, are_usable
 
 _REMEMBERED_ACCOUNTS = 256
 
 
-class Closed(NamedTuple):
+class ClosedBatch(NamedTuple):
     at: int
     first_at: int
     last_at: int
@@ -28,14 +28,14 @@ class Closed(NamedTuple):
 
 class Measuring:
     def __init__(self, fidelity: Callable[[float], float], seed: int) -> None:
-        self.turns: Turns | None = None
+        self.turns: StreamTurns | None = None
         """Who gets the coming successes. None while they are not measured."""
-        self.closed: list[Closed] = []
+        self.closed: list[ClosedBatch] = []
         """A heap of the batches that the station has yet to take."""
         self._fidelity = fidelity  # of a new pair, by its setting
         self._seed = seed
         self._epoch = (0, 0)
-        self._streams: dict[int, Progress] = {}
+        self._streams: dict[int, StreamProgress] = {}
         self._accounts = Recent[int, int](_REMEMBERED_ACCOUNTS)
         self._account: int | None = None  # the one that the present turns count towards
 
@@ -52,7 +52,9 @@ class Measuring:
             if terms.stream in self._streams or not (is_checked or all(map(are_usable, (a, b)))):
                 continue
             statistics = StreamStatistics(self._fidelity(terms.setting), (a, b))
-            progress = earlier.pop(terms.stream, None) or Progress(terms, statistics, self._close)
+            progress = earlier.pop(terms.stream, None) or StreamProgress(
+                terms, statistics, self._close
+            )
             progress.revise(terms, statistics, now)
             self._streams[terms.stream] = progress
         for progress in earlier.values():
@@ -68,14 +70,14 @@ class Measuring:
         self.turns, self._account = None, None
         for terms in table.streams[: rule.first]:
             if (progress := self._streams.get(terms.stream)) and progress.room > 0:
-                self.turns = Turns([progress], NEVER)
+                self.turns = StreamTurns([progress], NEVER)
                 return
         owed = rule.shared - (self._accounts.get(rule.account) or 0)
         sharing = [p for p in self._streams.values() if p.terms.weight and p.room > 0]
         if owed > 0 and sharing:
-            self.turns, self._account = Turns(sharing, owed), rule.account
+            self.turns, self._account = StreamTurns(sharing, owed), rule.account
 
-    def deal(self, turns: Turns, times: list[int]) -> None:
+    def deal(self, turns: StreamTurns, times: list[int]) -> None:
         turns.deal(times)
         if (account := self._account) is not None:
             self._accounts.put(account, (self._accounts.get(account) or 0) + len(times), times[-1])
@@ -99,10 +101,10 @@ class Measuring:
                     soonest = min(soonest, times[count - 1] + batch_ns)
         return soonest
 
-    def _close(self, progress: Progress, times: list[int], now: int) -> None:
+    def _close(self, progress: StreamProgress, times: list[int], now: int) -> None:
         # A generator for each batch, since a late wake-up closes them in a different order.
         statistics, terms = progress.statistics, progress.terms
         readings = statistics.draw(len(times), Random(self._seed + times[0]))
         made = readings, statistics.fidelity, terms.setting
-        batch = Closed(now, times[0], times[-1], terms.stream, self._epoch, *made)
+        batch = ClosedBatch(now, times[0], times[-1], terms.stream, self._epoch, *made)
         heapq.heappush(self.closed, batch)

@@ -10,7 +10,7 @@ from entlink.hardware.device import Measure, Rotate
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import NEVER
 from entlink.simulator import werner
-from entlink.simulator.truth import Truth
+from entlink.simulator.truth import TruthWriter
 from entlink.simulator.werner import Frame, Vector
 
 Timers = tuple[dict[int, int], dict[int, int]]
@@ -42,7 +42,7 @@ class Memory:
         pairs: dict[int, Pair],
         timers: Timers,
         random: Random,
-        truth: Truth,
+        truth: TruthWriter,
     ) -> None:
         self.pairs = pairs
         self.timers = timers

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER, SECOND
-from entlink.simulator.clock import Host, LinkClock
+from entlink.simulator.clock import LinkClock, MachineClocks
 from entlink.simulator.device import Device
 from entlink.simulator.nature import Nature
-from entlink.simulator.store import NatureStore, Snapshot
-from entlink.simulator.truth import Truth, WriteTruth
+from entlink.simulator.store import NatureSnapshot, NatureStore
+from entlink.simulator.truth import TruthWriter, WriteTruth
 from entlink.simulator.tunable import TunableNature
 from entlink.station.station import Station
 from entlink.station.trust import FirstStart
@@ -25,7 +25,7 @@ MAX_UNSAVED_NS = SECOND
 """No reading of the link's clock leaves the process if it is this far past the saved one."""
 
 
-class Conditions(NamedTuple):
+class HardwareConditions(NamedTuple):
     """How the hardware departs from its calibration."""
 
     lit: bool = True
@@ -42,7 +42,7 @@ class Midpoint:
         store: NatureStore,
         *,
         seed: int,
-        host: Host,
+        host: MachineClocks,
         random_bytes: Callable[[int], bytes],
         now: int,
         write_truth: WriteTruth | None = None,
@@ -56,9 +56,9 @@ class Midpoint:
             host, now, past.clock if past else None, past.saved_at + MAX_UNSAVED_NS if past else 0
         )
         self._now = self._clock.read(now)
-        self._truth = Truth(config, self._clock, write_truth)
+        self._truth = TruthWriter(config, self._clock, write_truth)
         if past is None:
-            self._state = Snapshot(self._clock, self._now, 1, True, {}, ({}, {}))
+            self._state = NatureSnapshot(self._clock, self._now, 1, True, {}, ({}, {}))
         else:
             self._state = replace(
                 past, clock=self._clock, saved_at=self._now, starts=past.starts + 1, running=True
@@ -90,7 +90,7 @@ class Midpoint:
         for channel in (*self._station.channels, *self._device_channels):
             channel.name_own_clock(self._clock.name)
         self.channel_ids = (*self._device_of, *self._end_of)
-        self._conditions = Conditions()
+        self._conditions = HardwareConditions()
         self._memory = self._nature.memory
         self._due_at = self._now  # when the station is next to look at the optics
         self._shows_at = NEVER  # when nature next has something to show
@@ -121,7 +121,7 @@ class Midpoint:
             self._station.receive(end, data, max(read(now), self._now))
         return end is not None
 
-    def set_conditions(self, conditions: Conditions, now: int) -> bool:
+    def set_conditions(self, conditions: HardwareConditions, now: int) -> bool:
         """Returns whether they are new, so that `advance` is due."""
         if is_new := conditions != self._conditions:
             now = self._catch_up(self._clock.read(now))

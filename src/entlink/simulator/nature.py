@@ -31,7 +31,7 @@ from entlink.simulator.measuring import Measuring
 from entlink.simulator.memory import Half, Memory, Pair, Timers
 from entlink.simulator.sampling import Sampling
 from entlink.simulator.successes import Successes, settled, settling_ns
-from entlink.simulator.truth import Truth
+from entlink.simulator.truth import TruthWriter
 
 _FORESEEN = 512
 """A set that is more successes away than this is looked for again after them."""
@@ -64,7 +64,7 @@ class Nature:
         calibration: Calibration,
         pairs: dict[int, Pair],
         timers: Timers,
-        truth: Truth,
+        truth: TruthWriter,
         seed: str,
         now: int,
     ) -> None:

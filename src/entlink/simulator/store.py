@@ -44,7 +44,7 @@ class StoreError(Exception):
     """A link's nature file cannot be used."""
 
 
-class Snapshot(Struct, array_like=True):
+class NatureSnapshot(Struct, array_like=True):
     clock: LinkClock
     saved_at: int
     """On the link's clock."""
@@ -58,7 +58,7 @@ class Snapshot(Struct, array_like=True):
 
 
 _ENCODER = msgspec.msgpack.Encoder()
-_DECODER = msgspec.msgpack.Decoder(Snapshot)
+_DECODER = msgspec.msgpack.Decoder(NatureSnapshot)
 
 
 class NatureStore:
@@ -95,13 +95,13 @@ class NatureStore:
         finally:
             os.close(fd)  # the map has its own duplicate, which keeps the lock
 
-    def load(self) -> Snapshot | None:
+    def load(self) -> NatureSnapshot | None:
         """The newest whole snapshot. Call this before the first `save`."""
         self._generation, newer, frame = _newest(self._memory)
         self._older = 1 - newer
         return _DECODER.decode(frame[_CHECKSUM.size + _PREFIX.size :]) if frame else None
 
-    def save(self, snapshot: Snapshot) -> None:
+    def save(self, snapshot: NatureSnapshot) -> None:
         body = _ENCODER.encode(snapshot)
         checked = _PREFIX.pack(self._generation + 1, len(body)) + body
         frame = _CHECKSUM.pack(zlib.crc32(checked)) + checked

@@ -7,20 +7,20 @@ from msgspec.structs import replace
 
 from entlink.hardware.device import MAX_BATCH, Stream
 from entlink.model.time import NEVER
-from entlink.simulator.stride import Share, deal, turns_until_any
+from entlink.simulator.stride import StrideShare, deal, turns_until_any
 from entlink.simulator.werner import StreamStatistics
 
-BatchClosed = Callable[["Progress", list[int], int], None]
+BatchClosed = Callable[["StreamProgress", list[int], int], None]
 """Called with the stream, its pairs' attempt times, and the closing time."""
 
 
-class Progress:
+class StreamProgress:
     """One stream's count and open batch."""
 
     def __init__(self, terms: Stream, statistics: StreamStatistics, closed: BatchClosed) -> None:
         self.terms = terms
         self.statistics = statistics
-        self.share = Share()
+        self.share = StrideShare()
         self.count = 0
         self._closed = closed
         self._times: list[int] = []
@@ -66,10 +66,10 @@ class Progress:
             self._times = []
 
 
-class Turns:
+class StreamTurns:
     """Some streams that share the coming successes, until one of them has its count."""
 
-    def __init__(self, streams: list[Progress], limit: int) -> None:
+    def __init__(self, streams: list[StreamProgress], limit: int) -> None:
         self.streams = streams
         self._shares = [progress.share for progress in streams]
         self.left = min(limit, self._until_any([progress.room for progress in streams]))

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 _UNIT_STRIDE = 1 << 48
 
 
-class Share:
+class StrideShare:
     """One member's weight, and how far off its next turn is. It outlives any one rota."""
 
     __slots__ = ("stride", "wait")
@@ -25,7 +25,7 @@ class Share:
         self.stride = stride
 
 
-def deal(shares: Sequence[Share], turns: int) -> Sequence[Sequence[int]]:
+def deal(shares: Sequence[StrideShare], turns: int) -> Sequence[Sequence[int]]:
     """Play `turns` turns. For each member, the numbers (from 0) of those that it gets."""
     hands: list[list[int]] = [[] for _ in shares]
     queue = sorted((share.wait, member) for member, share in enumerate(shares))
@@ -39,7 +39,7 @@ def deal(shares: Sequence[Share], turns: int) -> Sequence[Sequence[int]]:
     return hands
 
 
-def turns_until_any(shares: Sequence[Share], wants: Iterable[tuple[int, int]]) -> int:
+def turns_until_any(shares: Sequence[StrideShare], wants: Iterable[tuple[int, int]]) -> int:
     """How many turns pass until the first of these (member, count) wants is met."""
     due, first = min(
         (shares[member].wait + (count - 1) * shares[member].stride, member)

@@ -7,16 +7,16 @@ from pathlib import Path
 
 import msgspec
 
-from entlink.audit import records
-from entlink.audit.records import TruthRecord, Yield
+from entlink.lab.audit import records
+from entlink.lab.audit.records import TruthRecord, Yield
 from entlink.model.config import StationConfig
-from entlink.simulator.clock import Host, LinkClock
-from entlink.simulator.measuring import Closed
+from entlink.simulator.clock import LinkClock, MachineClocks
+from entlink.simulator.measuring import ClosedBatch
 
 WriteTruth = Callable[[list[TruthRecord]], object]
 
 
-class Truth:
+class TruthWriter:
     """Takes one link's events on its clock, and writes them on the host's. Off with no `write`."""
 
     def __init__(self, config: StationConfig, clock: LinkClock, write: WriteTruth | None) -> None:
@@ -61,7 +61,7 @@ class Truth:
             t, node = self._host_time(now), self._ends[end]
             self._unwritten.append(records.HalvesEnded(t, self._link, node, born, by_application))
 
-    def measured(self, batch: Closed, prefix: str, seq: int) -> None:
+    def measured(self, batch: ClosedBatch, prefix: str, seq: int) -> None:
         if self._write:
             t, until = self._host_time(batch.first_at), self._host_time(batch.last_at)
             seqs = list(range(seq, seq + len(batch.readings.bells)))
@@ -100,7 +100,7 @@ class TruthFile:
         size = os.fstat(self._fd).st_size
         if size and os.pread(self._fd, 1, size - 1) != b"\n":
             os.write(self._fd, b"\n")  # the previous writer died in mid-line
-        self.write([records.Header(records.VERSION, Host.this_machine().boot_id)])
+        self.write([records.Header(records.VERSION, MachineClocks.this_machine().boot_id)])
 
     def write(self, batch: list[TruthRecord]) -> None:
         data = self._encoder.encode_lines(batch)

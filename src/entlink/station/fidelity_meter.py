@@ -73,16 +73,16 @@ class Tests(NamedTuple):
         return min(max(rate, _LEAST_ERROR_RATE), 0.5)
 
 
-class Block(NamedTuple):
+class SampleBlock(NamedTuple):
     samples: int
     since: int
     tests: Tests
 
-    def plus(self, older: "Block") -> "Block":
-        return Block(self.samples + older.samples, older.since, self.tests.plus(older.tests))
+    def plus(self, older: "SampleBlock") -> "SampleBlock":
+        return SampleBlock(self.samples + older.samples, older.since, self.tests.plus(older.tests))
 
 
-_SAMPLES = msgpack.Decoder(tuple[list[Block], tuple[float, float]])
+_SAMPLES = msgpack.Decoder(tuple[list[SampleBlock], tuple[float, float]])
 
 
 class FidelityMeter:
@@ -101,7 +101,7 @@ class FidelityMeter:
         """A link counts as tested when it first starts."""
         self._assured_at = -NEVER
         self._alarm, self._fidelity = alarm, fidelity
-        self._blocks: list[Block] = []  # newest first
+        self._blocks: list[SampleBlock] = []  # newest first
         self._clearest = (
             0.0,
             0.0,
@@ -132,15 +132,15 @@ class FidelityMeter:
         elif stated and measured is not None:
             count, error_rate = _WORTH_OF_A_REMINDER, 2 * (1 - self._fidelity) / 3
             usual = Tests(count, 0, count * error_rate, count * 2 / 3)
-            self._change(Block(1, -NEVER, usual.with_loss(self._fidelity - measured)))
+            self._change(SampleBlock(1, -NEVER, usual.with_loss(self._fidelity - measured)))
             self.loss = stated
 
     def read(self, sample: Tests, began: int = 0) -> None:
-        self._add(Block(1, began, sample))
+        self._add(SampleBlock(1, began, sample))
         self._judge()
 
     def _judge(self) -> None:
-        spans = list(accumulate(self._blocks, Block.plus))
+        spans = list(accumulate(self._blocks, SampleBlock.plus))
         self.latest = next((span for span in spans if span.tests.pairs >= _SHOWN), spans[-1]).tests
         evidence, worst = max((span.tests.against(self.loss), span) for span in spans)
         self.is_suspicious, self.is_hopeful = evidence > SUSPICION, False
@@ -156,7 +156,7 @@ class FidelityMeter:
                 self._assured_at = max(self._assured_at, span.since)
                 break
 
-    def _review(self, spans: list[Block], whole: Tests) -> None:
+    def _review(self, spans: list[SampleBlock], whole: Tests) -> None:
         """The oldest block raised the alarm, and may have begun before the change."""
         self._clearest = max(self._clearest, (whole.against(0), whole.loss))
         shown = max(self._clearest[1], _LEAST_RULED_OUT)
@@ -174,7 +174,7 @@ class FidelityMeter:
         ):
             self.loss = highest + STEP
 
-    def _add(self, sample: Block) -> None:
+    def _add(self, sample: SampleBlock) -> None:
         """At most two blocks are of one size."""
         blocks = self._blocks
         blocks.insert(0, sample)
@@ -184,7 +184,7 @@ class FidelityMeter:
             at += 1
         del blocks[_MAX_BLOCKS:]
 
-    def _change(self, span: Block) -> None:
+    def _change(self, span: SampleBlock) -> None:
         tests = span.tests
         self._blocks, self.latest, self.is_suspicious = [span._replace(samples=1)], tests, False
         self._clearest = tests.against(0), tests.loss

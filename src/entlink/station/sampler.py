@@ -18,7 +18,7 @@ from entlink.model.physics import MAX_LOSS, OVERDUE, STALE_DECAYS, Calibration, 
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.station.fidelity_meter import STEP, YARDSTICK_LOSS, FidelityMeter, Tests
 from entlink.station.rate_meter import FEWEST_SHOWN, TICK_NS
-from entlink.wire.station_messages import Light
+from entlink.wire.station_messages import LinkHealth
 
 PAIRS_A_PERIOD = 6000
 """A period is the time in which the link could make this many: 30 s at 200 a second."""
@@ -89,7 +89,7 @@ class Sampler:
         shown = round(fidelity, 4) if latest.pairs >= FEWEST_SHOWN or self.meter.loss else None
         return Measurements(pairs_per_s, shown, latest.pairs, round(self.meter.loss, 2))
 
-    def assume(self, earlier: Light, now: int) -> None:
+    def assume(self, earlier: LinkHealth, now: int) -> None:
         """An earlier run of the station found this."""
         found, meter = earlier.measurements, self.meter
         meter.assume(found.fidelity_loss, found.fidelity, earlier.evidence)

@@ -24,12 +24,12 @@ from entlink.wire.datagram import Datagram, Route
 from entlink.wire.station_messages import (
     Abandoned,
     Arm,
+    BatchMeasured,
     Counted,
     Dropped,
-    Failures,
+    FailedOrderHashes,
     Herald,
-    Light,
-    Measured,
+    LinkHealth,
     Remind,
     ToStation,
     Waiting,
@@ -111,7 +111,7 @@ class Station:
         self._bound_at = 0
         self._cutoff_ns = 0  # the devices', when it last looked
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
-        self._light: Light | None = None
+        self._health: LinkHealth | None = None
 
     def receive(self, end: int, datagram: bytes, now: int) -> None:
         channel = self.channels[end]
@@ -126,8 +126,8 @@ class Station:
             elif isinstance(message, Sampled):
                 self._sampled(end, message, now)
             elif isinstance(message, Remind):
-                self._remind(message.light, now)
-            elif isinstance(message, Failures):
+                self._remind(message.health, now)
+            elif isinstance(message, FailedOrderHashes):
                 self._failed.add(message.reasons)
 
     def serve(self, now: int) -> None:
@@ -150,20 +150,20 @@ class Station:
             lead.send(Waiting(), Pace.TWICE)
         while batch := optics.next_batch(self._number, now):
             self._measured.add(batch.stream, len(batch.bells))
-            lead.send(Measured(*batch))
+            lead.send(BatchMeasured(*batch))
         if is_due := now >= self._read_meter_at:
             meter.read(optics.attempts(now))
         if not (self._queue or optics.counting or meter.rate < 1):
             self._read_meter_at = NEVER
         elif is_due or self._read_meter_at == NEVER:
             self._read_meter_at = meter.next_reading(now)
-        light = self._light
-        if light is None or (light.lit, light.rate, light.toll) != (
+        health = self._health
+        if health is None or (health.lit, health.rate, health.toll) != (
             optics.lit,
             meter.rate,
             self._sampler.toll,
         ):
-            self._send_light(Pace.URGENT)
+            self._send_health(Pace.URGENT)
         self.serve_at = min(expires, self._read_meter_at, self._sampler.due_at)
 
     def transmit(self, now: int, out: list[Datagram]) -> int:
@@ -180,22 +180,22 @@ class Station:
         self._sessions[end] = self.channels[end].session
         for stamp in list(self._open):
             self._finish(stamp, now)
-        self._light, self.serve_at = None, now
+        self._health, self.serve_at = None, now
         if end == LEAD:  # Both its nodes may have come back with old disks.
             self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
             if self._failed.reasons:
-                self.channels[LEAD].send(Failures(self._failed.reasons))
+                self.channels[LEAD].send(FailedOrderHashes(self._failed.reasons))
 
-    def _send_light(self, pace: Pace) -> None:
+    def _send_health(self, pace: Pace) -> None:
         meter = self._meter
         measured, evidence = (
             self._sampler.measurements(meter.pairs_per_s),
             self._sampler.meter.evidence,
         )
         found = measured, self._is_reminded, evidence, self._sampler.toll
-        self._light = Light(self._optics.lit, meter.rate, self._run, *found)
-        self.channels[LEAD].send(self._light, pace)
+        self._health = LinkHealth(self._optics.lit, meter.rate, self._run, *found)
+        self.channels[LEAD].send(self._health, pace)
 
     def _sample(self, now: int) -> None:
         is_busy = self._queue or not self._optics.cutoff_ns  # It may be measuring.
@@ -208,19 +208,19 @@ class Station:
         is_awaited = sampler.is_overdue(now) or sampler.meter.is_suspicious
         if sampler.take(end, sampled, now):
             self._meter.show(self._optics.attempts(now))
-            if self._light and sampler.meter.loss == loss and not is_awaited:
-                self._send_light(Pace.LATER)
+            if self._health and sampler.meter.loss == loss and not is_awaited:
+                self._send_health(Pace.LATER)
             else:
-                self._light = None
+                self._health = None
             self.serve_at = now
 
-    def _remind(self, earlier: Light, now: int) -> None:
+    def _remind(self, earlier: LinkHealth, now: int) -> None:
         if not self._is_reminded:  # Or it would count the same test pairs twice.
             self._meter.assume(earlier.rate, self._optics.attempts(now))
             self._sampler.assume(earlier, now)
         elif earlier.evidence:
             self._sampler.redate(earlier.evidence.tested_at, now)
-        self._is_reminded, self._light, self.serve_at = True, None, now
+        self._is_reminded, self._health, self.serve_at = True, None, now
 
     def _arm(self, end: int, arm: Arm, now: int) -> None:
         stamp = arm.grant.stamp

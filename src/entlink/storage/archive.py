@@ -17,8 +17,8 @@ from msgspec import Struct
 
 from entlink.model.time import NEVER
 from entlink.storage.disk import Disk
-from entlink.storage.index import Batch, LinkIndex, Listed, Listing, NameIndex, Row
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.index import IndexBatch, LinkIndex, Listed, Listing, NameIndex, Row
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.segments import Segments, scan
 
 _USUAL_ENTRY_BYTES = 200
@@ -55,11 +55,11 @@ class Archive:
         self._segments = Segments(disk, extent.end)
         self._names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
-        self._batches: deque[Batch] = deque()
+        self._batches: deque[IndexBatch] = deque()
         self._damaged: dict[int, str] = {}  # the link of each place that has failed since the start
         self._left_out: defaultdict[str, dict[int, int]] = defaultdict(dict)
         """By link and place, the position of each entry that `filed_after` could not read."""
-        self._last_found: tuple[str, dict[str, Filed | None]] | None = None
+        self._last_found: tuple[str, dict[str, ArchivedOrder | None]] | None = None
         self._holes: list[tuple[int, int]] = []
         self._tail = Listing()  # of the file that is being written
         self._check_and_index(extent.holes, running_ns)
@@ -77,11 +77,11 @@ class Archive:
     def has_unreadable_entries(self) -> bool:
         return bool(self.unread_links) or any(self._left_out.values())
 
-    def namesakes(self, name: str) -> dict[str, Filed | None]:
+    def namesakes(self, name: str) -> dict[str, ArchivedOrder | None]:
         """Asking again at once reads nothing, so all that one request is told agrees."""
         if self._last_found and self._last_found[0] == name:
             return self._last_found[1]
-        found: dict[str, Filed | None] = {}
+        found: dict[str, ArchivedOrder | None] = {}
         for place in self._names.places(self._names.key(name)):
             if place < self._floor:
                 break
@@ -94,7 +94,7 @@ class Archive:
         self._last_found = name, found
         return found
 
-    def filed_after(self, link: str, position: int) -> Iterator[Filed]:
+    def filed_after(self, link: str, position: int) -> Iterator[ArchivedOrder]:
         index, left_out = self._links[link], self._left_out[link]
         for at, place in index.after(position):
             left_out.pop(place, None)
@@ -165,7 +165,7 @@ class Archive:
         self._keep_unread([span for span in self._unread if span[1] > self._floor])
         self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
-    def forget_unarchived(self, entry: Filed) -> None:
+    def forget_unarchived(self, entry: ArchivedOrder) -> None:
         self._forgotten[entry.link] = max(entry.opened, self.forgotten_through(entry.link))
 
     def free_space(self) -> None:
@@ -188,7 +188,9 @@ class Archive:
             self.unread_links |= self._highest
         for start, _ in self._unread:  # so that it expires, but no sooner than its entries
             later_ns = (batch.filed_ns for batch in self._batches if batch.place > start)
-            self._batches.append(Batch.empty(next(later_ns, running_ns), max(start, self._floor)))
+            self._batches.append(
+                IndexBatch.empty(next(later_ns, running_ns), max(start, self._floor))
+            )
             self._sort_batches()
 
     def _note_holes(self, known_holes: list[tuple[int, int]]) -> None:
@@ -261,14 +263,14 @@ class Archive:
         self._segments.end_file(self._tail)
         self._tail = Listing()
 
-    def _entry_at(self, place: int) -> Filed | None:
+    def _entry_at(self, place: int) -> ArchivedOrder | None:
         """None if it is damaged, or cannot be read."""
         try:
             return self._segments.entry_at(place)
         except DiskError:
             return None
 
-    def _is_replaced(self, entry: Filed, place: int) -> bool:
+    def _is_replaced(self, entry: ArchivedOrder, place: int) -> bool:
         places = self._names.places(self._names.key(entry.name))
         later = (self._entry_at(at) for at in places if at > place)
         return any(each and (each.name, each.link) == (entry.name, entry.link) for each in later)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, suppress
 from typing import NamedTuple, Protocol
 
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 
 FORMAT_VERSION = 3
 LOGS = ("log.0", "log.1")
@@ -37,7 +37,7 @@ class OldArchive(NamedTuple):
     """Of the log that goes with it."""
     running_ns: int
     forgotten: dict[str, int]
-    rows: Iterator[tuple[int, Filed]]
+    rows: Iterator[tuple[int, ArchivedOrder]]
     """Each entry with the time of its filing, oldest first."""
 
 

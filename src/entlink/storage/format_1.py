@@ -10,7 +10,7 @@ from zlib import crc32
 from msgspec import msgpack
 
 from entlink.storage.disk import FORMAT_VERSION, Corrupt, OldArchive
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 
 _VERSIONS = struct.Struct("!60xI4xI")
 """SQLite's `user_version` and `application_id`."""
@@ -45,7 +45,7 @@ def read_archive(path: Path) -> Iterator[OldArchive]:
                 raise Corrupt(f"{path} is corrupt: {problem if heads else 'it has no head'}")
             (generation, running_ns), forgotten = msgpack.decode(heads[0][0])
             rows = map(_verified, db.execute("SELECT * FROM filed ORDER BY rowid"))
-            filed = ((filed_ns, Filed(*entry)) for *entry, filed_ns in rows)
+            filed = ((filed_ns, ArchivedOrder(*entry)) for *entry, filed_ns in rows)
             yield OldArchive(generation, running_ns, forgotten, filed)
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF

@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
-from entlink.storage.interface import Filed
+from entlink.storage.interface import ArchivedOrder
 
-Row = tuple[int, Filed]
+Row = tuple[int, ArchivedOrder]
 """An entry, after the node's running time at its filing."""
 
 _KEY = struct.Struct("<I")
@@ -137,7 +137,7 @@ class LinkIndex(Struct, array_like=True):
         return position
 
 
-class Batch(NamedTuple):
+class IndexBatch(NamedTuple):
     """Entries that were filed together, and are forgotten together."""
 
     filed_ns: int
@@ -145,7 +145,7 @@ class Batch(NamedTuple):
     packed: bytes
 
     @classmethod
-    def empty(cls, filed_ns: int, place: int) -> "Batch":
+    def empty(cls, filed_ns: int, place: int) -> "IndexBatch":
         return cls(filed_ns, place, msgpack.encode({}))
 
     @property
@@ -165,7 +165,7 @@ class Listing(Struct, array_like=True):
 
     names: bytearray = bytearray()
     links: dict[str, LinkIndex] = {}
-    batches: list[Batch] = []
+    batches: list[IndexBatch] = []
 
     @classmethod
     def of(cls, rows: Iterable[tuple[int, Row]], key: Callable[[str], int]) -> "Listing":
@@ -181,7 +181,9 @@ class Listing(Struct, array_like=True):
                 batches.append((filed_ns, place, highest))
             if opened >= highest.get(link, 0):
                 highest[link] = opened
-        return cls(names, dict(links), [Batch(ns, at, msgpack.encode(h)) for ns, at, h in batches])
+        return cls(
+            names, dict(links), [IndexBatch(ns, at, msgpack.encode(h)) for ns, at, h in batches]
+        )
 
     def extend(self, later: "Listing") -> None:
         self.names += later.names

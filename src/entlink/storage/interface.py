@@ -16,7 +16,7 @@ class Damaged(DiskError):
         self.link = link
 
 
-class Filed(NamedTuple):
+class ArchivedOrder(NamedTuple):
     """A finished order."""
 
     name: str
@@ -87,16 +87,16 @@ class Ledger(Protocol):
         what space it can.
         """
 
-    def file(self, entry: Filed) -> None:
+    def file(self, entry: ArchivedOrder) -> None:
         """Add to the archive. It is visible at once, and durable at the next checkpoint."""
 
-    def namesakes(self, name: str) -> Mapping[str, Filed | None]:
+    def namesakes(self, name: str) -> Mapping[str, ArchivedOrder | None]:
         """The entry of each link that has one, last filed first. None is a damaged one."""
 
-    def find(self, name: str, link: str | None = None) -> Filed | None:
+    def find(self, name: str, link: str | None = None) -> ArchivedOrder | None:
         """That link's, or else the last filed. Raises `Damaged`, and no other error."""
 
-    def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
+    def filed_after(self, link: str, position: int, limit: int) -> list[ArchivedOrder]:
         """The link's next entries, by position, without damaged ones."""
 
     def gap_after(self, link: str, position: int) -> int:

@@ -27,8 +27,8 @@ from entlink.storage.disk import (
     ForeignDisk,
     NewerFormat,
 )
-from entlink.storage.interface import Damaged, DiskError, Filed
-from entlink.storage.log import LENGTH, MAX_IDLE_BYTES, Log
+from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
+from entlink.storage.log import LENGTH, MAX_IDLE_BYTES, LogFile
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -48,7 +48,7 @@ class _Head(Struct, array_like=True):
     """How long the node has run on this disk."""
     extent: Extent
     owner: str = ""
-    unarchived: list[Filed] = []
+    unarchived: list[ArchivedOrder] = []
     """Those for which the archive had no room."""
 
 
@@ -60,8 +60,8 @@ def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -
 class DiskLedger:
     """Implements `Ledger`. It owns `disk` until `close`."""
 
-    _current_log: Log
-    _idle_log: Log
+    _current_log: LogFile
+    _idle_log: LogFile
 
     def __init__(
         self,
@@ -78,8 +78,10 @@ class DiskLedger:
         self._checkpoint_bytes = checkpoint_bytes
         self._unsynced = bytearray()
         self._syncing: int | None = None  # how many of those bytes
-        self._unarchived: dict[str, dict[str, Filed]] = {}  # by name and link
-        self._carried: dict[Filed, int] = {}  # since when the archive has had no room for each
+        self._unarchived: dict[str, dict[str, ArchivedOrder]] = {}  # by name and link
+        self._carried: dict[
+            ArchivedOrder, int
+        ] = {}  # since when the archive has had no room for each
         self._running_ns = self._reserved_for = 0
         self._counted_until: int | None = None
         self._idle_in_doubt = self._has_more_to_forget = False
@@ -172,16 +174,16 @@ class DiskLedger:
             raise
         archive.free_space()
 
-    def file(self, entry: Filed) -> None:
+    def file(self, entry: ArchivedOrder) -> None:
         self._unarchived.setdefault(entry.name, {})[entry.link] = entry
 
-    def namesakes(self, name: str) -> Mapping[str, Filed | None]:
+    def namesakes(self, name: str) -> Mapping[str, ArchivedOrder | None]:
         archived = self._archive.namesakes(name)
         if recent := self._unarchived.get(name):
             return {**recent, **archived, **recent}
         return archived
 
-    def find(self, name: str, link: str | None = None) -> Filed | None:
+    def find(self, name: str, link: str | None = None) -> ArchivedOrder | None:
         for on_link, entry in self.namesakes(name).items():
             if link in (None, on_link):
                 if entry is None:
@@ -189,7 +191,7 @@ class DiskLedger:
                 return entry
         return None
 
-    def filed_after(self, link: str, position: int, limit: int) -> list[Filed]:
+    def filed_after(self, link: str, position: int, limit: int) -> list[ArchivedOrder]:
         recent, archived = self._unarchived, self._archive.filed_after(link, position)
         entries = [e for e in self._waiting() if e.link == link and e.position > position]
         entries += islice((e for e in archived if link not in recent.get(e.name, ())), limit)
@@ -213,7 +215,7 @@ class DiskLedger:
             self._running_ns += now - self._counted_until
         self._counted_until = now
 
-    def _waiting(self) -> list[Filed]:
+    def _waiting(self) -> list[ArchivedOrder]:
         return [entry for by_link in self._unarchived.values() for entry in by_link.values()]
 
     def _forget_carried(self, before_ns: int) -> None:
@@ -270,7 +272,7 @@ class DiskLedger:
             return self._open()
 
     def _open(self) -> list[bytes]:
-        logs = [Log(self._disk, name) for name in reversed(LOGS)]
+        logs = [LogFile(self._disk, name) for name in reversed(LOGS)]
         logs.sort(key=lambda log: (log.version, log.generation))
         self._idle_log, self._current_log = logs
         version, last_owner = self._current_log.version, ""

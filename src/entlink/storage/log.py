@@ -33,7 +33,7 @@ class Recovered(NamedTuple):
     """Where synced records were lost to corruption. A torn last frame is not damage."""
 
 
-class Log:
+class LogFile:
     def __init__(self, disk: Disk, name: str) -> None:
         self._disk, self._name = disk, name
         self._found = read_patiently(disk, name)

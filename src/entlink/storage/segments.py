@@ -16,7 +16,7 @@ from msgspec import msgpack
 
 from entlink.storage.disk import SEGMENT_PREFIX, Disk, File, read_patiently
 from entlink.storage.index import Listing, Row
-from entlink.storage.interface import DiskError, Filed
+from entlink.storage.interface import ArchivedOrder, DiskError
 
 _MIN_FILE_BYTES = 64 << 10
 _MAX_FILE_BYTES = 2 << 20
@@ -64,7 +64,7 @@ class Segments:
         end = self._starts[following] if following < len(self._starts) else self.end
         return read_patiently(self._disk, _name(start), place - start, min(size, end - place))
 
-    def entry_at(self, place: int) -> Filed | None:
+    def entry_at(self, place: int) -> ArchivedOrder | None:
         """None if it is damaged. Raises `DiskError` if it cannot be read."""
         data = self.read(place, _USUAL_ROW_BYTES)
         size = _HEADER.size + int.from_bytes(data[4:8])

@@ -7,7 +7,7 @@ from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
-from entlink.wire.records import Fact, Filed, Forgotten, Granted, Known, Marks, Ticket
+from entlink.wire.records import Fact, Forgotten, Granted, Marks, OrderArchived, OrderOpened, Ticket
 
 # Catching up, at the start of each session
 
@@ -22,11 +22,11 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """Its disk is a backup, or has never served the link."""
 
 
-class Backlog(Struct, frozen=True, array_like=True, tag=31):
+class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
     """Archive entries that the other end lacks, and after all of those, the open orders."""
 
-    filed: list[Filed]
-    open: list[Known] | None = None
+    filed: list[OrderArchived]
+    open: list[OrderOpened] | None = None
     more: bool = False
     """More open orders follow."""
     gap_after: int = NEVER
@@ -36,7 +36,7 @@ class Backlog(Struct, frozen=True, array_like=True, tag=31):
 class Merged(Struct, frozen=True, array_like=True, tag=32):
     """This end has taken in the whole backlog, and this is what has become of some open orders."""
 
-    corrections: list[Filed | Forgotten | Known]
+    corrections: list[OrderArchived | Forgotten | OrderOpened]
     more: bool = False
 
 
@@ -47,7 +47,7 @@ class Synced(Struct, frozen=True, array_like=True, tag=33):
     received: int
 
 
-class Disk(Struct, frozen=True, array_like=True, tag=34):
+class DiskState(Struct, frozen=True, array_like=True, tag=34):
     """The state of the sender's disk, whenever it changes. A session starts with the default."""
 
     is_failing: bool = False
@@ -55,7 +55,7 @@ class Disk(Struct, frozen=True, array_like=True, tag=34):
     """Only if a sync takes a large part of the time that an order has to be answered."""
 
 
-class Held(Struct, frozen=True, array_like=True, tag=35):
+class QubitsHeld(Struct, frozen=True, array_like=True, tag=35):
     """A draining end's question, or with `qubits` its answer."""
 
     asked_at: int
@@ -83,7 +83,7 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     """Itself, and the flow's orders that a full follower has refused since the last."""
 
 
-class Cancel(Struct, frozen=True, array_like=True, tag=41):
+class CancelOrder(Struct, frozen=True, array_like=True, tag=41):
     name: str
     reason: Reason
 
@@ -143,7 +143,7 @@ class Condition(Struct, frozen=True, array_like=True, tag=46):
     """On that clock: when the link last tested as good as its calibration, at the earliest."""
 
 
-class Timing(Struct, frozen=True, array_like=True, tag=47):
+class FollowerTiming(Struct, frozen=True, array_like=True, tag=47):
     """The follower's delays, whenever they change."""
 
     sync: Delay = Delay()
@@ -172,7 +172,7 @@ class Answer(Struct, frozen=True, array_like=True, tag=50):
 class Serve(Struct, frozen=True, array_like=True, tag=51):
     """A new grant. No disk has its slot, so it is not served after a restart."""
 
-    fact: Known | Granted
+    fact: OrderOpened | Granted
     slot: Slot
 
 
@@ -182,7 +182,7 @@ class Fence(Struct, frozen=True, array_like=True, tag=52):
     name: str
 
 
-class Table(Struct, frozen=True, array_like=True, tag=53):
+class StreamTable(Struct, frozen=True, array_like=True, tag=53):
     """The measured streams. The first ones have places in the queue, at these ranks."""
 
     names: list[str]
@@ -208,8 +208,27 @@ class Draining(Struct, frozen=True, array_like=True, tag=56):
     is_on: bool
 
 
-Notice = Request | Cancel | TakeOver | Attendance | Fenced | Freed | Overstay | Condition | Timing
-FromLead = Answer | Serve | Fence | Table | Retime | Warm | Draining
+Notice = (
+    Request
+    | CancelOrder
+    | TakeOver
+    | Attendance
+    | Fenced
+    | Freed
+    | Overstay
+    | Condition
+    | FollowerTiming
+)
+FromLead = Answer | Serve | Fence | StreamTable | Retime | Warm | Draining
 PeerMessage = (
-    Occupied | Fact | Summary | Backlog | Merged | Synced | Disk | Held | Notice | FromLead
+    Occupied
+    | Fact
+    | Summary
+    | ArchiveBacklog
+    | Merged
+    | Synced
+    | DiskState
+    | QubitsHeld
+    | Notice
+    | FromLead
 )

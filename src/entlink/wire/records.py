@@ -70,7 +70,7 @@ class Commit(Struct, frozen=True, array_like=True):
         return self.position + len(self.seqs)
 
 
-class Cursor(Struct, frozen=True, array_like=True):
+class AckCursor(Struct, frozen=True, array_like=True):
     """How far one application has acknowledged, and what it did not get."""
 
     through: int = 0
@@ -94,7 +94,7 @@ class Settled(Struct, frozen=True, array_like=True, order=True):
     """The record's at the time. Once a later commit is safe, so are the acknowledgements."""
 
 
-class Verdict(Struct, frozen=True, array_like=True):
+class RecordedVerdict(Struct, frozen=True, array_like=True):
     """The requesting client's last word, or its node's in place of one that will not come."""
 
     state: Literal["unconfirmed", "failed", "fulfilled"]
@@ -108,7 +108,7 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     reader: tuple[int, str] = (0, "")
     """How often the receiving client has changed, and the last one."""
-    forsaken: tuple[int, int] = (0, 0)
+    voided_through: tuple[int, int] = (0, 0)
     """By side: no client is left to acknowledge its pairs before this position."""
     short: tuple[int, int] = (0, 0)
     """An epoch in which it was shown not to have been fulfilled, and that epoch's lineage."""
@@ -157,9 +157,9 @@ class Record(Struct, array_like=True):
     # Either end adds to these, and they only grow.
     receiver_bases: tuple[Basis, ...] | None = None
     """None until the receiver's node has accepted the order."""
-    cursors: tuple[Cursor, Cursor] = (Cursor(), Cursor())
-    verdict: Verdict | None = None
-    doubted: bool = False
+    cursors: tuple[AckCursor, AckCursor] = (AckCursor(), AckCursor())
+    verdict: RecordedVerdict | None = None
+    both_ends_restarted: bool = False
     """Both ends restarted while it was open, so both disks may be old."""
 
     clock: int = 0
@@ -209,7 +209,7 @@ class Record(Struct, array_like=True):
         return self.deadline - self.span
 
 
-class Known(Struct, frozen=True, array_like=True, tag=1):
+class OrderOpened(Struct, frozen=True, array_like=True, tag=1):
     """An open order, whole: newly admitted, or as a checkpoint or a catch-up has it."""
 
     record: Record
@@ -219,7 +219,7 @@ class Known(Struct, frozen=True, array_like=True, tag=1):
         return self.record.ticket.name
 
 
-class Filed(Struct, frozen=True, array_like=True, tag=2):
+class OrderArchived(Struct, frozen=True, array_like=True, tag=2):
     """A finished order goes into the archive at this position."""
 
     position: int
@@ -267,7 +267,7 @@ class Committed(Struct, frozen=True, array_like=True, tag=5):
     commit: Commit
 
 
-class Ended(Struct, frozen=True, array_like=True, tag=6):
+class OrderStopped(Struct, frozen=True, array_like=True, tag=6):
     name: str
     stamp: int
     failure: Reason | None
@@ -293,7 +293,7 @@ class Accepted(Struct, frozen=True, array_like=True, tag=8):
 class Acked(Struct, frozen=True, array_like=True, tag=9):
     name: str
     side: int
-    cursor: Cursor
+    cursor: AckCursor
     for_good: bool = False
     """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
     settled: Settled | None = None
@@ -301,7 +301,7 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
 
 class Decided(Struct, frozen=True, array_like=True, tag=10):
     name: str
-    verdict: Verdict
+    verdict: RecordedVerdict
     hurry: bool = False
 
 
@@ -323,7 +323,7 @@ class Granted(Struct, frozen=True, array_like=True, tag=12):
     """Its place by then, as in `Record`. An earlier release did not say."""
 
 
-class Closed(Struct, frozen=True, array_like=True, tag=13):
+class GrantClosed(Struct, frozen=True, array_like=True, tag=13):
     """Both ends have fenced the grant, and neither has handed over a pair from `ceiling` on."""
 
     name: str
@@ -338,12 +338,21 @@ class Noted(Struct, frozen=True, array_like=True, tag=14):
 
 
 Change = (
-    Granted | Closed | Committed | Ended | TakenOver | Rebased | Accepted | Acked | Decided | Noted
+    Granted
+    | GrantClosed
+    | Committed
+    | OrderStopped
+    | TakenOver
+    | Rebased
+    | Accepted
+    | Acked
+    | Decided
+    | Noted
 )
-Fact = Known | Filed | Epoch | Found | Change
+Fact = OrderOpened | OrderArchived | Epoch | Found | Change
 
 
-class Outcomes(Struct, frozen=True, array_like=True, tag=20):
+class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
     """This end's results for one commit. They are secret: on this disk only, until acknowledged."""
 
     name: str
@@ -400,5 +409,5 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
     record: Record
 
 
-Entry = Fact | Untold | Forgotten | Outcomes | Marks | Lacks | Removed
+Entry = Fact | Untold | Forgotten | SavedOutcomes | Marks | Lacks | Removed
 """What a node's log holds, each with the name of its link."""

@@ -72,7 +72,7 @@ class Counted(Struct, frozen=True, array_like=True, tag=6):
     count: int | None
 
 
-class Measured(Struct, frozen=True, array_like=True, tag=7):
+class BatchMeasured(Struct, frozen=True, array_like=True, tag=7):
     """To the lead: one closed batch of a stream, whose pairs are numbered from `seq`."""
 
     nonce: int
@@ -82,7 +82,7 @@ class Measured(Struct, frozen=True, array_like=True, tag=7):
     seq: int
 
 
-class Light(Struct, frozen=True, array_like=True, tag=8):
+class LinkHealth(Struct, frozen=True, array_like=True, tag=8):
     """To the lead, when a session starts, and after each change or sample."""
 
     lit: bool = True
@@ -104,10 +104,10 @@ class Light(Struct, frozen=True, array_like=True, tag=8):
 class Remind(Struct, frozen=True, array_like=True, tag=12):
     """From the lead: what an earlier run of the station had found."""
 
-    light: Light
+    health: LinkHealth
 
 
-class Failures(Struct, frozen=True, array_like=True, tag=13):
+class FailedOrderHashes(Struct, frozen=True, array_like=True, tag=13):
     """Between the lead and the station, either way: these orders have failed, by their openings."""
 
     reasons: dict[int, Reason]
@@ -123,8 +123,17 @@ class Totals(Struct, frozen=True, array_like=True, tag=20):
     are_stored: bool = False
 
 
-ToStation = Arm | Withdraw | Remind | Sampled | Failures
+ToStation = Arm | Withdraw | Remind | Sampled | FailedOrderHashes
 FromStation = (
-    Herald | Waiting | Dropped | Abandoned | Counted | Measured | Light | Sample | Failures | Totals
+    Herald
+    | Waiting
+    | Dropped
+    | Abandoned
+    | Counted
+    | BatchMeasured
+    | LinkHealth
+    | Sample
+    | FailedOrderHashes
+    | Totals
 )
 """Each end passes a `Sample` on to its device, and `Sampled` back."""

@@ -11,7 +11,7 @@ from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.order import Order
 from entlink.client.session import Session
-from entlink.clock import now_ns
+from entlink.system.clock import now_ns
 
 DEFAULT_TIMEOUT_S = 5.0
 MAX_UNRECEIVED = 4_096

@@ -29,12 +29,12 @@ from entlink.client.errors import (
 from entlink.client.order import Order
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
-from entlink.clock import clock_name, former_clock_ahead_ns, now_ns
-from entlink.lifeline import is_alive
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER, SECOND
+from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
+from entlink.system.lifeline import is_alive
 from entlink.wire import client_messages as wire
 
 HANG_UP_S = 0.5

@@ -9,8 +9,8 @@ from entlink.client.calls.waiting import answer_to, patiently
 from entlink.client.errors import EntlinkError, InvalidRequest
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
 from entlink.client.reader import Steps
-from entlink.clock import now_ns
 from entlink.model.physics import Basis, Z
+from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 ACTIONS_PER_LINE = 200

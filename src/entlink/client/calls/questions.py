@@ -6,8 +6,8 @@ from typing import Any
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.waiting import ask, patiently
 from entlink.client.reader import BaseOrder, Steps
-from entlink.clock import now_ns
 from entlink.model.orders import Quote, Terms
+from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 

@@ -7,8 +7,8 @@ from entlink.client.calls.base import BaseClient
 from entlink.client.calls.waiting import ASK_AGAIN_S, after, answer_to, pause
 from entlink.client.errors import NodeBusy, NodeUnreachable
 from entlink.client.reader import BaseOrder, Steps
-from entlink.clock import now_ns
 from entlink.model.runs import uncovered
+from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 

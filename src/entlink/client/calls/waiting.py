@@ -8,8 +8,8 @@ from entlink.client.calls.base import BaseClient
 from entlink.client.errors import NodeBusy, NodeUnreachable, ProtocolError
 from entlink.client.reader import Steps, T
 from entlink.client.session import Question, error_for
-from entlink.clock import now_ns
 from entlink.model.time import NEVER, SECOND
+from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 ASK_AGAIN_S = 0.1

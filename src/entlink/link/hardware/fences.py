@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
 from entlink.link.history import deadlines
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Fenced
@@ -28,10 +28,10 @@ class Fences:
         self._station = station
         self._alarms = alarms
         self._tell = tell
-        self._uncounted: dict[int, tuple[Order, Grant, int]] = {}  # by stamp, with until when
-        self._winding: dict[int, tuple[Order, Grant, int]] = {}  # and how far each was bound
+        self._uncounted: dict[int, tuple[LinkOrder, Grant, int]] = {}  # by stamp, with until when
+        self._winding: dict[int, tuple[LinkOrder, Grant, int]] = {}  # and how far each was bound
 
-    def inherit(self, orders: Iterable[Order], now: int) -> None:
+    def inherit(self, orders: Iterable[LinkOrder], now: int) -> None:
         """Call once, when this end has first caught up. A grant that was armed is among these."""
         for order in orders:
             if grant := order.record.grant:
@@ -89,7 +89,7 @@ class Fences:
         else:
             self._alarms[self._give_up_if_over, stamp] = min(now + COUNT_PATIENCE_NS, over_at)
 
-    def fence(self, order: Order) -> Fenced | None:
+    def fence(self, order: LinkOrder) -> Fenced | None:
         """None if the order has no open grant, or while the station's count is awaited."""
         self._grants.fence(order)
         grant = order.record.grant
@@ -100,7 +100,7 @@ class Fences:
             order.fenced = Fenced(order.name, grant.stamp, grant.position, is_final=True)
         return order.fenced
 
-    def has_just_closed(self, order: Order, *, is_open: bool) -> bool:
+    def has_just_closed(self, order: LinkOrder, *, is_open: bool) -> bool:
         """Whether the order's inherited grant is over. True only once."""
         grant = self.inherited.get(order.name)
         if grant is None or (is_open and order.record.grant == grant):

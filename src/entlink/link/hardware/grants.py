@@ -12,18 +12,18 @@ from dataclasses import dataclass
 from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, Streams
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.physics import Basis
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot, Warmth
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import Fenced, Table
+from entlink.wire.peer_messages import Fenced, StreamTable
 from entlink.wire.records import Epoch, Grant
 from entlink.wire.station_messages import Arm, Herald, Withdraw
 
 _TWICE = Pace.TWICE
-_NO_TABLE = Table([], (), [])
+_NO_TABLE = StreamTable([], (), [])
 _REMEMBERED_FENCES = 128
 _REMEMBERED_ROUNDS = 2
 """Of housekeeping. The halves of a herald that is any later have been reset by their timers."""
@@ -31,7 +31,7 @@ _REMEMBERED_ROUNDS = 2
 
 @dataclass(slots=True)
 class _Queued:
-    order: Order
+    order: LinkOrder
     grant: Grant
     slot: Slot
     armed: bool = False
@@ -43,7 +43,7 @@ class _Queued:
 class Withdrawn:
     """A fenced grant, of which heralds may still be on their way."""
 
-    order: Order
+    order: LinkOrder
     grant: Grant
     heralded: int
     ceiling: int = NEVER
@@ -68,7 +68,7 @@ class Grants:
         self._fidelity_loss = 0.0
         self._warmth = Warmth()  # for while the queue is empty
 
-    def __contains__(self, order: Order) -> bool:
+    def __contains__(self, order: LinkOrder) -> bool:
         return any(queued.order is order for queued in self.queue.values())
 
     @property
@@ -87,7 +87,7 @@ class Grants:
         for queued in list(self.queue.values()):
             self.fence(queued.order)
 
-    def enqueue(self, order: Order, slot: Slot) -> None:
+    def enqueue(self, order: LinkOrder, slot: Slot) -> None:
         """The device can start on it while the disks sync."""
         grant = order.record.grant
         assert grant is not None
@@ -110,7 +110,7 @@ class Grants:
         self._hardware.station.send(arm, _TWICE)
         return queued.slot
 
-    def heralded(self, herald: Herald) -> tuple[Order, Grant] | None:
+    def heralded(self, herald: Herald) -> tuple[LinkOrder, Grant] | None:
         """Whose pairs these are. None if this end has fenced the grant; the other may not have."""
         queued = self.queue.get(herald.stamp)
         if queued is None:
@@ -127,7 +127,7 @@ class Grants:
             self._retune()
         return order, grant
 
-    def fence(self, order: Order) -> bool:
+    def fence(self, order: LinkOrder) -> bool:
         """Hand over no more of the order's pairs. Returns whether it was in the queue."""
         for stamp, queued in self.queue.items():
             if queued.order is order:
@@ -153,7 +153,7 @@ class Grants:
         if self.generation:
             self._hardware.device.send(Discard(before), _TWICE)
 
-    def measure(self, table: Table, bases: list[tuple[Basis, ...]]) -> None:
+    def measure(self, table: StreamTable, bases: list[tuple[Basis, ...]]) -> None:
         if self.generation:
             self._table = table
             self._hardware.device.send(Streams(table.streams, bases))

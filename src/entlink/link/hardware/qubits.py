@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.grants import Withdrawn
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.names import pair_prefix
 from entlink.model.orders import Terms
 from entlink.model.runs import Runs, covers
@@ -32,7 +32,7 @@ _LATE_NS = 3 * MS
 class Hold:
     """This end's halves of one herald."""
 
-    order: Order
+    order: LinkOrder
     grant: Grant
     herald: Herald
     position: int
@@ -107,7 +107,7 @@ class Qubits:
         hold = self.by_pair.get(pair)
         return hold if hold and hold.sent_to and hold.order.app == app else None
 
-    def hold(self, order: Order, grant: Grant, end: int, herald: Herald, now: int) -> Hold:
+    def hold(self, order: LinkOrder, grant: Grant, end: int, herald: Herald, now: int) -> Hold:
         hold_ns, position = hold_ns_of(order.record.ticket.terms), end - len(herald.halves)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         numbered = enumerate(herald.halves, grant.seq + position - grant.position)
@@ -166,7 +166,7 @@ class Qubits:
                 self._forget_all(hold, now)
         return halves
 
-    def waive(self, order: Order, lost: Runs, client: str, now: int) -> bool:
+    def waive(self, order: LinkOrder, lost: Runs, client: str, now: int) -> bool:
         """A client has lost these pairs. Returns whether no other client can have any of them."""
         is_sure = lost[0].position >= order.witnessed_from
         for hold in self._review(order, now):
@@ -175,7 +175,7 @@ class Qubits:
                 is_sure &= hold.waived_here
         return is_sure
 
-    def heard_there(self, order: Order, waived: Runs, now: int) -> None:
+    def heard_there(self, order: LinkOrder, waived: Runs, now: int) -> None:
         """The other application has reported on an order that has lost pairs."""
         for hold in self._review(order, now):
             hold.waived_there |= _is_within(hold, waived)
@@ -209,7 +209,7 @@ class Qubits:
         again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
         self._alarms[self.reclaim, hold] = min(reclaim_at, max(again_at, hold.since + hold.hold_ns))
 
-    def _review(self, order: Order, now: int) -> list[Hold]:
+    def _review(self, order: LinkOrder, now: int) -> list[Hold]:
         """The order's holds, each of which is looked at again before the node next sleeps."""
         holds = [hold for hold in dict.fromkeys(self.by_pair.values()) if hold.order is order]
         self._alarms |= {(self.reclaim, hold): now for hold in holds}

@@ -6,9 +6,9 @@ wait for too many others are dropped, here or at the device, and their pairs are
 
 from entlink.hardware import device
 from entlink.link.history.replica import Replica
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.wire.channel import Channel
-from entlink.wire.records import Commit, Outcomes
+from entlink.wire.records import Commit, SavedOutcomes
 
 _MAX_UNCLAIMED_BATCHES = 4096
 
@@ -18,10 +18,10 @@ class Readout:
         self._replica = replica
         self._nonce: int | None = None
         self._unclaimed: dict[int, device.Outcomes] = {}  # by the batch's first attempt
-        self._awaited: dict[int, tuple[Order, Commit]] = {}
+        self._awaited: dict[int, tuple[LinkOrder, Commit]] = {}
         self._overdue: set[int] = set()  # those that were awaited when the device was last probed
 
-    def begin(self, nonce: int | None) -> list[Order]:
+    def begin(self, nonce: int | None) -> list[LinkOrder]:
         """The device starts an epoch, or with None, has lost its session.
 
         Returns the orders whose outcomes will now never come.
@@ -33,14 +33,14 @@ class Readout:
             self._unclaimed.clear()
         return bereft
 
-    def committed(self, order: Order, commit: Commit) -> None:
+    def committed(self, order: LinkOrder, commit: Commit) -> None:
         order.witnessed_from = min(order.witnessed_from, commit.position)
         if batch := self._unclaimed.pop(commit.attempts[0], None):
             self._save(order, commit, batch)
         elif commit.nonce == self._nonce:
             self._awaited[commit.attempts[0]] = (order, commit)
 
-    def read(self, batch: device.Outcomes) -> Order | None:
+    def read(self, batch: device.Outcomes) -> LinkOrder | None:
         """Returns the order that was waiting for them."""
         if awaited := self._awaited.pop(batch.first_at, None):
             self._save(*awaited, batch)
@@ -57,7 +57,7 @@ class Readout:
             shared = max(replica.safe_stamp, revisions.get(order.name, 0))
             order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
 
-    def keep_house(self, channel: Channel, now: int) -> list[Order]:
+    def keep_house(self, channel: Channel, now: int) -> list[LinkOrder]:
         """Returns the orders whose outcomes have not come in a round, though the device answers."""
         if channel.is_silent(now):
             self._overdue.clear()
@@ -72,7 +72,7 @@ class Readout:
     def awaits(self, commit: Commit) -> bool:
         return commit.attempts[0] in self._awaited
 
-    def _save(self, order: Order, commit: Commit, batch: device.Outcomes) -> None:
+    def _save(self, order: LinkOrder, commit: Commit, batch: device.Outcomes) -> None:
         count = len(commit.seqs)
-        outcomes = Outcomes(order.name, commit.stamp, batch.bases[:count], batch.bits[:count])
+        outcomes = SavedOutcomes(order.name, commit.stamp, batch.bases[:count], batch.bits[:count])
         self._replica.save(outcomes, urgent=True)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.untold import UntoldOrders
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.storage import interface as storage
 from entlink.wire.records import (
@@ -21,15 +21,15 @@ from entlink.wire.records import (
     Change,
     Entry,
     Epoch,
-    Filed,
     Forgotten,
     Found,
-    Known,
     Lacks,
     Marks,
-    Outcomes,
+    OrderArchived,
+    OrderOpened,
     Record,
     Removed,
+    SavedOutcomes,
     Untold,
 )
 
@@ -61,7 +61,7 @@ class Book:
         self, link: str, node: str, ledger: storage.Ledger, link_of_order: dict[str, str]
     ) -> None:
         self.link = link
-        self.open: dict[str, Order] = {}
+        self.open: dict[str, LinkOrder] = {}
         self.open_by_flow: Counter[str] = Counter()
         self.epoch = 0
         self.noisy: Epoch | None = None
@@ -116,17 +116,17 @@ class Book:
         """True of a damaged one too."""
         return name in self.open or self.link in self._ledger.namesakes(name)
 
-    def find(self, name: str) -> Order | None:
+    def find(self, name: str) -> LinkOrder | None:
         """An open order, or a copy of a filed one."""
         if order := self.open.get(name):
             return order
         filed = self.filed(name)
-        return Order.at(self._node, filed.record) if filed else None
+        return LinkOrder.at(self._node, filed.record) if filed else None
 
-    def filed(self, name: str) -> Filed | None:
+    def filed(self, name: str) -> OrderArchived | None:
         """None for a damaged one too, which so gives way to the peer's copy."""
         entry = self._ledger.namesakes(name).get(self.link)
-        return entry and Filed(entry.position, _decode(entry.body))
+        return entry and OrderArchived(entry.position, _decode(entry.body))
 
     def is_damaged(self, name: str) -> bool:
         """If so, no client may be answered as if there were no such order."""
@@ -135,14 +135,14 @@ class Book:
     def mended(self, position: int) -> None:
         self._ledger.mended(self.link, position)
 
-    def filed_after(self, position: int, limit: int) -> list[Filed]:
+    def filed_after(self, position: int, limit: int) -> list[OrderArchived]:
         entries = self._ledger.filed_after(self.link, position, limit)
-        return [Filed(entry.position, _decode(entry.body)) for entry in entries]
+        return [OrderArchived(entry.position, _decode(entry.body)) for entry in entries]
 
     def gap_after(self, position: int) -> int:
         return self._ledger.gap_after(self.link, position)
 
-    def apply(self, entry: Entry) -> Order | None:
+    def apply(self, entry: Entry) -> LinkOrder | None:
         """Returns the order that the entry concerns, if this end has it.
 
         A record replaces any namesake, so the caller must know that it is the later order.
@@ -150,11 +150,11 @@ class Book:
         if isinstance(entry, Change):
             return self._change(entry)
         match entry:
-            case Known(record):
+            case OrderOpened(record):
                 return self._learn(record)
-            case Filed(position, record):
+            case OrderArchived(position, record):
                 return self._file(position, record)
-            case Outcomes(name):
+            case SavedOutcomes(name):
                 if order := self.open.get(name):
                     order.keep_outcomes(entry)
                 return order
@@ -176,7 +176,7 @@ class Book:
                     self._descend(nonce, self._ancestry)
                     for order in self.open.values():
                         record = order.record
-                        record.doubted |= not (record.failure and record.verdict)
+                        record.both_ends_restarted |= not (record.failure and record.verdict)
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
                 if entry.found:
                     self.apply(entry.found)
@@ -199,7 +199,7 @@ class Book:
             yield self.removed
         yield from map(Untold, self.untold)
         for order in self.open.values():
-            yield Known(order.record)
+            yield OrderOpened(order.record)
             yield from order.outcomes.values()
 
     def _descend(self, lineage: int, ancestry: tuple[int, ...]) -> None:
@@ -207,7 +207,7 @@ class Book:
         self._lineage, self._ancestry = lineage or self._lineage, tuple(known)[:_MAX_ANCESTRY]
         self._origins = self._origins or self._ancestry[-1:]
 
-    def _change(self, change: Change) -> Order | None:
+    def _change(self, change: Change) -> LinkOrder | None:
         if order := self.open.get(change.name):
             rules.apply(order.record, change)
             if order.outcomes and isinstance(change, Acked):
@@ -220,7 +220,7 @@ class Book:
             return order
         return None
 
-    def _learn(self, record: Record) -> Order | None:
+    def _learn(self, record: Record) -> LinkOrder | None:
         """Anything new about a filed order opens it again, and the lead files it again."""
         name = record.ticket.name
         if order := self.open.get(name):
@@ -235,17 +235,19 @@ class Book:
                 return None
         return self._open(record)
 
-    def _open(self, record: Record) -> Order:
+    def _open(self, record: Record) -> LinkOrder:
         name = record.ticket.name
-        order = self.open[name] = Order.at(self._node, replace(record))
+        order = self.open[name] = LinkOrder.at(self._node, replace(record))
         self.open_by_flow[order.flow] += 1
         self._link_of_order[name] = self.link
         return order
 
-    def _file(self, position: int, record: Record) -> Order | None:
+    def _file(self, position: int, record: Record) -> LinkOrder | None:
         name = record.ticket.name
         mine = self.find(name)
-        self._ledger.file(storage.Filed(name, self.link, position, record.opened, _encode(record)))
+        self._ledger.file(
+            storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
+        )
         self._filed_through = max(self._filed_through, position)
         self.untold.add(replace(record))
         if mine is None or mine.record.opened != record.opened:
@@ -254,7 +256,7 @@ class Book:
             mine.record = rules.merge(mine.record, record)
         return self._close(name) if mine.record == record else self._learn(mine.record)
 
-    def _close(self, name: str) -> Order | None:
+    def _close(self, name: str) -> LinkOrder | None:
         if order := self.open.pop(name, None):
             order.outcomes.clear()
             if self._link_of_order.get(name) == self.link:

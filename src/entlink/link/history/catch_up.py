@@ -17,11 +17,20 @@ from msgspec.structs import replace
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
 from entlink.link.history.left import LeftOrders, from_backups, is_worth_keeping
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
-from entlink.wire.peer_messages import Backlog, Merged, Summary
-from entlink.wire.records import Entry, Filed, Forgotten, Known, Lacks, Marks, Outcomes, Record
+from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary
+from entlink.wire.records import (
+    Entry,
+    Forgotten,
+    Lacks,
+    Marks,
+    OrderArchived,
+    OrderOpened,
+    Record,
+    SavedOutcomes,
+)
 
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384
@@ -30,7 +39,7 @@ _PAIRS_AN_ENTRY = 32
 _MAX_BYTES_IN_FLIGHT = 64 << 10
 """Enough to keep the channel full. Reading more at once holds up the node's other links."""
 
-_E = TypeVar("_E", bound=Known | Filed | Forgotten)
+_E = TypeVar("_E", bound=OrderOpened | OrderArchived | Forgotten)
 
 
 class CatchUp:
@@ -57,10 +66,10 @@ class CatchUp:
         self._they_are_behind = False
         self._they_are_left = False
         self._sent_from = self._sent_through = 0
-        self._unsent_filed: deque[Filed] = deque()
+        self._unsent_filed: deque[OrderArchived] = deque()
         self._has_read_all = False
-        self._sent_open: dict[str, tuple[Order, Record]] = {}  # each as it was then
-        self._corrections: deque[Filed | Forgotten | Known] = deque()
+        self._sent_open: dict[str, tuple[LinkOrder, Record]] = {}  # each as it was then
+        self._corrections: deque[OrderArchived | Forgotten | OrderOpened] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
@@ -76,11 +85,11 @@ class CatchUp:
     def done(self) -> bool:
         return self._merged_here and self._merged_there
 
-    def receive(self, message: Summary | Backlog | Merged) -> None:
+    def receive(self, message: Summary | ArchiveBacklog | Merged) -> None:
         match message:
             case Summary():
                 self._begin(message)
-            case Backlog(filed, known, more, gap_after):
+            case ArchiveBacklog(filed, known, more, gap_after):
                 self._take_archive(filed, gap_after)
                 if known:
                     self._take_open(known)
@@ -133,11 +142,11 @@ class CatchUp:
         filed = _part_of(unsent)
         gap_after = book.gap_after(self._sent_from)
         if unsent or not self._has_read_all:
-            self._channel.send(Backlog(filed, gap_after=gap_after))
+            self._channel.send(ArchiveBacklog(filed, gap_after=gap_after))
             return
         sent, orders = self._sent_open, book.open
         whole = deque(
-            Known(order.record)
+            OrderOpened(order.record)
             for name, order in orders.items()
             if (name not in self.left.names or is_worth_keeping(order.record))
             and (name not in sent or sent[name][0] is not order)
@@ -147,16 +156,16 @@ class CatchUp:
             sent |= {each.name: (orders[each.name], replace(each.record)) for each in known}
         else:  # Facts have not been sent so far. A merge needs no commits twice.
             known += [
-                Known(replace(order.record, commits=()))
+                OrderOpened(replace(order.record, commits=()))
                 for name, (order, record) in sent.items()
                 if orders.get(name) is order and order.record != record
             ]
             self.sent_all, self._sent_open = True, {}
-        self._channel.send(Backlog(filed, known, not self.sent_all, gap_after))
+        self._channel.send(ArchiveBacklog(filed, known, not self.sent_all, gap_after))
 
     # Receiving
 
-    def _take_archive(self, filed: list[Filed], gap_after: int) -> None:
+    def _take_archive(self, filed: list[OrderArchived], gap_after: int) -> None:
         """Entries may expire here before the rest arrives, and then prove nothing about it."""
         assert self._theirs is not None
         book, lacks = self._book, self._book.lacks
@@ -177,7 +186,7 @@ class CatchUp:
         if book.marks.filed_through < filed[-1].position:
             self._save(Marks(0, filed[-1].position, 0))
 
-    def _take_open(self, known: list[Known]) -> None:
+    def _take_open(self, known: list[OrderOpened]) -> None:
         book = self._book
         for entry in known:
             name, record = entry.name, entry.record
@@ -196,10 +205,10 @@ class CatchUp:
                     self._save(entry)
             self._keep(kept)
 
-    def _keep(self, entries: list[Known | Outcomes]) -> None:
+    def _keep(self, entries: list[OrderOpened | SavedOutcomes]) -> None:
         for entry in entries:
             self._save(entry)
-            if isinstance(entry, Known):
+            if isinstance(entry, OrderOpened):
                 self._corrections.append(entry)
 
     def _take_unknown(self, record: Record) -> None:
@@ -215,10 +224,10 @@ class CatchUp:
         if is_over:
             self._corrections.append(Forgotten(name))
         elif went_on or _may_have_more(theirs, self._mine):
-            self._save(known := Known(from_backups(record)))
+            self._save(known := OrderOpened(from_backups(record)))
             self._corrections.append(known)
         else:
-            self._save(Known(record))
+            self._save(OrderOpened(record))
 
     def _expired_through(self) -> int:
         """An order of the peer's that this end lacks has expired, if opened up to this stamp."""
@@ -242,7 +251,7 @@ class CatchUp:
         self.left.finish()
         if self.cold and self._mine.is_restored and self._theirs.is_restored:
             for order in list(self._book.open.values()):
-                self._save(Known(from_backups(order.record)))
+                self._save(OrderOpened(from_backups(order.record)))
         self._note(Lacks(gap_after))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)

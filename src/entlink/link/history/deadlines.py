@@ -8,14 +8,14 @@ a guess, for which no order is failed.
 
 from collections.abc import Iterable
 
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.orders import Terms
 from entlink.model.time import MAX_DRIFT, NEVER
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.clock import RemoteClock
 
 
-def note(order: Order, clock: RemoteClock, now: int) -> None:
+def note(order: LinkOrder, clock: RemoteClock, now: int) -> None:
     """Bring the order's times up to date with its record, and with the link's clock."""
     record = order.record
     if not clock.known:
@@ -31,19 +31,19 @@ def note(order: Order, clock: RemoteClock, now: int) -> None:
     order.due = clock.at_most(order.expires + order.uncertainty_ns)
 
 
-def refine(order: Order, clock: RemoteClock) -> None:
+def refine(order: LinkOrder, clock: RemoteClock) -> None:
     """The first reading of the link's clock can be poor, as when its station was paused."""
     if clock.known and order.record.clock == clock.name and order.expires is not None:
         order.expires = max(order.expires, clock.local_before(order.record.deadline))
 
 
-def note_without_clock(order: Order, now: int) -> None:
+def note_without_clock(order: LinkOrder, now: int) -> None:
     """A removed link has none, so an end that has restarted knows only how late it can be."""
     if order.expires is None:
         order.expires, order.uncertainty_ns = now, _latest(order.record.ticket.terms, now) - now
 
 
-def restate(order: Order, deadline: int, client_clock: ClientClock, now: int) -> bool:
+def restate(order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> bool:
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.uncertainty_ns:
         return False
@@ -57,7 +57,7 @@ def gives_up(terms: Terms, deadline: int, client_clock: ClientClock, now: int) -
     return min(client_clock.expected_at(deadline - terms.verdict_margin_ns), _latest(terms, now))
 
 
-def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
+def corrections(orders: Iterable[LinkOrder], clock: RemoteClock) -> dict[str, int]:
     """The deadlines that this end is sure of, and that are recorded on an earlier clock."""
     return {
         order.name: clock.carried_over(order.expires)
@@ -66,18 +66,18 @@ def corrections(orders: Iterable[Order], clock: RemoteClock) -> dict[str, int]:
     }
 
 
-def is_outdated(order: Order, clock: RemoteClock) -> bool:
+def is_outdated(order: LinkOrder, clock: RemoteClock) -> bool:
     """True too of a stored record that names no clock, which so gets one before any reboot."""
     return not order.record.ended and clock.name not in (0, order.record.clock)
 
 
-def remaining_ns(order: Order, now: int) -> int:
+def remaining_ns(order: LinkOrder, now: int) -> int:
     """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
     drift_ns = _drift_ns(order.record.ticket.terms)
     return 0 if order.expires is None else max(0, order.expires - now - drift_ns)
 
 
-def passed_at(order: Order) -> int:
+def passed_at(order: LinkOrder) -> int:
     """When the deadline has surely passed."""
     if order.expires is None:
         return NEVER

@@ -1,17 +1,17 @@
 """What one end knows of both ends' disks, so that a refusal can name them."""
 
-from entlink.link.history.log import SOUND_DISK, Log
+from entlink.link.history.log import SOUND_DISK, SharedLog
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.orders import Cause
 from entlink.wire.channel import Channel
-from entlink.wire.peer_messages import Disk
+from entlink.wire.peer_messages import DiskState
 
 _SYNCS_OF_SILENCE = 8
 """A checkpoint blocks its node for several syncs, in which that is not taken for dead."""
 
 
 class Disks:
-    def __init__(self, log: Log, channel: Channel) -> None:
+    def __init__(self, log: SharedLog, channel: Channel) -> None:
         self._log = log
         self._channel = channel
         self._told = self._theirs = SOUND_DISK
@@ -26,7 +26,7 @@ class Disks:
             self._told = self._log.disk
             self._channel.send(self._told)
 
-    def peer_says(self, disk: Disk, now: int) -> None:
+    def peer_says(self, disk: DiskState, now: int) -> None:
         self._theirs = disk
 
     def stop_orders(self, now: int) -> bool:
@@ -40,6 +40,6 @@ class Disks:
         is_sound = all(disk == SOUND_DISK for disk in self._known(now))
         return None if is_sound and not self._log.is_stuck(now) else Cause.DISK
 
-    def _known(self, now: int) -> list[Disk]:
+    def _known(self, now: int) -> list[DiskState]:
         is_gone = self._channel.is_silent(now - _SYNCS_OF_SILENCE * self._theirs.sync_ns)
         return [self._log.disk] if is_gone else [self._log.disk, self._theirs]

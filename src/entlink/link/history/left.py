@@ -11,14 +11,16 @@ from msgspec.structs import replace
 from entlink.link.history import rules
 from entlink.link.history.book import Book
 from entlink.model.runs import count_between
-from entlink.wire.records import BOTH_SIDES, Entry, Forgotten, Known, Outcomes, Record
+from entlink.wire.records import BOTH_SIDES, Entry, Forgotten, OrderOpened, Record, SavedOutcomes
 
 
 def from_backups(record: Record) -> Record:
     """Both disks are known to be old, so it may have ended in any way."""
     if record.failure and record.verdict:
         return record
-    return replace(record, doubted=True, notes=replace(record.notes, restored=BOTH_SIDES))
+    return replace(
+        record, both_ends_restarted=True, notes=replace(record.notes, restored=BOTH_SIDES)
+    )
 
 
 def is_worth_keeping(record: Record) -> bool:
@@ -35,7 +37,7 @@ class LeftOrders:
         self._book = book
         self._save = save
 
-    def give_way(self, theirs: Record) -> list[Known | Outcomes]:
+    def give_way(self, theirs: Record) -> list[OrderOpened | SavedOutcomes]:
         """Drop this end's copy. Returns what it adds to the peer's, to be saved after that."""
         name = theirs.ticket.name
         if name not in self.names:
@@ -52,12 +54,12 @@ class LeftOrders:
             is_reported_lost = count_between(lost, order.cursor.through, mine.committed) > 0
             if is_reported_lost or mine.committed > merged.committed:
                 self.forgone.add(name)
-        return [*outcomes] if merged is theirs else [Known(merged), *outcomes]
+        return [*outcomes] if merged is theirs else [OrderOpened(merged), *outcomes]
 
     def finish(self) -> None:
         """The peer has sent all that it has. It will say which of those that stay have expired."""
         for name, order in list(self._book.open.items()):
             if name in self.names:
                 is_kept = is_worth_keeping(order.record)
-                self._save(Known(from_backups(order.record)) if is_kept else Forgotten(name))
+                self._save(OrderOpened(from_backups(order.record)) if is_kept else Forgotten(name))
         self.names.clear()

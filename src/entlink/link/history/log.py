@@ -16,8 +16,8 @@ from entlink.model.limits import (
 )
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
-from entlink.wire.peer_messages import Disk
-from entlink.wire.records import Entry, Filed, Marks
+from entlink.wire.peer_messages import DiskState
+from entlink.wire.records import Entry, Marks, OrderArchived
 
 _MAX_UNARCHIVED = 256
 """A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""
@@ -30,7 +30,7 @@ _RETIME_WITHIN_NS = SECOND // 2
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
-SOUND_DISK = Disk()
+SOUND_DISK = DiskState()
 _NOTHING = Marks(0, 0, 0)
 
 _logger = logging.getLogger("entlink.node")
@@ -38,7 +38,7 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(tuple[str, Entry]).decode
 
 
-class Log:
+class SharedLog:
     def __init__(self, ledger: Ledger, load: Load, now: int) -> None:
         """`load` gets how long each sync takes."""
         self.ledger = ledger
@@ -81,7 +81,7 @@ class Log:
         self.links[link] = None
         if urgent:
             self._sync_at = 0
-        if type(entry) is Filed:
+        if type(entry) is OrderArchived:
             self._unarchived += 1
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
@@ -170,7 +170,9 @@ class Log:
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
         sync_ns -= self._stalls.trip_ns
-        self.disk = SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else Disk(sync_ns=coarse(sync_ns))
+        self.disk = (
+            SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else DiskState(sync_ns=coarse(sync_ns))
+        )
         if complaint and not self.complaint:
             _logger.warning("the disk works again")
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
@@ -213,7 +215,7 @@ class Log:
         """Refuse work until a later sync succeeds."""
         if self.trouble != str(error):
             _logger.error("refusing orders: %s", error)
-        self.trouble, self.disk = str(error), Disk(is_failing=True)
+        self.trouble, self.disk = str(error), DiskState(is_failing=True)
         self.retry_at = now + DISK_RETRY_NS
 
     def _read_again(self, now: int) -> bool:

@@ -16,8 +16,8 @@ from msgspec import Struct
 
 from entlink.link.history.book import Book
 from entlink.link.history.catch_up import CatchUp
-from entlink.link.history.log import Log
-from entlink.link.order import Order
+from entlink.link.history.log import SharedLog
+from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Synced
@@ -31,31 +31,31 @@ from entlink.wire.records import (
     Entry,
     Epoch,
     Fact,
-    Filed,
     Found,
     Granted,
-    Known,
     Marks,
     Noted,
+    OrderArchived,
+    OrderOpened,
+    RecordedVerdict,
     Removed,
-    Verdict,
 )
 
 
-class State(Enum):
+class ReplicaState(Enum):
     DOWN = "down"
     CATCHING_UP = "catching up"
     SERVING = "serving"
 
 
-DOWN, CATCHING_UP, SERVING = State
+DOWN, CATCHING_UP, SERVING = ReplicaState
 
-_UNWATCHED = Accepted, Filed, Found, Noted
+_UNWATCHED = Accepted, OrderArchived, Found, Noted
 """Nobody needs to know when these are safe."""
-_Watched = Known | Epoch | Change | Removed
+_Watched = OrderOpened | Epoch | Change | Removed
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
-    Known: attrgetter("record.opened"),
+    OrderOpened: attrgetter("record.opened"),
     Committed: attrgetter("commit.stamp"),
     Granted: attrgetter("grant.stamp"),
     Epoch: lambda epoch: epoch.number << STAMP_BITS,
@@ -76,7 +76,7 @@ class _Facts:
 
 
 class Replica:
-    def __init__(self, book: Book, channel: Channel, log: Log) -> None:
+    def __init__(self, book: Book, channel: Channel, log: SharedLog) -> None:
         self.book = book
         self.state = DOWN
         self.safe_stamp = 0
@@ -91,7 +91,7 @@ class Replica:
         """When both ends last restarted together. Earlier orders may have left no trace."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
-        self.unsafe_verdicts: dict[str, Verdict | None] = {}
+        self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
         self._syncing_verdicts: Counter[str] = Counter()  # this session's, by order
         self._channel = channel
@@ -105,17 +105,17 @@ class Replica:
         """As in `LeftOrders`, since this process started."""
         return self._forgone | self.catch_up.left.forgone if self.catch_up else self._forgone
 
-    def is_safe(self, order: Order) -> bool:
+    def is_safe(self, order: LinkOrder) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
 
-    def safe_verdict(self, order: Order) -> Verdict | None:
+    def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
         """The one that applications may be told of. An order is filed only once it is safe."""
         if order.name in self.unsafe_verdicts and order.name in self.book.open:
             return self.unsafe_verdicts[order.name]
         return order.record.verdict
 
-    def is_safely_settled(self, order: Order) -> bool:
+    def is_safely_settled(self, order: LinkOrder) -> bool:
         """Whether a client may skip the order's settled runs, which it could never list again."""
         if not order.record.settled.position or order.name not in self.book.open:
             return True
@@ -149,13 +149,13 @@ class Replica:
         own.unsafe.append((own.count, max([book.marks.filed_through, *stamps]), book.removed))
         self.save(book.removed, urgent=True)
 
-    def save(self, entry: Entry, *, urgent: bool = False) -> Order | None:
+    def save(self, entry: Entry, *, urgent: bool = False) -> LinkOrder | None:
         """Apply and log an entry at this end only."""
         order = self.book.apply(entry)
         self._log.append(self.book.link, entry, urgent)
         return order
 
-    def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> Order | None:
+    def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> LinkOrder | None:
         """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it.
 
         One that someone waits for is followed by `Synced`, and so can be sent at no pace.
@@ -173,7 +173,7 @@ class Replica:
             self._log.hurry()
             self._channel.probe()
 
-    def receive(self, fact: Fact) -> Order | None:
+    def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
 
     def begin_sync(self) -> None:
@@ -223,13 +223,13 @@ class Replica:
         if not self._syncing_verdicts[name]:
             del self._syncing_verdicts[name], self.unsafe_verdicts[name]
 
-    def _merge(self, entry: Entry) -> Order | None:
+    def _merge(self, entry: Entry) -> LinkOrder | None:
         """The lead files only what is safe. The order's reader must hear that before it closes."""
-        if isinstance(entry, Filed):
+        if isinstance(entry, OrderArchived):
             self.safe_stamp = max(self.safe_stamp, entry.record.revision)
         return self.save(entry, urgent=isinstance(entry, Marks))  # which end a merge
 
-    def _take(self, fact: Fact, facts: _Facts) -> Order | None:
+    def _take(self, fact: Fact, facts: _Facts) -> LinkOrder | None:
         facts.count += 1
         kind, stamp = type(fact), 0
         if kind in _UNWATCHED or (type(fact) is Acked and fact.settled is None):

@@ -12,23 +12,23 @@ from entlink.wire.records import (
     BOTH_SIDES,
     RECEIVER,
     Accepted,
+    AckCursor,
     Acked,
     Change,
-    Closed,
     Commit,
     Committed,
-    Cursor,
     Decided,
-    Ended,
     Grant,
+    GrantClosed,
     Granted,
     Noted,
     Notes,
+    OrderStopped,
     Rebased,
     Record,
+    RecordedVerdict,
     Settled,
     TakenOver,
-    Verdict,
 )
 
 _VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
@@ -55,7 +55,7 @@ def apply(record: Record, change: Change) -> None:
             record.revision, record.grant = grant.stamp, grant
             if behind_ns is not None:
                 record.behind_ns = behind_ns
-        case Closed(_, stamp, ceiling, in_doubt) if stamp > record.revision:
+        case GrantClosed(_, stamp, ceiling, in_doubt) if stamp > record.revision:
             record.revision = stamp
             if record.grant:
                 _close(record, record.grant, ceiling, in_doubt=in_doubt)
@@ -66,7 +66,7 @@ def apply(record: Record, change: Change) -> None:
                 record.notes = replace(record.notes, reader=(0, client), lifeline=lifeline)
         case Decided(_, verdict):
             record.verdict = _join_verdicts(record.verdict, verdict)
-        case Ended(_, stamp, failure) if stamp > record.revision:
+        case OrderStopped(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
             _trim(record)
         case TakenOver(_, stamp, holder, replaced) if stamp > record.revision:
@@ -93,7 +93,7 @@ def merge(one: Record, other: Record) -> Record:
             _join_cursors(one.cursors[1], other.cursors[1]),
         ),
         verdict=_join_verdicts(one.verdict, other.verdict),
-        doubted=one.doubted or other.doubted,
+        both_ends_restarted=one.both_ends_restarted or other.both_ends_restarted,
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
         landmark=newer.landmark
@@ -175,7 +175,7 @@ def has_lost_too_much(record: Record) -> bool:
     return room_in(longest) < 0 or (cannot_settle and is_long(longest))
 
 
-def told(far: Cursor, through: int, void_saved: int) -> int:
+def told(far: AckCursor, through: int, void_saved: int) -> int:
     """The position before which an application needs to hear nothing more of the other's losses."""
     return min(through, far.through, *(run.position for run in far.lost if run.end > void_saved))
 
@@ -242,24 +242,24 @@ def _trim(record: Record) -> None:
         record.commits = tuple(commit for commit in record.commits if commit.end > done)
 
 
-def _trimmed(cursor: Cursor, record: Record) -> Cursor:
+def _trimmed(cursor: AckCursor, record: Record) -> AckCursor:
     lost = reaching(cursor.lost, record.settled.position)
     if record.ended:  # nothing more is settled
-        return Cursor(cursor.through, lost, period=cursor.period)
+        return AckCursor(cursor.through, lost, period=cursor.period)
     return replace(cursor, lost=lost)
 
 
-def _join_cursors(one: Cursor, other: Cursor) -> Cursor:
+def _join_cursors(one: AckCursor, other: AckCursor) -> AckCursor:
     lost = one.lost + other.lost
     if one.lost and other.lost:
         lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each
     through, told_at = max(one.through, other.through), max(one.told_at, other.told_at)
     period = one.period if one.period > other.period else other.period
-    return Cursor(through, lost, max(one.told, other.told), told_at, period)
+    return AckCursor(through, lost, max(one.told, other.told), told_at, period)
 
 
 def _join_notes(one: Notes, other: Notes) -> Notes:
-    requester, receiver = map(max, one.forsaken, other.forsaken)
+    requester, receiver = map(max, one.voided_through, other.voided_through)
     reader, lifeline, earlier = max(
         (one.reader, one.lifeline, one.earlier), (other.reader, other.lifeline, other.earlier)
     )
@@ -277,7 +277,9 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     )
 
 
-def _join_verdicts(one: Verdict | None, other: Verdict | None) -> Verdict | None:
+def _join_verdicts(
+    one: RecordedVerdict | None, other: RecordedVerdict | None
+) -> RecordedVerdict | None:
     if one is None or other is None:
         return one or other
     return max(one, other, key=lambda v: (_VERDICT_RANK[v.state], not v.refused, v.reason or ""))

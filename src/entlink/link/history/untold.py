@@ -90,10 +90,12 @@ def _has_losses(record: Record) -> bool:
 
 
 def _slim(record: Record) -> Record:
-    """Of its unacknowledged pairs, only those that name the ends of a forsaken run are needed."""
+    """Of its unacknowledged pairs, only those that name the ends of a voided run are needed."""
     if not record.commits:
         return record
-    ends = {each.through for each in record.cursors} | {end - 1 for end in record.notes.forsaken}
+    ends = {each.through for each in record.cursors} | {
+        end - 1 for end in record.notes.voided_through
+    }
     commits = (
         replace(commit, position=at, seqs=[commit.seqs[at - commit.position]], bells=b"")
         for at in sorted(ends)

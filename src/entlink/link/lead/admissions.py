@@ -16,7 +16,7 @@ from entlink.link.lead.pacing import Pacing
 from entlink.link.lead.places import Places, behind_ns, newest_without_place
 from entlink.link.lead.timing import FOR_DELAYS, Timings
 from entlink.link.lead.track_record import TrackRecord
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK, WINDOW
 from entlink.model.names import flow_of, origin_of
@@ -29,7 +29,7 @@ from entlink.policy import limits, policies
 from entlink.policy.interface import Job, Policy
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
-from entlink.wire.records import STAMP_BITS, Epoch, Known, Record, Ticket
+from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Ticket
 from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
@@ -39,7 +39,7 @@ _PREPARE_WITHIN_NS = 850 * MS
 _UNUSED_NS = 5 * SECOND
 _RETURN_WITHIN_NS = 2 * SECOND
 _log = logging.getLogger("entlink.policy")
-_Step = Callable[[Order, int], None]
+_Step = Callable[[LinkOrder, int], None]
 _Result = TypeVar("_Result")
 
 
@@ -56,9 +56,9 @@ class Admissions:
         self._expire = expire
         self._advance = advance
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
-        self._held_back: dict[Order, Job] = {}  # until the orders in front need no more grants
+        self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
         self._places = Places()
-        self._kept: set[Order] = set()  # those that have a place, and have yet to use it
+        self._kept: set[LinkOrder] = set()  # those that have a place, and have yet to use it
         self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
         self._pacing = Pacing(end.alarms, advance)
 
@@ -163,7 +163,7 @@ class Admissions:
             elif not ((job := self.jobs.get(order.name)) and job.is_suspended):
                 self.remove(order, now)
 
-    def may_serve(self, order: Order, now: int) -> bool:
+    def may_serve(self, order: LinkOrder, now: int) -> bool:
         """On the link as it is now. If not, the order fails, or waits for the link to recover.
 
         A change of the link opens an epoch, which leaves no order with a job.
@@ -184,7 +184,7 @@ class Admissions:
             self._plan_again(order, self.policy.suspend, now)
         return not (reason or order.failing)
 
-    def _must_follow_standing(self, order: Order, now: int) -> bool:
+    def _must_follow_standing(self, order: LinkOrder, now: int) -> bool:
         """A stored order that has lost its place is judged beside them, so they are planned first.
 
         Returns whether some are left for the next turn.
@@ -203,7 +203,7 @@ class Admissions:
         return not all(other.name in self.jobs or other.failing for other in unplanned)
 
     def guarded(
-        self, order: Order, now: int, step: Callable[..., _Result], *args: Any
+        self, order: LinkOrder, now: int, step: Callable[..., _Result], *args: Any
     ) -> _Result | None:
         """A fault in planning one order fails that order, and must not end the node."""
         try:
@@ -213,7 +213,7 @@ class Admissions:
             self._fail(order, Reason.LINK_DOWN, now)
             return None
 
-    def job_of(self, order: Order, now: int) -> Job | None:
+    def job_of(self, order: LinkOrder, now: int) -> Job | None:
         """After a restart, or while its applications were away, an order has to get a new one."""
         if not self.may_serve(order, now):
             return None
@@ -237,7 +237,7 @@ class Admissions:
             self._end.alarms[self._let_go, None] = now
 
     def _plan_again(
-        self, order: Order, take_on: Callable[[Job, int], None], now: int, rank: int = 0
+        self, order: LinkOrder, take_on: Callable[[Job, int], None], now: int, rank: int = 0
     ) -> Job:
         """Without the ends' stalls. Those may have been the very pauses that it has waited out."""
         record = order.record
@@ -255,7 +255,7 @@ class Admissions:
         self._watch_the_lines()
         return job
 
-    def failed(self, order: Order, now: int) -> None:
+    def failed(self, order: LinkOrder, now: int) -> None:
         """It counts against the stated chances if its link has served throughout."""
         end, record, epoch = self._end, order.record, self._epochs.current
         reason = record.failure or (record.verdict and record.verdict.reason)
@@ -269,7 +269,7 @@ class Admissions:
             by_the_link = self.timings.delays(record.ticket, now).herald.slow_ns > order.margin_ns
         self._track_record.failed(record, end.clock.at_least(now), by_the_link=by_the_link)
 
-    def pace(self, order: Order, job: Job, attended: bool, now: int) -> None:
+    def pace(self, order: LinkOrder, job: Job, attended: bool, now: int) -> None:
         record = order.record
         job.remaining, job.made = max(rules.missing(record), 0), record.committed
         if attended:
@@ -279,7 +279,7 @@ class Admissions:
         self.guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
         self._watch_the_lines()
 
-    def grant(self, order: Order, job: Job, now: int) -> tuple[int, Slot] | None:
+    def grant(self, order: LinkOrder, job: Job, now: int) -> tuple[int, Slot] | None:
         end = self._end
         end.alarms.pop((self.remove, order), None)
         planned = self.guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
@@ -290,7 +290,7 @@ class Admissions:
         self._await_grant(order, job)
         return None
 
-    def bound(self, order: Order, job: Job, herald: Herald, now: int) -> None:
+    def bound(self, order: LinkOrder, job: Job, herald: Herald, now: int) -> None:
         bound = herald.halves, herald.spare, herald.bound_at
         self.guarded(order, now, self.policy.bound, job, *bound)
         if not job.remaining:
@@ -298,12 +298,12 @@ class Admissions:
         elif not order.standing and herald.stamp not in self._end.grants.queue:
             self._end.alarms[self.remove, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
 
-    def bound_late(self, order: Order, herald: Herald, now: int) -> None:
+    def bound_late(self, order: LinkOrder, herald: Herald, now: int) -> None:
         """This end has fenced the grant, or an acknowledgement has overtaken the herald."""
         job = self._job(order.record.ticket, order.due, now)
         self.policy.holds(job, herald.halves, herald.bound_at)
 
-    def remove(self, order: Order, now: int) -> None:
+    def remove(self, order: LinkOrder, now: int) -> None:
         """But its place is kept from a change of the hardware until the new epoch has served it."""
         is_kept = order in self._kept or not self._epochs.is_equipped()
         if is_kept and not (order.failing or order.record.ended):
@@ -343,7 +343,7 @@ class Admissions:
                     self._advance(order, now)
             self._watch_the_lines()
 
-    def _await_grant(self, order: Order, job: Job) -> None:
+    def _await_grant(self, order: LinkOrder, job: Job) -> None:
         end = self._end
         if job.grant_at == NEVER:
             self._held_back[order] = job
@@ -355,11 +355,11 @@ class Admissions:
         for order in sorted(held_back, key=lambda order: held_back[order].rank):
             self._ask_again(order, now)
 
-    def _ask_again(self, order: Order, now: int) -> None:
+    def _ask_again(self, order: LinkOrder, now: int) -> None:
         if order.name in self.jobs:
             self._advance(order, now)
 
-    def _fail(self, order: Order, reason: Reason, now: int) -> None:
+    def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:
         if not order.failing:
             order.failing, self._end.alarms[self._expire, order] = reason, now
 
@@ -461,14 +461,14 @@ class Admissions:
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
-        record.run = self._epochs.findings.light.run
+        record.run = self._epochs.findings.health.run
         record.clock, record.allotted = request.clock, job.allotted
         record.behind_ns = behind_ns(job)
         record.overlooked = newest_without_place(end.book.open.values(), self.jobs)
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
             record.span, record.taking = record.deadline - job.starts, job.delays.taking
-        known = Known(record)
+        known = OrderOpened(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None
         self._places.admitted(order)

@@ -9,7 +9,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from entlink.link.history.book import Book
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import HOUSEKEEPING_NS, MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
@@ -24,11 +24,11 @@ _USUAL_LAG = WINDOW // 4
 class Backlogs:
     def __init__(self, book: Book) -> None:
         self._book = book
-        self._charged: defaultdict[tuple[str, int], list[Order]] = defaultdict(list)
+        self._charged: defaultdict[tuple[str, int], list[LinkOrder]] = defaultdict(list)
         """By application and its side, the orders that may have a backlog."""
         self._listed_at = -NEVER
 
-    def admitted(self, order: Order) -> None:
+    def admitted(self, order: LinkOrder) -> None:
         for side, app in enumerate(self._applications(order.record.ticket)):
             self._charged[app, side].append(order)
 
@@ -51,7 +51,7 @@ class Backlogs:
             return refusal(Reason.TOO_MANY_ORDERS)
         return None
 
-    def _backlog(self, app: str, side: int) -> list[tuple[Order, int]]:
+    def _backlog(self, app: str, side: int) -> list[tuple[LinkOrder, int]]:
         """The orders of which it has unsaved pairs, each with their number."""
         charged, is_open = self._charged.get((app, side), []), self._book.open.get
         charged[:] = [order for order in charged if is_open(order.name) is order]
@@ -77,11 +77,11 @@ class Backlogs:
         return flow, f"{other if flow.startswith(f'{one}/') else one}/{ticket.receiver}"
 
 
-def _is_too_much(backlog: list[tuple[Order, int]], is_measured: bool) -> bool:
+def _is_too_much(backlog: list[tuple[LinkOrder, int]], is_measured: bool) -> bool:
     if is_measured and sum(pairs for _, pairs in backlog) >= MAX_UNSAVED_PAIRS:
         return True
     return sum(_is_over(order) for order, _ in backlog) >= MAX_UNSAVED_ORDERS
 
 
-def _is_over(order: Order) -> bool:
+def _is_over(order: LinkOrder) -> bool:
     return bool(order.record.failure or order.record.verdict)

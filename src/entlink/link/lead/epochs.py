@@ -113,12 +113,12 @@ class Epochs:
         epoch, seq = self.current, self._seq
         assert epoch is not None
         self._seq += count
-        run = self.findings.light.run
+        run = self.findings.health.run
         bells = self._random.randbytes(count).translate(_LABELS)
         return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, run)
 
     def _new(self, *, cold: bool) -> Epoch:
-        end, found = self._end, self.findings.light.measurements
+        end, found = self._end, self.findings.health.measurements
         number, nonce = end.book.next_epoch, int.from_bytes(end.host.random_bytes(8))
         if not (loss := found.fidelity_loss):
             return Epoch(number, nonce, cold)

@@ -14,7 +14,7 @@ from entlink.model.physics import MAX_LOSS, OVERDUE, Calibration, Evidence, Meas
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.records import Found
-from entlink.wire.station_messages import Light, Remind
+from entlink.wire.station_messages import LinkHealth, Remind
 
 _CLOCK_RETRY_NS = 10 * MS
 _SAVE_EVERY_NS = SECOND
@@ -23,19 +23,19 @@ _SAVE_EVERY_NS = SECOND
 
 class Findings:
     def __init__(self, end: End, changed: Callable[[int], None]) -> None:
-        self.light = Light()
+        self.health = LinkHealth()
         """By which the link is served."""
         self.generation = 0
         """Grows when the station is first believed, and with each new loss. Each is `changed`."""
         self._lapses_at = NEVER  # on this node's clock
         self._end = end
         self._changed = changed
-        self._known = Light()
+        self._known = LinkHealth()
         """What the station last said, but with an earlier run's findings until it is reminded."""
         self._known_on = 0  # the clock of its times
         self._found_by = 0  # that run of the station
         self._has_recalled = False
-        self._unanswered: Light | None = None  # until then
+        self._unanswered: LinkHealth | None = None  # until then
         self._witnessed = 0, -NEVER  # a clock, and the follower's time of the last test on it
         self._saved_at = -NEVER
         self._before_removal: Calibration | None = None
@@ -51,16 +51,16 @@ class Findings:
             return
         self._has_recalled, said, book = True, self._unanswered, self._end.book
         if found := book.found:
-            self._known = Light(measurements=found.measurements, evidence=found.evidence)
+            self._known = LinkHealth(measurements=found.measurements, evidence=found.evidence)
             self._known_on, self._found_by = found.clock, found.run
             self._before_removal = None
             self.recalibrated(found.calibration)
         elif epoch := book.noisy:
             loss = Measurements(None, epoch.measured, 0, epoch.fidelity_loss * bool(epoch.measured))
-            self._known = Light(measurements=loss, evidence=Evidence(-NEVER))
+            self._known = LinkHealth(measurements=loss, evidence=Evidence(-NEVER))
             self._before_removal = None
             self.recalibrated(replace(self.calibration, fidelity=epoch.calibrated))
-        self.light = self._known
+        self.health = self._known
         if said:
             self._hear(said, now)
 
@@ -71,21 +71,21 @@ class Findings:
         known, new = self._known, self.calibration
         if new == old:
             return
-        self._known, self._unanswered = Light(known.lit, run=known.run), None
+        self._known, self._unanswered = LinkHealth(known.lit, run=known.run), None
         self._witnessed = 0, -NEVER
         if new.fidelity != old.fidelity:
             self._lapses_at, self._end.alarms[self._follow, None] = NEVER, NEVER
-            self.light = self._known
+            self.health = self._known
         elif known.evidence:
             found = known.measurements
             kept = replace(found, pairs_per_s=None) if found.fidelity_loss else Measurements()
             tested_at = known.evidence.tested_at + max(old.vouching_ns - new.vouching_ns, 0)
             self._known = replace(self._known, measurements=kept, evidence=Evidence(tested_at))
 
-    def station_says(self, light: Light, now: int) -> None:
+    def station_says(self, health: LinkHealth, now: int) -> None:
         if not self._has_recalled:
-            self.light = self._unanswered = light
-        elif self._hear(light, now):
+            self.health = self._unanswered = health
+        elif self._hear(health, now):
             self._changed(now)
 
     def follower_says(self, clock: int, tested_at: int) -> None:
@@ -93,8 +93,8 @@ class Findings:
         self._redate()
 
     def vouches(self, now: int) -> bool:
-        """For pairs as good as `light` says."""
-        return now < self._lapses_at or self.light.measurements.fidelity_loss == MAX_LOSS
+        """For pairs as good as `health` says."""
+        return now < self._lapses_at or self.health.measurements.fidelity_loss == MAX_LOSS
 
     def save(self, now: int) -> None:
         """Call before each epoch, so that no link serves whose disks lack its evidence's age."""
@@ -114,15 +114,15 @@ class Findings:
         if not self._end.disks.stop_orders(now):
             self.save(now)
 
-    def _hear(self, light: Light, now: int) -> bool:
+    def _hear(self, health: LinkHealth, now: int) -> bool:
         """Believe it, or remind it of what an earlier run found. Returns whether that is news."""
         end, known = self._end, self._known
-        if known.evidence and light.run != self._found_by and not light.is_reminded:
+        if known.evidence and health.run != self._found_by and not health.is_reminded:
             end.hardware.station.send(Remind(self._on_this_clock(known, known.evidence, now)))
-            self._known = replace(known, lit=light.lit, run=light.run)
-            self.light = replace(self.light, lit=light.lit, run=light.run)
+            self._known = replace(known, lit=health.lit, run=health.run)
+            self.health = replace(self.health, lit=health.lit, run=health.run)
             return False
-        self._known, self._found_by, self._known_on = light, light.run, end.clock.name
+        self._known, self._found_by, self._known_on = health, health.run, end.clock.name
         end.alarms[self._save_if_well, None] = max(self._saved_at + _SAVE_EVERY_NS, now)
         self._redate()
         return self._vouch(now)
@@ -141,7 +141,7 @@ class Findings:
             self._changed(now)
 
     def _vouch(self, now: int) -> bool:
-        end, known, loss = self._end, self._known, self.light.measurements.fidelity_loss
+        end, known, loss = self._end, self._known, self.health.measurements.fidelity_loss
         again_at = NEVER
         if known.evidence and self._known_on == end.clock.name:
             if end.clock.known:
@@ -150,18 +150,18 @@ class Findings:
             elif not end.config.is_removed:
                 again_at = now + _CLOCK_RETRY_NS
         if now < self._lapses_at:
-            self.light, again_at = known, min(again_at, self._lapses_at)
+            self.health, again_at = known, min(again_at, self._lapses_at)
         else:
             found = known.measurements
             shown = found.fidelity if found.fidelity_loss else None
             untested = replace(found, fidelity=shown, fidelity_loss=MAX_LOSS)
-            self.light = replace(known, measurements=untested)
+            self.health = replace(known, measurements=untested)
         end.alarms[self._follow, None] = again_at
-        is_news = not self.generation or self.light.measurements.fidelity_loss != loss
+        is_news = not self.generation or self.health.measurements.fidelity_loss != loss
         self.generation += is_news
         return is_news
 
-    def _on_this_clock(self, known: Light, evidence: Evidence, now: int) -> Light:
+    def _on_this_clock(self, known: LinkHealth, evidence: Evidence, now: int) -> LinkHealth:
         """A lead that has kept running has timed the lapse on its own clock."""
         clock, calibration = self._end.clock, self.calibration
         if self._known_on == clock.name:

@@ -12,8 +12,8 @@ from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.places import behind_ns
 from entlink.link.lead.standing import StandingOrders
-from entlink.link.lead.streams import Streams
-from entlink.link.order import Order
+from entlink.link.lead.streams import MeasuredStreams
+from entlink.link.order import LinkOrder
 from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS, MAX_REPLACED_HOLDERS
 from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
@@ -36,7 +36,7 @@ class Lead:
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._policy = self._admissions.policy
         self._jobs = self._admissions.jobs
-        self._streams = Streams(end)
+        self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._admissions, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
@@ -44,7 +44,7 @@ class Lead:
         self._leftovers_clock = 0
         self._notices: dict[type, Handler] = {
             peer.Request: self._admissions.take,
-            peer.Cancel: self._on_cancel,
+            peer.CancelOrder: self._on_cancel,
             peer.TakeOver: self._on_take_over,
         }
 
@@ -55,10 +55,10 @@ class Lead:
             peer.Freed: lambda freed, now: self._on_freed(freed, 1, now),
             peer.Overstay: lambda overstay, now: self._on_overstay(overstay, 1, now),
             peer.Condition: self._on_condition,
-            peer.Timing: self._admissions.timings.follower_says,
+            peer.FollowerTiming: self._admissions.timings.follower_says,
             station.Waiting: self._on_waiting,
-            station.Measured: self._on_measured,
-            station.Light: self._on_light,
+            station.BatchMeasured: self._on_measured,
+            station.LinkHealth: self._on_health,
             Occupied: self._on_occupied,
             station.Abandoned: self._on_abandoned,
         }
@@ -76,7 +76,7 @@ class Lead:
         else:
             self._notices[type(notice)](notice, now)
 
-    def advance(self, order: Order, now: int) -> None:
+    def advance(self, order: LinkOrder, now: int) -> None:
         """Take the order's next step, if it has one. Between epochs, the next one does it."""
         if not self._epochs.active:
             return
@@ -94,7 +94,7 @@ class Lead:
             if record.verdict and rules.acknowledged(record) >= record.committed:
                 self._file(order, now)
 
-    def heralded(self, order: Order, hold: Hold, now: int) -> None:
+    def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None:
         if (job := self._jobs.get(order.name)) and not hold.is_spare:
             herald = hold.herald
             if herald.turn:
@@ -119,7 +119,7 @@ class Lead:
         self._streams.clear()
         self._policy = self._admissions.follow_calibration()
         self._policy.set_link(end.calibration)
-        self._policy.set_rate(self._findings.light.rate_left)
+        self._policy.set_rate(self._findings.health.rate_left)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
@@ -146,14 +146,14 @@ class Lead:
             return theirs
         if not self._epochs.is_equipped():
             return Reason.LINK_NOISY if self._epochs.is_changing_loss() else Reason.LINK_DOWN
-        return theirs if self._findings.light.lit else Reason.LINK_DARK
+        return theirs if self._findings.health.lit else Reason.LINK_DARK
 
     @property
     def measurements(self) -> Measurements:
-        light = self._findings.light
-        if light.measurements.pairs_per_s and not light.lit:
-            return replace(light.measurements, pairs_per_s=0.0)
-        return light.measurements
+        health = self._findings.health
+        if health.measurements.pairs_per_s and not health.lit:
+            return replace(health.measurements, pairs_per_s=0.0)
+        return health.measurements
 
     @property
     def is_untested(self) -> bool:
@@ -161,7 +161,7 @@ class Lead:
 
     @property
     def station_run(self) -> int:
-        return self._findings.light.run
+        return self._findings.health.run
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
@@ -178,7 +178,9 @@ class Lead:
         short_ns, long_ns = sorted((LINGER_NS, retention_ns))
         for order in list(end.book.open.values()):
             record, since = order.record, order.quiet_since
-            if since is None or not (record.verdict or (record.failure and not record.doubted)):
+            if since is None or not (
+                record.verdict or (record.failure and not record.both_ends_restarted)
+            ):
                 continue
             if rules.acknowledged(record) >= record.committed:
                 lingered = now - since >= short_ns
@@ -193,7 +195,7 @@ class Lead:
 
     # An order's steps
 
-    def _run(self, order: Order, now: int) -> None:
+    def _run(self, order: LinkOrder, now: int) -> None:
         record = order.record
         if record.failure:
             order.failing = record.failure
@@ -216,19 +218,19 @@ class Lead:
         if is_waiting and (not attended or self._standing.is_overdue(order, now)):
             acknowledged = record.cursors[records.REQUESTER].through  # Only the receiver loses.
         if order.failing:
-            self._decide(records.Ended(order.name, self._epochs.stamp(), order.failing))
+            self._decide(records.OrderStopped(order.name, self._epochs.stamp(), order.failing))
         elif acknowledged == record.committed and (
             is_over if order.standing else rules.missing(record) <= 0
         ):
             # If in doubt, its receiver may have heard that it failed, and says so when it returns.
-            if order.vouched or not record.doubted:
-                self._decide(records.Ended(order.name, self._epochs.stamp(), None))
+            if order.vouched or not record.both_ends_restarted:
+                self._decide(records.OrderStopped(order.name, self._epochs.stamp(), None))
             elif self._end.clock.known:
                 self._end.alarms[self._expire, order] = self._end.clock.local_after(order.due)
         elif self._epochs.is_equipped():
             self._serve(order, attended and record.receiver_bases is not None, now)
 
-    def _serve(self, order: Order, attended: bool, now: int) -> None:
+    def _serve(self, order: LinkOrder, attended: bool, now: int) -> None:
         """An order that has no open grant, or is measured."""
         end, record, admissions = self._end, order.record, self._admissions
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
@@ -253,12 +255,12 @@ class Lead:
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
             end.opened(order, slot, now)
 
-    def _is_served(self, order: Order, grant: records.Grant) -> bool:
+    def _is_served(self, order: LinkOrder, grant: records.Grant) -> bool:
         if order.fenced_there and order.fenced_there.stamp == grant.stamp:
             return False
         return grant.stamp in self._end.grants.queue or order.heralded == grant.end
 
-    def _close(self, order: Order, grant: records.Grant, now: int) -> None:
+    def _close(self, order: LinkOrder, grant: records.Grant, now: int) -> None:
         """Once both ends have fenced it, no pair beyond the further one can be handed over."""
         if not order.standing:
             self._admissions.remove(order, now)
@@ -272,20 +274,20 @@ class Lead:
             ceiling = max(fence.position for fence in fences)
             in_doubt = all(fence.in_doubt or fence.position < ceiling for fence in fences)
             self._end.closed(order, ceiling, now)
-            self._decide(records.Closed(order.name, self._epochs.stamp(), ceiling, in_doubt))
+            self._decide(records.GrantClosed(order.name, self._epochs.stamp(), ceiling, in_doubt))
 
-    def _expire(self, order: Order, now: int) -> None:
+    def _expire(self, order: LinkOrder, now: int) -> None:
         order.failing = order.failing or Reason.DEADLINE
         self.advance(order, now)
 
-    def _expire_pairs(self, order: Order) -> bool:
+    def _expire_pairs(self, order: LinkOrder) -> bool:
         """Returns whether both ends have given up those that are still unacknowledged."""
         if not order.record.notes.expired:
             noted = records.Noted(order.name, records.Notes(expired=True))
             self._end.replica.publish(noted, Pace.URGENT)
         return order.record.notes.waived == 1 << records.REQUESTER | 1 << records.RECEIVER
 
-    def _file(self, order: Order, now: int) -> None:
+    def _file(self, order: LinkOrder, now: int) -> None:
         end, record = self._end, order.record
         undecided = record.verdict is None or record.verdict.state == "unconfirmed"
         if undecided and now < deadlines.passed_at(order):
@@ -294,7 +296,7 @@ class Lead:
             return  # filing starts the retention time, which the follower's absence could outlast
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:
-            self._decide(records.Filed(self._epochs.stamp(), record))
+            self._decide(records.OrderArchived(self._epochs.stamp(), record))
             end.applications.report(order, now)
 
     def _decide(self, fact: records.Fact) -> None:
@@ -313,7 +315,7 @@ class Lead:
 
     # The follower, or its own end
 
-    def _on_cancel(self, cancel: peer.Cancel, now: int) -> None:
+    def _on_cancel(self, cancel: peer.CancelOrder, now: int) -> None:
         if order := self._end.book.open.get(cancel.name):
             order.failing = order.failing or cancel.reason
             self.advance(order, now)
@@ -371,17 +373,17 @@ class Lead:
         self._leftovers = {half: left[half] for half in halves if left[half] > link_now}
         self._policy.occupied(sorted(self._leftovers.values()))
 
-    def _on_light(self, light: station.Light, now: int) -> None:
+    def _on_health(self, health: station.LinkHealth, now: int) -> None:
         hardware = self._end.hardware
         if not hardware.shares_calibration(hardware.station):
             return  # Its findings are against another one.
-        self._findings.station_says(light, now)
-        self._policy.set_rate(self._findings.light.rate_left)
-        self._standing.set_rate(self._findings.light.rate, now)
+        self._findings.station_says(health, now)
+        self._policy.set_rate(self._findings.health.rate_left)
+        self._standing.set_rate(self._findings.health.rate, now)
         if self.measurements.fidelity_loss and self._epochs.is_equipped():
             self._admissions.make_room_for_tests(self.measurements.fidelity_loss, now)
 
-    def _on_measured(self, batch: station.Measured, now: int) -> None:
+    def _on_measured(self, batch: station.BatchMeasured, now: int) -> None:
         """Only this commit gives a measured pair to an order."""
         epoch = self._epochs.current
         if not (epoch and epoch.nonce == batch.nonce and self._epochs.is_equipped()):

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from entlink.link.alarms import Alarms
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.time import MS
 
 _PLANNED_AT_ONCE = 16
@@ -12,14 +12,14 @@ _PLANNED_AT_ONCE = 16
 class Pacing:
     """Each plan takes milliseconds, and a fault brings all of them at once."""
 
-    def __init__(self, alarms: Alarms, advance: Callable[[Order, int], None]) -> None:
-        self.put_off: dict[Order, None] = {}
+    def __init__(self, alarms: Alarms, advance: Callable[[LinkOrder, int], None]) -> None:
+        self.put_off: dict[LinkOrder, None] = {}
         """Until the next turn."""
         self._alarms = alarms
         self._advance = advance
         self._planned_at, self._planned = 0, set[str]()
 
-    def may_plan(self, order: Order, now: int) -> bool:
+    def may_plan(self, order: LinkOrder, now: int) -> bool:
         """If not, the order is advanced again soon."""
         if self._planned_at != now:
             self._planned_at, self._planned = now, set()
@@ -29,7 +29,7 @@ class Pacing:
         self.defer(order, now)
         return False
 
-    def defer(self, order: Order, now: int) -> None:
+    def defer(self, order: LinkOrder, now: int) -> None:
         self.put_off[order] = None
         self._alarms[self._plan_more, None] = now + MS
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping
 
 from entlink.link.history import rules
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.policy.interface import Job
 
 
@@ -11,10 +11,10 @@ class Places:
     def __init__(self) -> None:
         self._newest = 0  # the stamp of the last admission
 
-    def admitted(self, order: Order) -> None:
+    def admitted(self, order: LinkOrder) -> None:
         self._newest = order.placed_until = order.record.opened
 
-    def recall(self, orders: Collection[Order]) -> None:
+    def recall(self, orders: Collection[LinkOrder]) -> None:
         """From the records of those that this process has not placed.
 
         A stored one without a grant has lost its place if a later one may have overlooked it.
@@ -28,18 +28,18 @@ class Places:
                 order.placed_until = self._newest if has_place else record.opened
                 order.behind_ns = record.behind_ns
 
-    def keep(self, order: Order, job: Job) -> None:
+    def keep(self, order: LinkOrder, job: Job) -> None:
         """As an epoch ends."""
         self.lose(order, job)
         if not job.has_lapsed:
             order.behind_ns = behind_ns(job)
 
-    def lose(self, order: Order, job: Job) -> None:
+    def lose(self, order: LinkOrder, job: Job) -> None:
         order.behind_ns = None
         if not job.has_lapsed:
             order.placed_until = self._newest
 
-    def in_turn(self, orders: Collection[Order]) -> list[tuple[Order, int]]:
+    def in_turn(self, orders: Collection[LinkOrder]) -> list[tuple[LinkOrder, int]]:
         """Those to put back, with their ranks. One with 0 has to find its place after the rest."""
         ranks = [
             (order, 0 if self.has_lapsed(order) else order.due + order.behind_ns)
@@ -48,11 +48,11 @@ class Places:
         ]
         return sorted(ranks, key=lambda each: (not each[1], each[0].record.opened))
 
-    def has_lapsed(self, order: Order) -> bool:
+    def has_lapsed(self, order: LinkOrder) -> bool:
         return self._newest > order.placed_until
 
 
-def newest_without_place(orders: Iterable[Order], jobs: Mapping[str, Job]) -> int:
+def newest_without_place(orders: Iterable[LinkOrder], jobs: Mapping[str, Job]) -> int:
     """The stamp of that stored order, or 0."""
     stamps = [
         order.record.opened

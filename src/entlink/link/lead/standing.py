@@ -6,7 +6,7 @@ from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.interface import Delays, Job
 from entlink.wire.records import Grant, Record
@@ -24,7 +24,7 @@ class StandingOrders:
         end: End,
         epochs: Epochs,
         admissions: Admissions,
-        advance: Callable[[Order, int], None],
+        advance: Callable[[LinkOrder, int], None],
     ) -> None:
         self._end = end
         self._epochs = epochs
@@ -32,7 +32,7 @@ class StandingOrders:
         self._advance = advance
         self._rate = 1.0
 
-    def is_over(self, order: Order, attended: bool, now: int) -> bool:
+    def is_over(self, order: LinkOrder, attended: bool, now: int) -> bool:
         """Whether both applications have had its last period, or are there after its end."""
         end, record = self._end, order.record
         if rules.has_had_every_period(record):
@@ -45,7 +45,7 @@ class StandingOrders:
             self._watch(order, job, now)
         return attended and now >= over_at
 
-    def is_overdue(self, order: Order, now: int) -> bool:
+    def is_overdue(self, order: LinkOrder, now: int) -> bool:
         """Whether its receiver has had its time, after the last period, to acknowledge its sets."""
         end, record = self._end, order.record
         if not self._epochs.is_equipped():
@@ -56,7 +56,7 @@ class StandingOrders:
             end.alarms[self._advance, order] = due
         return now >= due
 
-    def _watch(self, order: Order, job: Job, now: int) -> None:
+    def _watch(self, order: LinkOrder, job: Job, now: int) -> None:
         """A grant that misses its periods is planned anew."""
         end, record, terms = self._end, order.record, order.record.ticket.terms
         order.first_delays = job.first_delays = order.first_delays or job.delays
@@ -67,7 +67,7 @@ class StandingOrders:
         elif grant and self._is_too_hasty(order, grant, now):
             order.planned_for_ns, end.alarms[self._plan_anew, order] = NEVER, now + MS
 
-    def regranting(self, order: Order, job: Job, now: int) -> None:
+    def regranting(self, order: LinkOrder, job: Job, now: int) -> None:
         """No period that has had a set, or that an application has given up, is served again."""
         record = order.record
         job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
@@ -75,12 +75,12 @@ class StandingOrders:
         job.starts = record.starts
         job.delays = self._admissions.timings.delays(record.ticket, now)
 
-    def heralded(self, order: Order, job: Job, now: int) -> None:
+    def heralded(self, order: LinkOrder, job: Job, now: int) -> None:
         job.period = order.period
         if not order.period % _RETIME_EVERY:
             job.delays = self._admissions.timings.delays(order.record.ticket, now)
 
-    def overstays(self, late_set: tuple[Order, int], now: int) -> None:
+    def overstays(self, late_set: tuple[LinkOrder, int], now: int) -> None:
         """A set, known by its first half, that takes the reserve costs its own order a period.
 
         Otherwise the next turn would take each qubit as soon as it is free.
@@ -97,7 +97,7 @@ class StandingOrders:
             order.rests_in = order.period
             end.fence(order, now)
 
-    def drop(self, order: Order) -> None:
+    def drop(self, order: LinkOrder) -> None:
         self._end.alarms.pop((self._advance, order), None)
         self._end.alarms.pop((self._plan_anew, order), None)
 
@@ -108,7 +108,7 @@ class StandingOrders:
             for order in [order for order in self._end.book.open.values() if order.standing]:
                 self._end.fence(order, now)
 
-    def _is_too_hasty(self, order: Order, grant: Grant, now: int) -> bool:
+    def _is_too_hasty(self, order: LinkOrder, grant: Grant, now: int) -> bool:
         """Whether the grant has lost a set, and hand-overs are far slower than it allows for."""
         record = order.record
         if not any(each.lost and each.lost[-1].end > grant.position for each in record.cursors):
@@ -116,7 +116,7 @@ class StandingOrders:
         slow_ns = _hand_over_ns(self._admissions.timings.delays(record.ticket, now))
         return slow_ns > max(2 * order.planned_for_ns, order.margin_ns)
 
-    def _plan_anew(self, order: Order, now: int) -> None:
+    def _plan_anew(self, order: LinkOrder, now: int) -> None:
         """Its grant misses periods, perhaps for a plan that is out of date."""
         self._admissions.timings.retime(order.record.ticket, now)
         self._end.fence(order, now)

@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from entlink.hardware.device import Stream
 from entlink.link.end import End
 from entlink.link.history import rules
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.interface import Job
-from entlink.wire.peer_messages import Table
+from entlink.wire.peer_messages import StreamTable
 from entlink.wire.records import STAMP_BITS
 
 FIRST_BATCH_NS = SECOND // 2
@@ -19,7 +19,7 @@ _TRIPS_A_TABLE, _BURST = 16, 4
 
 @dataclass(slots=True)
 class _Running:
-    order: Order
+    order: LinkOrder
     job: Job
     count: int = 0
     """Successes heard of."""
@@ -30,7 +30,7 @@ class _Running:
     has_run: bool = False
 
 
-class Streams:
+class MeasuredStreams:
     def __init__(self, end: End) -> None:
         self._end = end
         self._running: dict[int, _Running] = {}  # by stream, which is the order's first stamp
@@ -40,7 +40,7 @@ class Streams:
         """A new epoch has begun, in which the devices have no table."""
         self._running.clear()
 
-    def update(self, order: Order, job: Job, now: int, *, attended: bool) -> None:
+    def update(self, order: LinkOrder, job: Job, now: int, *, attended: bool) -> None:
         """A slow reader holds back its own order. Its window is topped up in few, large steps."""
         record = order.record
         running = self._running.setdefault(record.opened, _Running(order, job))
@@ -64,12 +64,12 @@ class Streams:
             self._publish_soon(now, is_urgent=not running.has_run)
             running.has_run |= until > 0
 
-    def heard(self, stream: int, count: int) -> Order | None:
+    def heard(self, stream: int, count: int) -> LinkOrder | None:
         if running := self._running.get(stream):
             running.count += count
         return running.order if running else None
 
-    def drop(self, order: Order, now: int) -> None:
+    def drop(self, order: LinkOrder, now: int) -> None:
         if self._running.pop(order.record.opened, None):
             self._publish_soon(now, is_urgent=True)
 
@@ -93,6 +93,6 @@ class Streams:
             if r.row
         )
         ranks = [rank for shares, rank, *_ in rows if not shares]
-        table = Table([row[-1] for row in rows], tuple([row[-2] for row in rows]), ranks)
+        table = StreamTable([row[-1] for row in rows], tuple([row[-2] for row in rows]), ranks)
         self._end.peer.send(table)
         self._end.measure(table)

@@ -4,14 +4,14 @@ import math
 
 from entlink.link.end import End
 from entlink.link.hardware.heralds import shortfall_ns_of
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.interface import Delays, Job
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import Retime, Timing
+from entlink.wire.peer_messages import FollowerTiming, Retime
 from entlink.wire.records import Ticket
 
 _QUICK = Lag()
@@ -28,15 +28,15 @@ RETIME_EVERY_NS = SECOND // 4
 class Timings:
     def __init__(self, end: End) -> None:
         self._end = end
-        self._follower = Timing()
+        self._follower = FollowerTiming()
         self._heard_at = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
         self._grace_ns = self._retime_at = 0
 
     def restart(self) -> None:
-        self._follower, self._lags = Timing(), {}
+        self._follower, self._lags = FollowerTiming(), {}
 
-    def follower_says(self, timing: Timing, now: int) -> None:
+    def follower_says(self, timing: FollowerTiming, now: int) -> None:
         self._follower, self._heard_at = timing, now
         self._lags |= timing.lags
         self._end.alarms.setdefault((self._retime_channels, None), now)
@@ -96,7 +96,7 @@ class Timings:
             *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
 
-    def has_outlived_spell(self, order: Order, job: Job, now: int) -> bool:
+    def has_outlived_spell(self, order: LinkOrder, job: Job, now: int) -> bool:
         """Whether the job allows for far slower heralds than now, and than at its admission."""
         slow_ns, first = job.delays.herald.slow_ns, order.first_delays or Delays()
         if slow_ns <= max(_SPELL_NS, _FAR * first.herald.slow_ns):

@@ -6,23 +6,23 @@ from entlink.link.host import Host
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.link import Link
-from entlink.node.links import Links
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Drain, Error, Inspect, LinkReport, Ok, Report
 
 _logger = logging.getLogger("entlink.node")
 
 
 class Console:
-    def __init__(self, links: Links, clients: Clients, host: Host, started_at: int) -> None:
+    def __init__(self, links: NodeLinks, clients: Clients, host: Host, started_at: int) -> None:
         self._links = links
         self._clients = clients
         self._host = host
         self._started_at = started_at
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
-    def handle(self, connection: Connection, request: Inspect | Drain, now: int) -> None:
+    def handle(self, connection: ClientConnection, request: Inspect | Drain, now: int) -> None:
         if not self._clients.is_operator(connection):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
         elif isinstance(request, Drain):
@@ -47,7 +47,7 @@ class Console:
         return Ok(request.ref)
 
     def _report(self, request: Inspect, now: int) -> Report:
-        def reports_of(links: list[Link]) -> list[LinkReport]:
+        def reports_of(links: list[ServedLink]) -> list[LinkReport]:
             return [
                 reports.link_report(link, now, detailed=link.end.config.peer == request.peer)
                 for link in links

@@ -1,19 +1,19 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.link import Link
-from entlink.node.links import Links
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
 
 
 def link_of(
-    links: Links, node: str, connection: Connection, request: Ack | Cancel | LookUp
-) -> Link | None:
+    links: NodeLinks, node: str, connection: ClientConnection, request: Ack | Cancel | LookUp
+) -> ServedLink | None:
     """Two links can have orders of one name, so the client's own comes first."""
     name = request.order
     if name in connection.reading:
@@ -26,7 +26,7 @@ def link_of(
 
 
 def look_up(
-    links: Links, clients: Clients, connection: Connection, request: LookUp, now: int
+    links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
 ) -> Status | Error:
     name, ref, node = request.order, request.ref, clients.config.name
     operator = clients.is_operator(connection)
@@ -53,7 +53,7 @@ def look_up(
 
 
 def open_orders(
-    links: Links, node: str, connection: Connection, request: GetOrders, now: int
+    links: NodeLinks, node: str, connection: ClientConnection, request: GetOrders, now: int
 ) -> Orders | Error:
     link = links.use(link_name(node, request.peer))
     if link is None:
@@ -70,19 +70,21 @@ def open_orders(
     return Orders(request.ref, listed)
 
 
-def _awaits_orders(link: Link) -> bool:
+def _awaits_orders(link: ServedLink) -> bool:
     end = link.end
     return end.link in end.book.unread_links if end.config.is_peer_gone else not end.book.is_whole
 
 
-def _found(link: Link, order: Order, connection: Connection, ref: int, now: int) -> Status:
+def _found(
+    link: ServedLink, order: LinkOrder, connection: ClientConnection, ref: int, now: int
+) -> Status:
     record, found = order.record, link.holders.status(order, now, ref)
     if found.state != "running" and record.verdict and record.verdict.refused:
         quote = refusal(found.reason) if found.reason else Quote(0.0)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
     if record.verdict and link.verdicts.unrecorded.get(order.name) is connection:
         found.state, found.reason = record.verdict.state, record.verdict.reason  # its own word
-    awaits_verdict = record.failure and not (record.verdict or record.doubted)
+    awaits_verdict = record.failure and not (record.verdict or record.both_ends_restarted)
     if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
         found.state, found.reason = "failed", record.failure
     return found

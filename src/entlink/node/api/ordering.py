@@ -3,15 +3,15 @@
 from msgspec.structs import replace
 
 from entlink.link.history import deadlines
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.names import flow_of, link_name, order_name
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal, too_busy
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.link import Link
-from entlink.node.links import Links
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
 from entlink.node.service import statements
 from entlink.node.service.placing import is_same_order
 from entlink.wire import client_messages as client
@@ -20,14 +20,19 @@ from entlink.wire.records import Ticket
 
 
 class Ordering:
-    def __init__(self, links: Links, clients: Clients) -> None:
+    def __init__(self, links: NodeLinks, clients: Clients) -> None:
         self._node = clients.config.name
         self._links = links
         self._clients = clients
         self._quotes = 0
 
     def place(
-        self, name: str, link: Link | None, connection: Connection, request: client.Order, now: int
+        self,
+        name: str,
+        link: ServedLink | None,
+        connection: ClientConnection,
+        request: client.Order,
+        now: int,
     ) -> None:
         if link is None:
             connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
@@ -55,7 +60,7 @@ class Ordering:
             asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)
             link.placing.ask(asking, connection, None, deadline, now)
 
-    def quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
+    def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
         if link is None or link.end.config.is_removed:  # Unlike an order, it is never a repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
@@ -72,7 +77,7 @@ class Ordering:
     def _ticket(
         self,
         name: str,
-        connection: Connection,
+        connection: ClientConnection,
         terms: Terms,
         receiver: str,
         bases: tuple[Basis, ...],
@@ -81,7 +86,7 @@ class Ordering:
         return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
 
 
-def _objection(link: Link, ticket: Ticket, now: int) -> Quote | None:
+def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
     """A follower refuses what it can before the lead has any work."""
     end = link.end
     if reason := end.trouble(now):
@@ -90,22 +95,24 @@ def _objection(link: Link, ticket: Ticket, now: int) -> Quote | None:
     return too_busy(wait_ns) if wait_ns else None
 
 
-def _is_new(request: client.Order, connection: Connection) -> bool:
+def _is_new(request: client.Order, connection: ClientConnection) -> bool:
     """No other client has used an ID that starts with this one's, so no disk can know better."""
     is_own = request.id.startswith(f"{connection.client}-")
     return is_own and request.submitted >= connection.greeted_at
 
 
-def _may_have_been_forgotten(link: Link, connection: Connection, submitted: int) -> bool:
+def _may_have_been_forgotten(
+    link: ServedLink, connection: ClientConnection, submitted: int
+) -> bool:
     """Whether it may have had a first life, on two lost disks, that any answer could contradict."""
     is_retry = submitted < connection.greeted_at
     return is_retry and connection.clock.expected_at(submitted) < link.end.replica.cold_at
 
 
 def _place_again(
-    link: Link,
-    order: Order,
-    connection: Connection,
+    link: ServedLink,
+    order: LinkOrder,
+    connection: ClientConnection,
     ticket: Ticket,
     submitted: int,
     deadline: int,
@@ -123,7 +130,12 @@ def _place_again(
 
 
 def _request(
-    link: Link, connection: Connection, ticket: Ticket, deadline: int, holder: str | None, now: int
+    link: ServedLink,
+    connection: ClientConnection,
+    ticket: Ticket,
+    deadline: int,
+    holder: str | None,
+    now: int,
 ) -> Request:
     clock, terms = link.end.clock, ticket.terms
     gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)

@@ -8,7 +8,7 @@ from msgspec import json
 
 from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 
 _Request = client.Order | client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
@@ -30,7 +30,7 @@ L = TypeVar("L", bound=_Link)
 
 
 class _Parked(NamedTuple):
-    connection: Connection
+    connection: ClientConnection
     request: _Request
     size: int
 
@@ -38,8 +38,8 @@ class _Parked(NamedTuple):
 class _Queue:
     def __init__(self) -> None:
         self.by_order: dict[str, list[_Parked]] = {}
-        self.by_connection: dict[Connection, Counter[str]] = {}
-        self.counts: Counter[Connection] = Counter()
+        self.by_connection: dict[ClientConnection, Counter[str]] = {}
+        self.counts: Counter[ClientConnection] = Counter()
         self.bytes: Counter[str] = Counter()  # by application
         self.last_words: dict[tuple[str, str, str, type], _Parked] = {}
         """Of clients that have hung up: the last by order, application, client and kind."""
@@ -68,7 +68,7 @@ class _Queue:
             self._last_bytes[app, kind] -= parked.size
         return taken
 
-    def take(self, name: str, sender: Connection | None = None) -> list[_Parked]:
+    def take(self, name: str, sender: ClientConnection | None = None) -> list[_Parked]:
         """Those about the order, from one connection or all."""
         waiting = self.by_order.pop(name, [])
         if sender and (others := [each for each in waiting if each.connection is not sender]):
@@ -84,13 +84,13 @@ class _Queue:
 
 
 class Parking(Generic[L]):
-    handle: Callable[[Connection, client.Request, int], None]
+    handle: Callable[[ClientConnection, client.Request, int], None]
 
-    def __init__(self, is_operator: Callable[[Connection], bool]) -> None:
+    def __init__(self, is_operator: Callable[[ClientConnection], bool]) -> None:
         self.orders: dict[L, _Queue] = {}
         self._is_operator = is_operator
 
-    def park(self, name: str, link: L, connection: Connection, request: _Request) -> None:
+    def park(self, name: str, link: L, connection: ClientConnection, request: _Request) -> None:
         queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
         queue.add(name, _Parked(connection, request, len(json.encode(request)) + _OVERHEAD_BYTES))
         if isinstance(request, client.Cancel | client.Verdict):
@@ -100,7 +100,7 @@ class Parking(Generic[L]):
         if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
             connection.reject(client.Error("busy", "too many requests are waiting for one link"))
 
-    def link_of(self, name: str, connection: Connection) -> L | None:
+    def link_of(self, name: str, connection: ClientConnection) -> L | None:
         """Where this connection's requests about the order are waiting."""
         for link, queue in self.orders.items():
             if name in queue.by_connection.get(connection, ()):
@@ -126,7 +126,9 @@ class Parking(Generic[L]):
             if not connection.closed:  # A reload may have taken its application away.
                 self.handle(connection, request, now)
 
-    def last_words_of(self, connection: Connection) -> Iterator[tuple[L, str, list[_Request]]]:
+    def last_words_of(
+        self, connection: ClientConnection
+    ) -> Iterator[tuple[L, str, list[_Request]]]:
         """Those of its requests that would outlast it, by link and order."""
         for link, queue in self.orders.items() if not connection.rejected else ():
             for name in queue.by_connection.get(connection, ()):
@@ -135,7 +137,7 @@ class Parking(Generic[L]):
                 )
                 yield link, name, list(filter(_outlasts_its_client, own))
 
-    def forget(self, connection: Connection) -> list[tuple[L, str]]:
+    def forget(self, connection: ClientConnection) -> list[tuple[L, str]]:
         """Keep only its last words. Returns the orders that its requests were about."""
         awaited = []
         for link, queue in self.orders.items():

@@ -8,14 +8,14 @@ from entlink.link.history.replica import SERVING
 from entlink.model.config import History
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
-from entlink.node.link import Link
+from entlink.node.link import ServedLink
 from entlink.node.service.status import status
 from entlink.wire.client_messages import LinkReport, LinkState, Neighbour, Setback, Setbacks
 
 _MAX_QUEUE_SHOWN = 200
 
 
-def state(link: Link, now: int) -> LinkState:
+def state(link: ServedLink, now: int) -> LinkState:
     match link.end.trouble(now):
         case Reason.CATCHING_UP:
             return "catching_up"
@@ -31,7 +31,7 @@ def state(link: Link, now: int) -> LinkState:
     return "busy" if running else "idle"
 
 
-def history(link: Link, started_at: int, now: int) -> History:
+def history(link: ServedLink, started_at: int, now: int) -> History:
     end = link.end
     if not end.peer.session or end.peer.is_silent(now):
         return "interrupted" if end.book.lacks.opened_after < NEVER else "away"
@@ -40,11 +40,11 @@ def history(link: Link, started_at: int, now: int) -> History:
     return "whole" if end.book.is_whole and end.replica.cold_at < started_at else "merged"
 
 
-def neighbour(link: Link, now: int) -> Neighbour:
+def neighbour(link: ServedLink, now: int) -> Neighbour:
     return Neighbour(link.end.config.peer, link.end.config.calibration, state(link, now))
 
 
-def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
+def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
     stored = _stored_orders(link, now)
@@ -84,7 +84,7 @@ def link_report(link: Link, now: int, *, detailed: bool) -> LinkReport:
     return report
 
 
-def _stored_orders(link: Link, now: int) -> dict[str, Terms]:
+def _stored_orders(link: ServedLink, now: int) -> dict[str, Terms]:
     """Only a lead ends an order, so without it one stays open long after it has failed."""
     tickets = [
         order.record.ticket

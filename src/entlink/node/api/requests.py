@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.names import flow_of, link_name, order_name, origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
@@ -14,9 +14,9 @@ from entlink.node.api.look_up import link_of, look_up, open_orders
 from entlink.node.api.ordering import Ordering
 from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.link import Link
-from entlink.node.links import Links
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
 from entlink.node.service import statements
 from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, REQUESTER
@@ -25,7 +25,7 @@ _AboutPairs = client.Ack | client.Resume | client.LetGo | client.Verdict
 
 
 class Requests:
-    def __init__(self, links: Links, clients: Clients, console: Console) -> None:
+    def __init__(self, links: NodeLinks, clients: Clients, console: Console) -> None:
         self._node = clients.config.name
         self._links = links
         self._clients = clients
@@ -33,7 +33,7 @@ class Requests:
         self._parking.handle = self.handle
         self._ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
-        self._handlers: dict[type, Callable[[Connection, Any, int], None]] = {
+        self._handlers: dict[type, Callable[[ClientConnection, Any, int], None]] = {
             client.Order: self._order,
             client.Ack: self._follow_up,
             client.Verdict: self._follow_up,
@@ -54,7 +54,7 @@ class Requests:
             client.Hello: _refuse_hello,
         }
 
-    def handle(self, connection: Connection, request: client.Request, now: int) -> None:
+    def handle(self, connection: ClientConnection, request: client.Request, now: int) -> None:
         if connection.app:
             self._handlers[type(request)](connection, request, now)
             return
@@ -63,7 +63,7 @@ class Requests:
         if connection.app:  # its pong also says more of its clock than a `hello` that waited
             self._clients.lags.opened(connection, now)
 
-    def hang_up(self, connection: Connection, now: int) -> None:
+    def hang_up(self, connection: ClientConnection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
         self._syncs.forget(connection)
         self._save_last_words(connection, now)
@@ -78,11 +78,11 @@ class Requests:
             self._links.stirred[link] = None
             link.progress.hung_up(connection, now)
 
-    def _sync(self, connection: Connection, request: client.Sync, now: int) -> None:
+    def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
         self._save_last_words(connection, now)
         self._syncs.add(connection, request.ref)
 
-    def _save_last_words(self, connection: Connection, now: int) -> None:
+    def _save_last_words(self, connection: ClientConnection, now: int) -> None:
         """They wait in memory for as long as the peer is away, and a restart would lose them."""
         for link, name, requests in list(self._parking.last_words_of(connection)):
             if (order := link.end.book.open.get(name)) is None:
@@ -101,27 +101,29 @@ class Requests:
             self._links.stirred[link] = None
             self._links.log.hurry()
 
-    def _release(self, connection: Connection, request: client.Release, now: int) -> None:
+    def _release(self, connection: ClientConnection, request: client.Release, now: int) -> None:
         for name in _links_of(request.pairs):
             if link := self._links.use(name):
                 link.end.qubits.release(connection.app, request.pairs, now)
 
-    def _quote(self, connection: Connection, request: client.GetQuote, now: int) -> None:
+    def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):
             self._ordering.quote(connection, request, now)
 
-    def _look_up(self, connection: Connection, request: client.LookUp, now: int) -> None:
+    def _look_up(self, connection: ClientConnection, request: client.LookUp, now: int) -> None:
         connection.send(look_up(self._links, self._clients, connection, request, now))
 
-    def _get_orders(self, connection: Connection, request: client.GetOrders, now: int) -> None:
+    def _get_orders(
+        self, connection: ClientConnection, request: client.GetOrders, now: int
+    ) -> None:
         connection.send(open_orders(self._links, self._node, connection, request, now))
 
-    def _get_links(self, connection: Connection, request: client.GetLinks, now: int) -> None:
+    def _get_links(self, connection: ClientConnection, request: client.GetLinks, now: int) -> None:
         neighbours = [reports.neighbour(link, now) for link in self._links.present]
         removed = [link.end.config.peer for link in self._links.removed if link.end.book.open]
         connection.send(client.Links(request.ref, neighbours, removed))
 
-    def _order(self, connection: Connection, request: client.Order, now: int) -> None:
+    def _order(self, connection: ClientConnection, request: client.Order, now: int) -> None:
         objection = request.terms.objection or _objection_to(request.bases)
         if not _is_valid(connection, objection, None):
             return
@@ -139,7 +141,7 @@ class Requests:
         else:
             self._ordering.place(name, link, connection, request, now)
 
-    def _follow_up(self, connection: Connection, request: _AboutPairs, now: int) -> None:
+    def _follow_up(self, connection: ClientConnection, request: _AboutPairs, now: int) -> None:
         name = request.order
         if isinstance(request, client.Ack):
             link = self._link_of(connection, request)
@@ -167,7 +169,7 @@ class Requests:
                     link.restate(order, request.deadline, connection.clock, now)
                 link.progress.resume(order, connection, request, now)
 
-    def _cancel(self, connection: Connection, request: client.Cancel, now: int) -> None:
+    def _cancel(self, connection: ClientConnection, request: client.Cancel, now: int) -> None:
         """`ok` says that the order will not go on, which is also true of one that was refused."""
         name, ref = request.order, request.ref
         operator = self._clients.is_operator(connection)
@@ -201,7 +203,7 @@ class Requests:
         else:
             connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
 
-    def _must_park(self, connection: Connection, name: str, link: Link) -> bool:
+    def _must_park(self, connection: ClientConnection, name: str, link: ServedLink) -> bool:
         """Only what could be its own order waits, and never overtakes its earlier requests."""
         if self._parking.orders and self._parking.link_of(name, connection) is link:
             return True
@@ -209,21 +211,23 @@ class Requests:
             return False
         return origin_of(name) == link.end.config.peer or self._placed_by(connection, name)
 
-    def _placed_by(self, connection: Connection, name: str) -> bool:
+    def _placed_by(self, connection: ClientConnection, name: str) -> bool:
         return flow_of(name) == f"{self._node}/{connection.app}"
 
-    def _link_of(self, connection: Connection, request: client.Ack | client.Cancel) -> Link | None:
+    def _link_of(
+        self, connection: ClientConnection, request: client.Ack | client.Cancel
+    ) -> ServedLink | None:
         may_wait = self._parking.orders and request.order not in connection.reading
         if may_wait and (link := self._parking.link_of(request.order, connection)):
             return self._links.use(link.end.link)
         return link_of(self._links, self._node, connection, request)
 
-    def _link_asked_for(self, name: str) -> Link | None:
+    def _link_asked_for(self, name: str) -> ServedLink | None:
         """The link that has yet to answer this order, or else one that has refused it."""
         refused_on = (link for link in self._links if link.tally.refusal_of(name))
         return self._links.asked_on(name) or next(refused_on, None)
 
-    def _pong(self, connection: Connection, _: client.Pong, now: int) -> None:
+    def _pong(self, connection: ClientConnection, _: client.Pong, now: int) -> None:
         """Hand-overs may have been waiting for it, but only if it was asked for."""
         if connection.owes_pong:
             connection.owes_pong, connection.backlog_sent = False, 0
@@ -231,14 +235,14 @@ class Requests:
             for link, order in self._orders_read_by(connection):
                 link.readers.report(order, now)
 
-    def _orders_read_by(self, connection: Connection) -> list[tuple[Link, Order]]:
+    def _orders_read_by(self, connection: ClientConnection) -> list[tuple[ServedLink, LinkOrder]]:
         return [
             (link, order)
             for name, link_of_order in connection.reading.items()
             if (link := self._links.use(link_of_order)) and (order := link.end.book.open.get(name))
         ]
 
-    def _accept(self, connection: Connection, request: client.Accept, now: int) -> None:
+    def _accept(self, connection: ClientConnection, request: client.Accept, now: int) -> None:
         if not _is_valid(connection, _objection_to(request.bases), request.ref):
             return
         if not self._clients.accept(connection, request):
@@ -249,7 +253,7 @@ class Requests:
                 self._links.stirred[link] = None
                 link.receiving.offer_orphans(connection, not request.again, now)
 
-    def _answer_after_offers(self, connection: Connection, ref: int, now: int) -> None:
+    def _answer_after_offers(self, connection: ClientConnection, ref: int, now: int) -> None:
         """After `ok`, no order comes in from a sender that is no longer accepted."""
         owed = {
             order: link
@@ -259,7 +263,7 @@ class Requests:
             and not connection.accepts(order.name)
         }
 
-        def offered(order: Order, in_time: bool, now: int) -> None:
+        def offered(order: LinkOrder, in_time: bool, now: int) -> None:
             link = owed.pop(order)
             if not in_time:
                 link.end.cancel(order, Reason.NOT_ACCEPTING, now)
@@ -273,7 +277,7 @@ class Requests:
             is_offered = partial(_is_offered, link, connection)
             link.waits.add(order, connection, is_offered, partial(offered, order), now)
 
-    def _operate(self, connection: Connection, request: client.Operate, now: int) -> None:
+    def _operate(self, connection: ClientConnection, request: client.Operate, now: int) -> None:
         ref = request.ref
         name, *others = _links_of(action.pair for action in request.actions)
         if others:
@@ -291,15 +295,17 @@ class Requests:
             connection.send(error)
 
 
-def _is_offered(link: Link, connection: Connection, order: Order) -> bool:
+def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder) -> bool:
     return not link.readers.is_unannounced(order, connection)
 
 
-def _cancel(link: Link, order: Order, connection: Connection, ref: int, now: int) -> None:
+def _cancel(
+    link: ServedLink, order: LinkOrder, connection: ClientConnection, ref: int, now: int
+) -> None:
     """No restart or lost disk undoes a cancel that was answered `ok`."""
     end = link.end
 
-    def has_ended(order: Order) -> bool:
+    def has_ended(order: LinkOrder) -> bool:
         is_safe = order.record.ended and end.replica.is_safe(order)
         return is_safe or bool(end.replica.safe_verdict(order)) or order.name not in end.book.open
 
@@ -315,7 +321,7 @@ def _links_of(pairs: Iterable[str]) -> dict[str, None]:
     return dict.fromkeys([pair.partition("/")[0] for pair in pairs])
 
 
-def _refuse_hello(connection: Connection, _: client.Hello, now: int) -> None:
+def _refuse_hello(connection: ClientConnection, _: client.Hello, now: int) -> None:
     connection.reject(client.Error("invalid", "`hello` comes only once"))
 
 
@@ -323,7 +329,7 @@ def _objection_to(bases: tuple[Basis, ...]) -> str | None:
     return None if can_be_drawn(bases) else "each basis needs a positive, finite weight"
 
 
-def _is_valid(connection: Connection, objection: str | None, ref: int | None) -> bool:
+def _is_valid(connection: ClientConnection, objection: str | None, ref: int | None) -> bool:
     """If not, the client is told; with no `ref` to answer, by closing."""
     if objection is None:
         return True
@@ -335,7 +341,7 @@ def _is_valid(connection: Connection, objection: str | None, ref: int | None) ->
     return False
 
 
-def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
+def _may(connection: ClientConnection, order: LinkOrder, request: _AboutPairs) -> bool:
     own, record = order.app == connection.app, order.record
     if not isinstance(request, client.LetGo):
         own &= request.opened in (0, record.opened)
@@ -346,7 +352,9 @@ def _may(connection: Connection, order: Order, request: _AboutPairs) -> bool:
     return own
 
 
-def _answer_unknown(link: Link | None, connection: Connection, request: _AboutPairs) -> None:
+def _answer_unknown(
+    link: ServedLink | None, connection: ClientConnection, request: _AboutPairs
+) -> None:
     """Another application's order gets the same answers as one that does not exist."""
     match request:
         case client.Resume() if not (link and link.last_words.recall(connection, request)):

@@ -1,18 +1,18 @@
 """Answers each `sync` once this node's disk has all that came before it."""
 
-from entlink.link.history.log import Log
-from entlink.node.connection import Connection
+from entlink.link.history.log import SharedLog
+from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import Error, Ok
 
 
 class Syncs:
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: SharedLog) -> None:
         self._log = log
-        self._syncing: dict[Connection, int] = {}  # with their refs
-        self._next: dict[Connection, int] = {}
+        self._syncing: dict[ClientConnection, int] = {}  # with their refs
+        self._next: dict[ClientConnection, int] = {}
         self._is_waiting = False
 
-    def add(self, connection: Connection, ref: int) -> None:
+    def add(self, connection: ClientConnection, ref: int) -> None:
         if connection in self._syncing or connection in self._next:
             connection.send(Error("busy", "an earlier `sync` has yet to be answered", ref))
             return
@@ -20,7 +20,7 @@ class Syncs:
         if not self._is_waiting:
             self._begin()
 
-    def forget(self, connection: Connection) -> None:
+    def forget(self, connection: ClientConnection) -> None:
         self._syncing.pop(connection, None)
         self._next.pop(connection, None)
 

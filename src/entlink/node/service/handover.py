@@ -5,19 +5,19 @@ from collections.abc import Iterator
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import rules
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.names import pair_prefix
 from entlink.model.orders import Terms
 from entlink.model.runs import covers
 from entlink.model.time import MAX_DRIFT, MS
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
 
 _SLOWEST = 1 - 2 * MAX_DRIFT
 
 
-def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> StoredPairs:
+def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -> StoredPairs:
     """With T on the client's clock, and every conversion erring on the early side."""
     grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
@@ -53,7 +53,7 @@ def stored_pairs(end: End, hold: Hold, connection: Connection, now: int) -> Stor
     return pairs
 
 
-def period(end: End, order: Order, now: int) -> Period | None:
+def period(end: End, order: LinkOrder, now: int) -> Period | None:
     """The present one of a standing order, or its first. None if this end cannot tell yet."""
     record, terms = order.record, order.record.ticket.terms
     if not end.clock.known or record.clock != end.clock.name:
@@ -64,11 +64,11 @@ def period(end: End, order: Order, now: int) -> Period | None:
 
 
 def measured_pairs(
-    end: End, order: Order, commit: Commit, start: int
+    end: End, order: LinkOrder, commit: Commit, start: int
 ) -> MeasuredPairs | LostPairs | None:
     """The commit's pairs from position `start`, or None if the device has yet to give them."""
     skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
-    if commit.end <= order.record.notes.forsaken[order.side]:
+    if commit.end <= order.record.notes.voided_through[order.side]:
         return LostPairs(*pairs)
     if outcomes := order.outcomes.get(commit.stamp):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
@@ -79,7 +79,9 @@ def measured_pairs(
     return None if end.readout.awaits(commit) else LostPairs(*pairs)
 
 
-def lost_pairs(end: End, order: Order, client: str, start: int, stop: int) -> Iterator[LostPairs]:
+def lost_pairs(
+    end: End, order: LinkOrder, client: str, start: int, stop: int
+) -> Iterator[LostPairs]:
     """Stored pairs that have been made, or may have been, and that this client will not get."""
     record = order.record
     commits = record.commits
@@ -104,7 +106,7 @@ def _left_ms(end: End, terms: Terms, opens: int, now: int) -> float:
 
 
 def pairs_of(
-    link: str, order: Order, commit: Commit, start: int, stop: int
+    link: str, order: LinkOrder, commit: Commit, start: int, stop: int
 ) -> tuple[str, int, str, list[int], list[int]]:
     part = slice(start - commit.position, stop - commit.position)
     prefix = pair_prefix(link, commit.epoch, commit.nonce)

@@ -3,12 +3,12 @@
 from msgspec import Struct
 
 from entlink.link.end import End
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.wire.channel import Pace
@@ -31,9 +31,9 @@ class Holders:
         self._end = end
         self._readers = readers
         self._clients = clients
-        self._absences: dict[Order, _Absence] = {}
+        self._absences: dict[LinkOrder, _Absence] = {}
 
-    def status(self, order: Order, now: int, ref: int | None = None) -> Status:
+    def status(self, order: LinkOrder, now: int, ref: int | None = None) -> Status:
         """With `attended` and `awaited`."""
         found = status(self._end, order, now, ref=ref)
         found.attended = order in self._readers
@@ -46,7 +46,7 @@ class Holders:
             self._absences.pop(order, None)
         return found
 
-    def is_abandoned(self, order: Order, asker: Connection, gone: str, now: int) -> bool:
+    def is_abandoned(self, order: LinkOrder, asker: ClientConnection, gone: str, now: int) -> bool:
         """`gone` is the lifeline of a client that is known to be."""
         if asker.client == order.record.holder:
             return True
@@ -54,7 +54,9 @@ class Holders:
         is_gone = bool(gone) and gone == order.record.lifeline
         return not found.attended and (is_gone or not found.awaited)
 
-    def may_be_replaced(self, order: Order, asker: Connection, gone: str, now: int) -> bool:
+    def may_be_replaced(
+        self, order: LinkOrder, asker: ClientConnection, gone: str, now: int
+    ) -> bool:
         """A holder that is only cut off will say `failed` at its deadline, so absence is no proof.
 
         Of one with no lifeline there can be none, and the new client must know better.
@@ -65,13 +67,13 @@ class Holders:
         is_sure = order.is_released or record.lifeline in ("", gone) or record.verdict is not None
         return self.is_abandoned(order, asker, gone, now) and is_sure
 
-    def decline(self, order: Order, client: str) -> None:
+    def decline(self, order: LinkOrder, client: str) -> None:
         """A receiving client has let go. Those that have since hung up will say so again."""
         last, find = order.record.notes.reader[1], self._clients.find
         order.declined_by = {c for c in order.declined_by if c == last or find(order.app, c)}
         order.declined_by.add(client)
 
-    def release(self, order: Order, now: int) -> None:
+    def release(self, order: LinkOrder, now: int) -> None:
         """Its holder has let go."""
         if order.holder and order.name in self._end.book.open and not order.record.verdict:
             order.left_at, notes = now, Notes(released=order.record.revision)
@@ -87,7 +89,7 @@ class Holders:
         is_open = self._end.book.open.__contains__
         self._absences = {o: absence for o, absence in self._absences.items() if is_open(o.name)}
 
-    def _may_be_back(self, order: Order, now: int) -> bool:
+    def _may_be_back(self, order: LinkOrder, now: int) -> bool:
         """A holder that this process has not seen hang up gets longer: it has yet to find it."""
         absence, holder = self._absences.get(order), order.record.holder
         if absence is None or (absence.holder, absence.left_at) != (holder, order.left_at):

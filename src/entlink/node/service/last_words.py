@@ -5,22 +5,22 @@ Time alone does not end that: a client that is known to live is waited for until
 
 from entlink.link.end import End
 from entlink.link.history.untold import Client
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
-from entlink.node.service.losses import forsake
+from entlink.node.connection import ClientConnection
+from entlink.node.service.losses import void_through
 from entlink.node.service.pulses import Check, Pulses
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import described
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, Noted, Notes, Record, Verdict
+from entlink.wire.records import RECEIVER, Noted, Notes, Record, RecordedVerdict
 
 ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
 """A client is asked to show that it has read its outcomes after so many of either."""
 
 
-class LastWords:
+class OwedReports:
     def __init__(self, end: End, readers: Readers, clients: Clients) -> None:
         self._end = end
         self._readers = readers
@@ -42,13 +42,13 @@ class LastWords:
         for who in list(book.untold.by_client):
             self._review_untold(who, asked.get(who), now)
 
-    def recall(self, connection: Connection, request: client.Resume) -> bool:
+    def recall(self, connection: ClientConnection, request: client.Resume) -> bool:
         """Answer for an order that the archive has dropped. Returns whether there is one."""
         end = self._end
         if (record := end.book.untold.find(connection.app, request.order, request.opened)) is None:
             return False
-        order = Order.at(end.host.node, record)
-        verdict = record.verdict or Verdict("failed", record.failure)
+        order = LinkOrder.at(end.host.node, record)
+        verdict = record.verdict or RecordedVerdict("failed", record.failure)
         found = described(end.link, end.config.peer, order, verdict.state, verdict.reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder
         found.reading, found.claim = not found.holding, request.claim
@@ -56,7 +56,7 @@ class LastWords:
         connection.send(found)
         return True
 
-    def _has_had_its_chance(self, order: Order, now: int) -> bool:
+    def _has_had_its_chance(self, order: LinkOrder, now: int) -> bool:
         """A running client gets a round to save the pairs, and another to give up the rest."""
         record, through = order.record, order.cursor.through
         if through >= record.committed:
@@ -68,13 +68,13 @@ class LastWords:
             self._readers.urge(order, expired=True)
         return answers >= 2
 
-    def _client_of(self, order: Order) -> Connection | None:
+    def _client_of(self, order: LinkOrder) -> ClientConnection | None:
         last, _ = order.record.last_client(order.side)
         return self._readers.connection_of(order) or self._clients.find(order.app, last)
 
-    def _waive(self, order: Order, now: int) -> None:
+    def _waive(self, order: LinkOrder, now: int) -> None:
         has_client = self._client_of(order) is not None
-        forsake(self._end, order, is_last_chance=True, has_client=has_client)
+        void_through(self._end, order, is_last_chance=True, has_client=has_client)
         notes = Notes(waived=1 << order.side)
         self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
         self._end.changed(order, now)
@@ -100,7 +100,7 @@ class LastWords:
     def _drop_if_dead(self, who: Client, records: dict[int, Record]) -> None:
         """A successor is still owed the pairs that it had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
-        side = Order.at(end.host.node, last).side
+        side = LinkOrder.at(end.host.node, last).side
         if end.host.is_alive(last.last_client(side)[1]) is False:
             saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
             end.book.untold.drop(who, saved)

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from entlink.link.end import End
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.refusals import kept_waiting, refusal
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.client_messages import Quoted, Refused
@@ -24,7 +24,7 @@ from entlink.wire.records import Ticket
 @dataclass(slots=True)
 class _Asked:
     request: Request
-    connection: Connection | None
+    connection: ClientConnection | None
     """None once the client has been refused for want of an answer."""
     ref: int | None
     """The client's reference, for a quote."""
@@ -52,7 +52,12 @@ class Placing:
         self._tally = tally
 
     def ask(
-        self, request: Request, connection: Connection, ref: int | None, deadline: int, now: int
+        self,
+        request: Request,
+        connection: ClientConnection,
+        ref: int | None,
+        deadline: int,
+        now: int,
     ) -> None:
         end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
@@ -89,7 +94,7 @@ class Placing:
         else:
             self._end.role.tell(request, now)
 
-    def reconnect(self, order: Order, connection: Connection, now: int) -> None:
+    def reconnect(self, order: LinkOrder, connection: ClientConnection, now: int) -> None:
         """The holder has placed its order again, not having heard the answer."""
         if asked := self.asked.get(order.name):
             asked.connection = connection
@@ -109,7 +114,7 @@ class Placing:
             elif not asked.is_in_line:
                 self._end.role.tell(asked.request, now)
 
-    def admitted(self, order: Order, now: int) -> None:
+    def admitted(self, order: LinkOrder, now: int) -> None:
         """Connect the order to the client that asked."""
         if (asked := self.asked.get(order.name)) is None:
             return
@@ -124,7 +129,7 @@ class Placing:
         elif order not in self._readers:
             self._readers.open(order, connection)
 
-    def acknowledged(self, order: Order, now: int) -> None:
+    def acknowledged(self, order: LinkOrder, now: int) -> None:
         """Once the order is safe, pairs may be made for it, and it can no longer be refused."""
         end = self._end
         if order.name in self.asked and order.record.opened <= end.replica.safe_stamp:

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history import deadlines, rules
 from entlink.link.old_disks import is_from_backups
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import RECONNECT_GRACE_NS, WINDOW
 from entlink.model.orders import Lost, Reason
 from entlink.model.time import MS
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.service import statements
 from entlink.node.service.holders import Holders
 from entlink.node.service.readers import Readers
@@ -21,12 +21,12 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
-from entlink.wire.records import RECEIVER, REQUESTER, Acked, Cursor, Decided, Verdict
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Acked, Decided, RecordedVerdict
 
 
 @dataclass(slots=True)
 class _Claim:
-    connection: Connection
+    connection: ClientConnection
     request: client.Resume
     is_wanted: bool = True
     """If not, its client has let go, but the lead may yet make it the holder."""
@@ -45,7 +45,11 @@ class Progress:
         self._verdicts = verdicts
 
     def acknowledge(
-        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+        self,
+        order: LinkOrder,
+        connection: ClientConnection,
+        ack: client.Ack | client.Resume,
+        now: int,
     ) -> None:
         """Measured pairs are not erased under the client that is now reading them."""
         if not order.stored and self._is_read_by_another(order, connection):
@@ -54,7 +58,11 @@ class Progress:
             self._publish(order, acked, now)
 
     def save_early(
-        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+        self,
+        order: LinkOrder,
+        connection: ClientConnection,
+        ack: client.Ack | client.Resume,
+        now: int,
     ) -> bool:
         """Record an acknowledgement that must wait, as far as this disk has its measured pairs.
 
@@ -73,7 +81,9 @@ class Progress:
             self._publish(order, acked, now)
         return True
 
-    def let_go(self, order: Order, connection: Connection, request: client.LetGo, now: int) -> None:
+    def let_go(
+        self, order: LinkOrder, connection: ClientConnection, request: client.LetGo, now: int
+    ) -> None:
         who = connection.client
         self._in_line.get(order.name, {}).pop(who, None)
         self._readers.stop_watching(order, connection)
@@ -89,7 +99,7 @@ class Progress:
             self._readers.detach(order, now)
 
     def resume(
-        self, order: Order, connection: Connection, request: client.Resume, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
     ) -> None:
         """One client at a time, so that each is answered, and by who holds the order by then."""
         first = self.claims.get(order.name)
@@ -106,27 +116,27 @@ class Progress:
         else:
             _answer(connection, request, self._holders.status(order, now))
 
-    def _is_read_by_another(self, order: Order, connection: Connection) -> bool:
+    def _is_read_by_another(self, order: LinkOrder, connection: ClientConnection) -> bool:
         reader = self._readers.connection_of(order)
         return reader is not None and reader.client != connection.client
 
     def _must_spare_holder(
-        self, order: Order, connection: Connection, request: client.Resume, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
     ) -> bool:
         if not request.if_abandoned:
             return False
         return not self._holders.may_be_replaced(order, connection, request.gone, now)
 
     def _fail_if_it_knows_more(
-        self, order: Order, connection: Connection, request: client.Resume, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
     ) -> bool:
         if knows_more := _knows_more(self._end.link, connection.client, request, order):
-            reason = Reason.HISTORY_LOST if order.record.doubted else Reason.CANCELLED
+            reason = Reason.HISTORY_LOST if order.record.both_ends_restarted else Reason.CANCELLED
             self._end.cancel(order, reason, now)
         return knows_more
 
     def _claim(
-        self, order: Order, connection: Connection, request: client.Resume, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
     ) -> None:
         record = order.record
         if self._fail_if_it_knows_more(order, connection, request, now):
@@ -145,7 +155,7 @@ class Progress:
         if stranger and not (takes_over or self._may_read_the_rest(order, connection, request)):
             _answer(connection, request, self._holders.status(order, now))
             return
-        is_untimed = order.standing and record.doubted and order.expires is None
+        is_untimed = order.standing and record.both_ends_restarted and order.expires is None
         if stranger and takes_over and is_untimed and not record.ended:
             self.claims[order.name] = _Claim(connection, request, needs_the_time=True)
             return
@@ -173,21 +183,21 @@ class Progress:
         self.answer_claim(order, now)
 
     def _may_read_the_rest(
-        self, order: Order, connection: Connection, request: client.Resume
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume
     ) -> bool:
         """Any client of the requester may fetch what is left of an order that has its outcome.
 
-        One that could not take a doubted order over reads on, and waits for that outcome.
+        If both ends have restarted, one that could not take the order over reads on and waits.
         """
         record = order.record
         if request.watching or not request.claim or self._is_read_by_another(order, connection):
             return False
-        is_heir = record.doubted and connection.client not in record.replaced
+        is_heir = record.both_ends_restarted and connection.client not in record.replaced
         reads_on = is_heir and record.ticket.terms.is_resumable
         return reads_on or outcome(self._end, order)[0] != "running"
 
     def _only_watches(
-        self, order: Order, connection: Connection, request: client.Resume, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
     ) -> bool:
         """A client that merely reconnects does not displace the one that has read on after it."""
         record = order.record
@@ -209,9 +219,9 @@ class Progress:
         is_earlier = order.left_at or request.watching or connection.client in record.notes.earlier
         if is_earlier or order.side == REQUESTER:
             return is_alive is not False
-        return bool(is_alive) and not record.doubted
+        return bool(is_alive) and not record.both_ends_restarted
 
-    def answer_claim(self, order: Order, now: int) -> None:
+    def answer_claim(self, order: LinkOrder, now: int) -> None:
         """Answer a resumption, once it is sure who holds the order, and where it goes on."""
         if (claim := self.claims.get(order.name)) is None:
             return
@@ -244,17 +254,17 @@ class Progress:
             self._grant(order, connection, request, holding, now, reading=reading)
         self._take_up(self._in_line.pop(order.name, {}).values(), now)
 
-    def _is_past_knowing(self, order: Order) -> bool:
+    def _is_past_knowing(self, order: LinkOrder) -> bool:
         """Any outcome that a new holder gave could contradict one that two backups lack."""
         return is_from_backups(order.record) and not statements.is_complete(order)
 
-    def _has_safe_outcome_if_any(self, order: Order, request: client.Resume, now: int) -> bool:
+    def _has_safe_outcome_if_any(self, order: LinkOrder, request: client.Resume, now: int) -> bool:
         """The order ended before it could be taken over. Its node speaks for it, if it can."""
         record = order.record
         if record.verdict is None and order.name in self._end.book.open:
             is_gone = request.if_abandoned or not self._readers.has_holder(order)
             if self._is_past_knowing(order):
-                verdict = Verdict("unconfirmed", Reason.HISTORY_LOST)
+                verdict = RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
                 self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
             elif not order.only_holder_knows:
                 self._verdicts.speak_for_holder(order, now)
@@ -264,8 +274,8 @@ class Progress:
 
     def _grant(
         self,
-        order: Order,
-        connection: Connection,
+        order: LinkOrder,
+        connection: ClientConnection,
         request: client.Resume,
         holding: bool,
         now: int,
@@ -300,7 +310,7 @@ class Progress:
                     continue  # It is not lacking.
                 self._start_over(name, now)
 
-    def hung_up(self, connection: Connection, now: int) -> None:
+    def hung_up(self, connection: ClientConnection, now: int) -> None:
         """Those in line behind its claims need wait no longer."""
         for name in list(self._in_line):
             if (claim := self.claims.get(name)) and claim.connection is connection:
@@ -329,7 +339,11 @@ class Progress:
                 end.role.tell(TakeOver(name, who, claim.request.lifeline), now)
 
     def _believed(
-        self, order: Order, connection: Connection, ack: client.Ack | client.Resume, now: int
+        self,
+        order: LinkOrder,
+        connection: ClientConnection,
+        ack: client.Ack | client.Resume,
+        now: int,
     ) -> Acked | None:
         """As much of it as is new and can be true."""
         end = self._end
@@ -342,11 +356,11 @@ class Progress:
         self._readers.taken(order, through, lost, min(connection.clock.local_after(ack.now), now))
         for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
         if not order.standing:
-            return Acked(order.name, order.side, Cursor(through, lost), for_good)
+            return Acked(order.name, order.side, AckCursor(through, lost), for_good)
         cursor = replace(_cursor(order, through, lost, ack), period=ack.period)
         return rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))
 
-    def _publish(self, order: Order, acked: Acked, now: int) -> Order:
+    def _publish(self, order: LinkOrder, acked: Acked, now: int) -> LinkOrder:
         """Returns the order, which this opens again if it was filed."""
         end, cursor = self._end, acked.cursor
         pace = Pace.URGENT if cursor.lost else self._pace(order, cursor)
@@ -356,7 +370,7 @@ class Progress:
         end.changed(order, now)
         return order
 
-    def _pace(self, order: Order, cursor: Cursor) -> Pace:
+    def _pace(self, order: LinkOrder, cursor: AckCursor) -> Pace:
         """How soon the other end needs to hear of an acknowledgement."""
         record, terms, through = order.record, order.record.ticket.terms, cursor.through
         if terms.periods:  # The lead waits for it to grant more, or to seal the order.
@@ -371,15 +385,17 @@ class Progress:
         return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER
 
 
-def _answer(connection: Connection, request: client.Resume, answer: client.Status) -> None:
+def _answer(connection: ClientConnection, request: client.Resume, answer: client.Status) -> None:
     answer.claim = request.claim
     connection.send(answer)
 
 
-def _is_short(order: Order, connection: Connection, request: client.Resume, now: int) -> bool:
-    """Whether the client has come back without all of a doubted order."""
+def _is_short(
+    order: LinkOrder, connection: ClientConnection, request: client.Resume, now: int
+) -> bool:
+    """Whether the client has come back without all of an order whose ends both restarted."""
     record = order.record
-    if not record.doubted:
+    if not record.both_ends_restarted:
         return False
     if order.standing:
         return statements.has_periods_left(order, now)
@@ -390,21 +406,21 @@ def _is_short(order: Order, connection: Connection, request: client.Resume, now:
 
 
 def _cursor(
-    order: Order, through: int, lost: tuple[Lost, ...], ack: client.Ack | client.Resume
-) -> Cursor:
+    order: LinkOrder, through: int, lost: tuple[Lost, ...], ack: client.Ack | client.Resume
+) -> AckCursor:
     if isinstance(ack, client.Resume):  # which says nothing of voids
-        return Cursor(through, lost, 0, through)
+        return AckCursor(through, lost, 0, through)
     if ack.void_saved is None:
-        return Cursor(through, lost)
-    return Cursor(through, lost, rules.told(order.far_cursor, through, ack.void_saved), through)
+        return AckCursor(through, lost)
+    return AckCursor(through, lost, rules.told(order.far_cursor, through, ack.void_saved), through)
 
 
-def _omits_unknown_runs(ack: client.Ack | client.Resume, order: Order) -> bool:
+def _omits_unknown_runs(ack: client.Ack | client.Resume, order: LinkOrder) -> bool:
     """Whether two old disks may have lost runs that the client no longer lists either."""
     return ack.settled > order.cursor.through
 
 
-def _knows_more(link: str, client_id: str, request: client.Resume, order: Order) -> bool:
+def _knows_more(link: str, client_id: str, request: client.Resume, order: LinkOrder) -> bool:
     """Whether the client has seen pairs, or has taken the order over, unknown to the record."""
     record = order.record
     if max(request.through, request.send_from) > record.granted:
@@ -417,16 +433,16 @@ def _knows_more(link: str, client_id: str, request: client.Resume, order: Order)
             return True
     held = order.side == REQUESTER and request.deadline is not None and not request.take_over
     unheard_of = client_id != record.holder and client_id not in record.replaced
-    return held and unheard_of and record.doubted and not record.verdict
+    return held and unheard_of and record.both_ends_restarted and not record.verdict
 
 
-def _may_have_been_fulfilled(order: Order, acked: Acked | None, seen: int, now: int) -> bool:
+def _may_have_been_fulfilled(order: LinkOrder, acked: Acked | None, seen: int, now: int) -> bool:
     """Old disks may have lost that verdict, which a new holder could contradict.
 
     The holder may have heard `complete` too, and only have yet to take the pairs that it has seen.
     """
     record = order.record
-    if not record.doubted:
+    if not record.both_ends_restarted:
         return False
     if order.standing:
         return not statements.has_periods_left(order, now)

@@ -3,13 +3,13 @@
 from collections.abc import Hashable
 from typing import NamedTuple
 
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 
 
 class Check(NamedTuple):
     """A ping, whose answer shows that the client has read all that was sent before."""
 
-    connection: Connection
+    connection: ClientConnection
     number: int
 
     @property
@@ -26,7 +26,7 @@ class Pulses:
         """A subject that was not asked about in the last one starts afresh."""
         self._last, self._next = self._next, {}
 
-    def take(self, subject: Hashable, connection: Connection, now: int) -> int | None:
+    def take(self, subject: Hashable, connection: ClientConnection, now: int) -> int | None:
         """How many pings it has answered since it was first asked. None while it owes one."""
         check, answers = self._last.get(subject, (None, 0))
         if check is None or check.connection is not connection:

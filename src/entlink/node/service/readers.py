@@ -5,23 +5,23 @@ from msgspec import Struct, field
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import MAX_REPLACED_HOLDERS, VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import refusal
 from entlink.model.runs import Runs, covers
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
 from entlink.node.service import handover, statements
 from entlink.node.service.status import outcome, status, void
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided, Noted, Notes, Record, Verdict
+from entlink.wire.records import RECEIVER, REQUESTER, Decided, Noted, Notes, Record, RecordedVerdict
 
 
 class _Reader(Struct):
-    connection: Connection
+    connection: ClientConnection
     sent: int
     """The position of the next pair to send."""
     announced: bool
@@ -47,26 +47,28 @@ class Readers:
         self._watchers: dict[str, list[_Reader]] = {}
         """Clients whose place another has taken. They hear only voids and the outcome."""
 
-    def __contains__(self, order: Order) -> bool:
+    def __contains__(self, order: LinkOrder) -> bool:
         return order.name in self._readers
 
-    def connection_of(self, order: Order) -> Connection | None:
+    def connection_of(self, order: LinkOrder) -> ClientConnection | None:
         reader = self._readers.get(order.name)
         return reader.connection if reader else None
 
-    def is_unannounced(self, order: Order, connection: Connection) -> bool:
+    def is_unannounced(self, order: LinkOrder, connection: ClientConnection) -> bool:
         reader = self._readers.get(order.name)
         return reader is not None and reader.connection is connection and not reader.announced
 
-    def has_holder(self, order: Order) -> bool:
+    def has_holder(self, order: LinkOrder) -> bool:
         reader = self._readers.get(order.name)
         return reader is not None and reader.connection.client == order.holder
 
-    def has_told_the_end(self, order: Order, connection: Connection) -> bool:
+    def has_told_the_end(self, order: LinkOrder, connection: ClientConnection) -> bool:
         reader = self._readers.get(order.name)
         return reader is not None and reader.connection is connection and reader.concluded
 
-    def open(self, order: Order, connection: Connection, resume_from: int | None = None) -> None:
+    def open(
+        self, order: LinkOrder, connection: ClientConnection, resume_from: int | None = None
+    ) -> None:
         """Send the order to this connection. The lead takes a new order to have its readers."""
         sent = max(order.cursor.through, resume_from or 0)
         holds = order.side == REQUESTER and connection.client == order.holder
@@ -84,7 +86,11 @@ class Readers:
             self._note_successor(order, connection)
 
     def attach(
-        self, order: Order, connection: Connection, now: int, resume_from: int | None = None
+        self,
+        order: LinkOrder,
+        connection: ClientConnection,
+        now: int,
+        resume_from: int | None = None,
     ) -> None:
         """The same in place of any other connection, for an order that is under way."""
         if (last := self._readers.get(order.name)) and last.connection is not connection:
@@ -99,19 +105,21 @@ class Readers:
         self._end.attend(order, True, now)
         self._end.changed(order, now)
 
-    def detach(self, order: Order, now: int) -> None:
+    def detach(self, order: LinkOrder, now: int) -> None:
         self._unlink(order.name)
         order.left_at = now
         self._end.replica.flush()
         self._end.attend(order, False, now)
         self._end.changed(order, now)
 
-    def offer_again(self, order: Order) -> None:
+    def offer_again(self, order: LinkOrder) -> None:
         """It has been accepted anew, perhaps in other bases than its reader was told."""
         if reader := self._readers.get(order.name):
             reader.announced = False
 
-    def watch(self, order: Order, connection: Connection, now: int, claim: int = 0) -> None:
+    def watch(
+        self, order: LinkOrder, connection: ClientConnection, now: int, claim: int = 0
+    ) -> None:
         """Tell a client that another reads the order."""
         news = status(self._end, order, now)
         news.attended, news.claim = True, claim
@@ -119,19 +127,19 @@ class Readers:
         self.stop_watching(order, connection)
         self._watchers.setdefault(order.name, []).append(_Reader(connection, 0, True, False))
 
-    def stop_watching(self, order: Order, connection: Connection) -> None:
+    def stop_watching(self, order: LinkOrder, connection: ClientConnection) -> None:
         watchers = self._watchers.pop(order.name, [])
         others = (each for each in watchers if each.connection is not connection)
         if watchers := [each for each in others if not each.connection.closed]:
             self._watchers[order.name] = watchers
 
-    def hand_over(self, order: Order, hold: Hold, now: int) -> None:
+    def hand_over(self, order: LinkOrder, hold: Hold, now: int) -> None:
         if reader := self._readers.get(order.name):
             reader.unsent.append(hold)
             if reader.announced:
                 self._send_stored(order, reader, now)
 
-    def taken(self, order: Order, through: int, lost: Runs, at: int) -> None:
+    def taken(self, order: LinkOrder, through: int, lost: Runs, at: int) -> None:
         """The application had, or had lost, the stored pairs before `through` by that time."""
         reader = self._readers.get(order.name)
         while reader and reader.untaken and reader.untaken[0].end <= through:
@@ -140,7 +148,7 @@ class Readers:
                 hold.taken_at = max(at, hold.since)
             self._lags.taken(order.app, at - hold.since, at, in_time=in_time)
 
-    def report(self, order: Order, now: int) -> None:
+    def report(self, order: LinkOrder, now: int) -> None:
         """Tell the order's reader whatever is safe and new to it."""
         if self._watchers and order.name in self._watchers:
             self._report_to_watchers(order)
@@ -161,7 +169,7 @@ class Readers:
                 if (
                     record.cursors[far].lost
                     or record.settled.position
-                    or record.notes.forsaken[far]
+                    or record.notes.voided_through[far]
                 ):
                     self._send_void(order, reader)
                 if record.ended and not reader.concluded and self._end.replica.is_safe(order):
@@ -176,13 +184,13 @@ class Readers:
                 self._conclude(order, reader)  # It has forgotten it before that was safe.
             self._unlink(order.name)
 
-    def urge(self, order: Order, *, expired: bool = False, crowded: bool = False) -> None:
+    def urge(self, order: LinkOrder, *, expired: bool = False, crowded: bool = False) -> None:
         """Ask its reader to give up pairs."""
         if reader := self._readers.get(order.name):
             about = reader.void, reader.settled, reader.more
             reader.connection.send(client.Void(order.name, *about, False, expired, crowded))
 
-    def _note_reader(self, order: Order, connection: Connection) -> None:
+    def _note_reader(self, order: LinkOrder, connection: ClientConnection) -> None:
         changes, last = order.record.notes.reader
         if self._watchers:
             self.stop_watching(order, connection)
@@ -193,14 +201,14 @@ class Readers:
             )
             self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
 
-    def _note_successor(self, order: Order, connection: Connection) -> None:
+    def _note_successor(self, order: LinkOrder, connection: ClientConnection) -> None:
         record = order.record
         is_new = order.is_left or record.last_client(REQUESTER)[0] != connection.client
         if is_new and order.name in self._end.book.open:
             successor = record.notes.successor[0] + 1, connection.client, connection.lifeline
             self._end.replica.publish(Noted(order.name, Notes(successor=successor)), Pace.URGENT)
 
-    def _report_to_watchers(self, order: Order) -> None:
+    def _report_to_watchers(self, order: LinkOrder) -> None:
         state, reason = outcome(self._end, order)
         is_open = order.name in self._end.book.open
         for watcher in self._watchers[order.name]:
@@ -213,7 +221,7 @@ class Readers:
         if not is_open:
             del self._watchers[order.name]
 
-    def _dismiss_if_replaced(self, order: Order, reader: _Reader, now: int) -> bool:
+    def _dismiss_if_replaced(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
         """Tell a holder of a take-over, once that is safe. Returns whether it reads no more."""
         is_replaced = reader.holds and reader.connection.client != order.record.holder
         if not (is_replaced and self._end.replica.is_safe(order)):
@@ -224,7 +232,7 @@ class Readers:
             self.detach(order, now)
         return news.state == "running"
 
-    def _announce(self, order: Order, reader: _Reader, now: int) -> bool:
+    def _announce(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
         """Acknowledge or offer the order, once it is safe and accepted. Returns whether it did."""
         record, replica, connection = order.record, self._end.replica, reader.connection
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
@@ -235,7 +243,7 @@ class Readers:
                 alarm = self._give_up_on_receiver, order
                 self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
                 return False
-            if record.committed or (record.doubted and not given_up):
+            if record.committed or (record.both_ends_restarted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.
                 return True
             failure = None if given_up else record.failure  # Its periods may just have run out.
@@ -247,7 +255,12 @@ class Readers:
             connection.send(client.Acknowledged(order.name, record.chance, record.opened))
         else:
             offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
-            past = reader.sent, order.cursor.lost, record.doubted, record.settled.position
+            past = (
+                reader.sent,
+                order.cursor.lost,
+                record.both_ends_restarted,
+                record.settled.position,
+            )
             last_seen = statements.landmark(self._end.link, order)
             period = order.cursor.period
             connection.send(client.Incoming(*offer, *past, period, last_seen, record.opened))
@@ -256,30 +269,32 @@ class Readers:
         reader.announced = True
         return True
 
-    def _give_up_on_receiver(self, order: Order, now: int) -> None:
+    def _give_up_on_receiver(self, order: LinkOrder, now: int) -> None:
         """A restart may have undone its node's refusal. Only this end knows that it can refuse."""
         reader, record = self._readers.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
         if is_unanswered and not (record.ended or _is_accepted(record)):
             self._end.cancel(order, self._end.trouble(now) or Reason.NOT_ACCEPTING, now)
 
-    def _refuse(self, order: Order, connection: Connection, reason: Reason, now: int) -> None:
+    def _refuse(
+        self, order: LinkOrder, connection: ClientConnection, reason: Reason, now: int
+    ) -> None:
         """A client gives a verdict after `link_down`. Otherwise both disks must have one first."""
         replica = self._end.replica
         if reason is not Reason.LINK_DOWN and order.record.verdict is None:
-            verdict = Verdict("failed", reason, refused=True)
+            verdict = RecordedVerdict("failed", reason, refused=True)
             replica.publish(Decided(order.name, verdict), Pace.LATER)
         recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
         if recorded or order.name not in self._end.book.open:
             self._tally.refuse(connection, order.record.ticket, refusal(reason), now, final=False)
             self._unlink(order.name)
 
-    def _send_period(self, order: Order, reader: _Reader, now: int) -> None:
+    def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:
         if period := handover.period(self._end, order, now):
             reader.has_period = True
             reader.connection.send(period)
 
-    def _send_stored(self, order: Order, reader: _Reader, now: int) -> bool:
+    def _send_stored(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
         """Returns whether all that are known of have now been sent. A qubit is handed over once."""
         end, connection = self._end, reader.connection
         while reader.unsent:
@@ -309,13 +324,13 @@ class Readers:
             self._send_lost(order, reader, known)
         return reader.sent >= order.record.committed
 
-    def _send_lost(self, order: Order, reader: _Reader, stop: int) -> None:
+    def _send_lost(self, order: LinkOrder, reader: _Reader, stop: int) -> None:
         start = max(reader.sent, order.cursor.through)
         for pairs in handover.lost_pairs(self._end, order, reader.connection.client, start, stop):
             reader.connection.send(pairs)
         reader.sent = stop
 
-    def _send_measured(self, order: Order, reader: _Reader, now: int) -> bool:
+    def _send_measured(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
         """Returns whether all that are safe have now been sent."""
         reader.sent = max(reader.sent, order.cursor.through)
         for commit in order.record.commits:
@@ -337,11 +352,11 @@ class Readers:
                 reader.sent = commit.end
         return True
 
-    def _count(self, order: Order, pairs: int) -> None:
+    def _count(self, order: LinkOrder, pairs: int) -> None:
         if order.side == REQUESTER:  # Each pair is counted at one end only.
             self._tally.counters["pairs"] += pairs
 
-    def _send_void(self, order: Order, reader: _Reader) -> None:
+    def _send_void(self, order: LinkOrder, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
         runs, settled = void(self._end.link, order), order.record.settled
         is_safe = reader.sent > settled.committed
@@ -353,7 +368,7 @@ class Readers:
             about = reader.more, order.record.notes.cancelled
             reader.connection.send(client.Void(order.name, runs, position, *about))
 
-    def _conclude(self, order: Order, reader: _Reader) -> None:
+    def _conclude(self, order: LinkOrder, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
         record, connection = order.record, reader.connection
         event: client.Complete | client.Ended
@@ -389,14 +404,14 @@ def _is_accepted(record: Record) -> bool:
     return record.ticket.terms.mode == "keep" and any(not c.in_doubt for c in record.commits)
 
 
-def _say_whether_more_may_follow(order: Order, reader: _Reader, more: bool) -> None:
+def _say_whether_more_may_follow(order: LinkOrder, reader: _Reader, more: bool) -> None:
     """While a link is down, a failed order stays open for longer than a client would guess."""
     if more != reader.more:
         reader.more = more
         reader.connection.send(client.Void(order.name, reader.void, reader.settled, more))
 
 
-def _reason_to_give_up(order: Order) -> Reason | None:
+def _reason_to_give_up(order: LinkOrder) -> Reason | None:
     """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
     if order.is_spoilt:
         return Reason.HANDOVER_MISSED

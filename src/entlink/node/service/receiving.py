@@ -3,15 +3,15 @@
 from collections import Counter
 
 from entlink.link.end import End
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, Accepted, Acked, Cursor, Ticket
+from entlink.wire.records import RECEIVER, Accepted, AckCursor, Acked, Ticket
 
 _ASKED_AT_ONCE, _BETWEEN_SEARCHES_NS = 512, 20 * MS
 
@@ -23,8 +23,8 @@ class Receiving:
         self._clients = clients
         self.listening_since = 0
         """When this end first caught up."""
-        self._unwanted: set[Order] = set()  # that no connection accepts
-        self._put_off: dict[Order, None] = {}
+        self._unwanted: set[LinkOrder] = set()  # that no connection accepts
+        self._put_off: dict[LinkOrder, None] = {}
         self._asked: Counter[str] = Counter()  # connections, by application
         self._asked_since = -NEVER
 
@@ -32,7 +32,7 @@ class Receiving:
         receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms)
         return receiver if isinstance(receiver, Reason) else None
 
-    def admitted(self, order: Order, now: int) -> None:
+    def admitted(self, order: LinkOrder, now: int) -> None:
         """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
         receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms)
         if self._end.host.draining:  # The lead did not know yet.
@@ -51,14 +51,14 @@ class Receiving:
             if order not in self._put_off:
                 self._look_after(order, None, now)
 
-    def offer_orphans(self, connection: Connection, is_new: bool, now: int) -> None:
+    def offer_orphans(self, connection: ClientConnection, is_new: bool, now: int) -> None:
         """It has sent `accept`. If that `is_new`, it succeeds any client that was seen to leave."""
         for order in list(self._end.book.open.values()):
             if order.app == connection.app and connection.accepts(order.name):
                 self._unwanted.discard(order)
                 self._look_after(order, connection if is_new else None, now)
 
-    def _look_after(self, order: Order, newcomer: Connection | None, now: int) -> None:
+    def _look_after(self, order: LinkOrder, newcomer: ClientConnection | None, now: int) -> None:
         record = order.record
         if order.side != RECEIVER or (record.ended and order.cursor.through >= record.committed):
             return
@@ -72,27 +72,27 @@ class Receiving:
                 self._readers.offer_again(order)
                 self._end.changed(order, now)
 
-    def _accept(self, order: Order, receiver: Connection, pace: Pace) -> None:
+    def _accept(self, order: LinkOrder, receiver: ClientConnection, pace: Pace) -> None:
         assert receiver.acceptance is not None
         accepted = Accepted(
             order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline
         )
         self._end.replica.publish(accepted, pace)
 
-    def _adopt(self, order: Order, newcomer: Connection | None, now: int) -> None:
+    def _adopt(self, order: LinkOrder, newcomer: ClientConnection | None, now: int) -> None:
         """If both ends restarted, the earlier client may have had a sealed order's stored pairs.
 
         A new one would be told that they are lost, so that waits for the verdict.
         """
         end, record = self._end, order.record
         terms = record.ticket.terms
-        is_unsure = record.doubted and not terms.is_resumable
+        is_unsure = record.both_ends_restarted and not terms.is_resumable
         if is_unsure and record.ended and record.failure is None:
             if record.verdict is None:
                 return
             if record.verdict.state == "fulfilled":
                 end.replica.publish(
-                    Acked(order.name, RECEIVER, Cursor(record.committed)), Pace.TWICE
+                    Acked(order.name, RECEIVER, AckCursor(record.committed)), Pace.TWICE
                 )
                 end.changed(order, now)
                 return
@@ -103,7 +103,9 @@ class Receiving:
             else:
                 self._readers.attach(order, heir, now)
 
-    def _heir(self, order: Order, newcomer: Connection | None, now: int) -> Connection | None:
+    def _heir(
+        self, order: LinkOrder, newcomer: ClientConnection | None, now: int
+    ) -> ClientConnection | None:
         """The last reader, or once that has had time to come back, the newest with room for it."""
         terms, (_, last) = order.record.ticket.terms, order.record.notes.reader
         own = self._clients.find(order.app, last)
@@ -117,7 +119,7 @@ class Receiving:
             return None
         return heir
 
-    def _search(self, order: Order, now: int) -> Connection | None:
+    def _search(self, order: LinkOrder, now: int) -> ClientConnection | None:
         """An application can have thousands of connections, so it gets only so much of a turn."""
         if order in self._unwanted:
             return None
@@ -134,7 +136,7 @@ class Receiving:
             (each for each in willing if has_room_for(each, order.record.ticket.terms)), None
         )
 
-    def _look_again(self, order: Order, at: int) -> None:
+    def _look_again(self, order: LinkOrder, at: int) -> None:
         self._put_off[order] = None
         alarms, alarm = self._end.alarms, (self._adopt_put_off, None)
         alarms[alarm] = min(at, alarms.get(alarm, NEVER))
@@ -145,13 +147,13 @@ class Receiving:
             if self._end.book.open.get(order.name) is order:
                 self._look_after(order, None, now)
 
-    def _awaited_until(self, order: Order) -> int:
+    def _awaited_until(self, order: LinkOrder) -> int:
         """A reader that this process has not seen leave gets longer: it has yet to find it."""
         if order.left_at:
             return order.left_at + RECONNECT_GRACE_NS
         return self.listening_since + VERDICT_GRACE_NS
 
 
-def _wants(connection: Connection, order: Order) -> bool:
+def _wants(connection: ClientConnection, order: LinkOrder) -> bool:
     is_willing = not connection.closed and connection.client not in order.declined_by
     return is_willing and connection.accepts(order.name)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.rules import commit_of
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import DEADLINE_SLACK_NS, MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
@@ -19,7 +19,7 @@ from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import Noted, Notes, Record, Verdict
+from entlink.wire.records import Noted, Notes, Record, RecordedVerdict
 
 
 def pair_at(link: str, record: Record, position: int) -> str | None:
@@ -32,10 +32,10 @@ def pair_at(link: str, record: Record, position: int) -> str | None:
     return None
 
 
-def landmark(link: str, order: Order) -> client.Landmark | None:
+def landmark(link: str, order: LinkOrder) -> client.Landmark | None:
     """A new client's `last_seen`, without which it could not show that two disks are old."""
     position = order.cursor.through - 1
-    if position < 0 or not (order.stored or order.record.doubted):
+    if position < 0 or not (order.stored or order.record.both_ends_restarted):
         return None
     if pair := pair_at(link, order.record, position):
         return position, pair
@@ -57,50 +57,50 @@ def is_whole(record: Record) -> bool:
     return is_fulfilled and not record.ticket.terms.is_resumable
 
 
-def is_complete(order: Order) -> bool:
+def is_complete(order: LinkOrder) -> bool:
     """Whether the requester's end has all that it needs to tell the holder `complete`."""
     record = order.record
     has_all = order.standing or order.far_cursor.through >= record.committed
     return record.ended and record.failure is None and has_all
 
 
-def note_short(end: End, order: Order) -> None:
+def note_short(end: End, order: LinkOrder) -> None:
     """Its holder, the station or the time shows that no lost disk had the order fulfilled."""
     is_news = not _is_since_restart(end, order.record.notes.short)
-    if order.record.doubted and order.name in end.book.open and is_news:
+    if order.record.both_ends_restarted and order.name in end.book.open and is_news:
         short = end.book.epoch, end.book.marks.lineage
         end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
 
 
-def note_disputed(end: End, order: Order) -> None:
+def note_disputed(end: End, order: LinkOrder) -> None:
     """Its receiver lacks pairs. That is no proof, but the holder's word alone no longer does."""
     if order.name in end.book.open and not _is_since_restart(end, order.record.notes.disputed):
         disputed = end.book.epoch, end.book.marks.lineage
         end.replica.publish(Noted(order.name, Notes(disputed=disputed)), Pace.URGENT)
 
 
-def has_periods_left(order: Order, now: int) -> bool:
+def has_periods_left(order: LinkOrder, now: int) -> bool:
     """Whether a standing order's last period has yet to start, as far as this end can tell."""
     record, terms = order.record, order.record.ticket.terms
     last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
     return order.expires is not None and now < order.expires - last_starts_ns
 
 
-def own_losses(link: str, order: Order, lost: Runs) -> Runs:
+def own_losses(link: str, order: LinkOrder, lost: Runs) -> Runs:
     """With the measured pairs that have expired here. Their void has been told, and must stand."""
     start = order.cursor.through
-    if order.stored or (count := order.record.notes.forsaken[order.side] - start) <= 0:
+    if order.stored or (count := order.record.notes.voided_through[order.side] - start) <= 0:
         return lost
     return union(lost, [named(link, order.record, Lost(start, count, "", ""))])
 
 
 def progress(
-    link: str, order: Order, ack: client.Ack | client.Resume, safe_stamp: int
+    link: str, order: LinkOrder, ack: client.Ack | client.Resume, safe_stamp: int
 ) -> tuple[int, Runs]:
     """How far the acknowledgement can be true, and the lost runs that it adds or extends."""
     record, old = order.record, order.cursor
     through, sent = min(ack.through, record.granted), order.sent
-    if not order.stored and record.notes.forsaken[order.side] > old.through:
+    if not order.stored and record.notes.voided_through[order.side] > old.through:
         ack = replace(ack, lost=own_losses(link, order, ack.lost))
     if not (sent and sent[0].position <= old.through and through <= sent[0].end):
         claimed = union((), _clipped(ack.lost, old.through, through))
@@ -113,15 +113,15 @@ def progress(
     return through, tuple(named(link, record, run) for run in runs if run.end > old.through)
 
 
-def verdict(end: End, order: Order, stated: client.Verdict, now: int) -> Verdict:
+def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> RecordedVerdict:
     """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
     if stated.outcome == "fulfilled":
         if _can_be_fulfilled(end, order):
-            return Verdict("fulfilled")
+            return RecordedVerdict("fulfilled")
     elif stated.reason and _can_have_failed(order, stated.reason, stated.now, now):
-        return Verdict("failed", stated.reason)
+        return RecordedVerdict("failed", stated.reason)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
-    return Verdict("failed", order.record.failure or missed or Reason.CANCELLED)
+    return RecordedVerdict("failed", order.record.failure or missed or Reason.CANCELLED)
 
 
 def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
@@ -137,7 +137,7 @@ def named(link: str, record: Record, run: Lost) -> Lost:
     return Lost(run.position, run.count, first, pair_at(link, record, run.end - 1) or "")
 
 
-def _heard_of(order: Order, safe_stamp: int) -> int:
+def _heard_of(order: LinkOrder, safe_stamp: int) -> int:
     """No client can have been told of a pair from this position on."""
     record = order.record
     if record.grant:
@@ -148,14 +148,14 @@ def _heard_of(order: Order, safe_stamp: int) -> int:
     return max(min(unsafe, default=record.committed), min(order.witnessed_from, record.committed))
 
 
-def _never_had(order: Order, through: int, lost: Runs) -> Iterator[int]:
+def _never_had(order: LinkOrder, through: int, lost: Runs) -> Iterator[int]:
     """Where the runs begin, before `through`, that were not sent and are not in `lost`."""
     if (start := max(order.witnessed_from, order.cursor.through)) < through:
         for positions in uncovered(Lost(start, through - start, "", ""), union(lost, order.sent)):
             yield positions.start
 
 
-def was_short(end: End, order: Order) -> bool:
+def was_short(end: End, order: LinkOrder) -> bool:
     """That says nothing of a later seal, which an end that has restarted may abandon."""
     record = order.record
     is_made = order.standing or record.committed >= record.ticket.terms.pairs
@@ -168,31 +168,31 @@ def _is_since_restart(end: End, seen: tuple[int, int]) -> bool:
     return epoch > 0 and lineage == end.book.marks.lineage
 
 
-def _can_be_fulfilled(end: End, order: Order) -> bool:
+def _can_be_fulfilled(end: End, order: LinkOrder) -> bool:
     record = order.record
     is_disputed = _is_since_restart(end, record.notes.disputed)
-    if record.doubted and not (is_disputed or was_short(end, order)):
+    if record.both_ends_restarted and not (is_disputed or was_short(end, order)):
         return True
     unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
     return is_complete(order) and not unsent and not order.is_spoilt
 
 
-def _can_have_failed(order: Order, reason: Reason, holders_now: int, now: int) -> bool:
+def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: int) -> bool:
     record, terms = order.record, order.record.ticket.terms
     if reason in (record.failure, order.cancelled, Reason.CANCELLED):
         return True
     if reason in (Reason.DEADLINE, Reason.NODE_UNREACHABLE):
         return _is_at_deadline(order, holders_now, now)
-    if record.doubted:  # Old disks may have lost the nodes' own reason.
+    if record.both_ends_restarted:  # Old disks may have lost the nodes' own reason.
         return reason is not Reason.FORGOTTEN
     if reason is Reason.HANDOVER_MISSED:
-        may_have_missed = order.cursor.through < record.granted or any(record.notes.forsaken)
+        may_have_missed = order.cursor.through < record.granted or any(record.notes.voided_through)
         return (may_have_missed and not terms.is_resumable) or order.is_spoilt
     # `link_down` is the verdict on a refusal, which comes before any pair.
     return reason is Reason.LINK_DOWN and not (order.acknowledged or record.committed)
 
 
-def _is_at_deadline(order: Order, holders_now: int, now: int) -> bool:
+def _is_at_deadline(order: LinkOrder, holders_now: int, now: int) -> bool:
     """By the holder's own clock if the node knows its deadline on that, and else by the node's."""
     record, terms = order.record, order.record.ticket.terms
     early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))

@@ -2,7 +2,7 @@
 
 from entlink.link.end import End
 from entlink.link.history import deadlines
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.orders import Lost, Reason
 from entlink.model.runs import Runs, union
 from entlink.model.time import MS
@@ -10,7 +10,7 @@ from entlink.node.service import statements
 from entlink.wire.client_messages import State, Status
 
 
-def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
+def outcome(end: End, order: LinkOrder) -> tuple[State, Reason | None]:
     """Only a safe verdict is final: old disks can undo a failure that the holder has not heard."""
     record = order.record
     if verdict := end.replica.safe_verdict(order):
@@ -20,10 +20,10 @@ def outcome(end: End, order: Order) -> tuple[State, Reason | None]:
     return "running", None
 
 
-def void(link: str, order: Order) -> Runs:
+def void(link: str, order: LinkOrder) -> Runs:
     """What the other application has lost, and what no client there is left to report."""
     record, far = order.record, order.far_cursor
-    count = record.notes.forsaken[1 - order.side] - far.through
+    count = record.notes.voided_through[1 - order.side] - far.through
     if count <= 0 or statements.is_whole(record):
         return far.lost
     return union(far.lost, [statements.named(link, record, Lost(far.through, count, "", ""))])
@@ -31,7 +31,7 @@ def void(link: str, order: Order) -> Runs:
 
 def status(
     end: End,
-    order: Order,
+    order: LinkOrder,
     now: int,
     *,
     ref: int | None = None,
@@ -43,7 +43,7 @@ def status(
 
 
 def described(
-    link: str, peer: str, order: Order, state: State, reason: Reason | None, ref: int | None
+    link: str, peer: str, order: LinkOrder, state: State, reason: Reason | None, ref: int | None
 ) -> Status:
     record = order.record
     return Status(
@@ -62,7 +62,7 @@ def described(
         (record.cursors[0].through, record.cursors[1].through),
         statements.own_losses(link, order, order.cursor.lost),
         void(link, order),
-        doubted=record.doubted,
+        doubted=record.both_ends_restarted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
         period=order.cursor.period,

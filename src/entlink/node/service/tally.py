@@ -7,10 +7,10 @@ from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER, SECOND, US
-from entlink.node.connection import Connection
-from entlink.node.histogram import Waits
+from entlink.node.connection import ClientConnection
+from entlink.node.histogram import WaitHistogram
 from entlink.wire.client_messages import Refused
-from entlink.wire.records import Record, Ticket, Verdict
+from entlink.wire.records import Record, RecordedVerdict, Ticket
 
 _REMEMBERED_REFUSALS = 256
 """Of each application."""
@@ -29,7 +29,7 @@ class Refusal(NamedTuple):
     """On that client's clock: after it sent the order, and before it could hear the answer."""
 
 
-class Series:
+class SetbackSeries:
     """The setbacks of one kind. Each kind has its own, so a flood hides nobody else's."""
 
     def __init__(self) -> None:
@@ -39,11 +39,11 @@ class Series:
 
 
 class Tally:
-    def __init__(self, node_waits: Waits) -> None:
+    def __init__(self, node_waits: WaitHistogram) -> None:
         self.counters: Counter[str] = Counter()
-        self.setbacks: dict[Kind, Series] = {}
+        self.setbacks: dict[Kind, SetbackSeries] = {}
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
-        self.waits, self._node_waits = Waits(), node_waits
+        self.waits, self._node_waits = WaitHistogram(), node_waits
         self._overloaded_at = -NEVER
 
     def is_overloaded(self, now: int) -> bool:
@@ -54,7 +54,13 @@ class Tally:
             self._overloaded_at = now
 
     def refuse(
-        self, connection: Connection, ticket: Ticket, quote: Quote, now: int, *, final: bool = True
+        self,
+        connection: ClientConnection,
+        ticket: Ticket,
+        quote: Quote,
+        now: int,
+        *,
+        final: bool = True,
     ) -> None:
         """It is `final` unless the order may have been admitted."""
         answer = Refused(ticket.name, quote, final and quote.reason is Reason.LINK_DOWN)
@@ -80,7 +86,9 @@ class Tally:
             return refusal.answer if submitted <= refusal.at else None
         return None
 
-    def decided(self, record: Record, verdict: Verdict, wait_ns: int | None, now: int) -> None:
+    def decided(
+        self, record: Record, verdict: RecordedVerdict, wait_ns: int | None, now: int
+    ) -> None:
         if verdict.state != "fulfilled":
             ticket, app = record.ticket, app_of(flow_of(record.ticket.name))
             if not self.earlier_refusal(ticket, record.holder, record.submitted or 0):  # counted
@@ -104,6 +112,6 @@ class Tally:
         series = self.setbacks.get(kind)
         if series is None:
             kind = kind if len(self.setbacks) < _MAX_KINDS else ("*", *kind[1:])
-            series = self.setbacks.setdefault(kind, Series())
+            series = self.setbacks.setdefault(kind, SetbackSeries())
         series.count += 1
         series.recent.append((ticket, chance, now))

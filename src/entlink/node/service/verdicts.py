@@ -3,7 +3,7 @@
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.old_disks import is_from_backups
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.limits import (
     DEADLINE_SLACK_NS,
     HOUSEKEEPING_NS,
@@ -13,7 +13,7 @@ from entlink.model.limits import (
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.node.clients import Clients
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 from entlink.node.service import statements
 from entlink.node.service.pulses import Pulses
 from entlink.node.service.readers import Readers
@@ -21,7 +21,7 @@ from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided, Verdict
+from entlink.wire.records import RECEIVER, REQUESTER, Decided, RecordedVerdict
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
 """Its pings take the rest of that time."""
@@ -36,17 +36,17 @@ class Verdicts:
         self._tally = tally
         self._clients = clients
         self._pulses = Pulses()
-        self.unrecorded: dict[str, Connection] = {}
+        self.unrecorded: dict[str, ClientConnection] = {}
         """By order, the holder that is waiting for `recorded`."""
-        self._undecided: set[Order] = set()  # of a removed link
+        self._undecided: set[LinkOrder] = set()  # of a removed link
 
     def decide(
-        self, order: Order, connection: Connection, request: client.Verdict, now: int
+        self, order: LinkOrder, connection: ClientConnection, request: client.Verdict, now: int
     ) -> None:
         """Record the holder's verdict. A receiver can only recall a failure."""
         end, record = self._end, order.record
         if order.side == RECEIVER:
-            if record.doubted and not record.ended and request.outcome == "failed":
+            if record.both_ends_restarted and not record.ended and request.outcome == "failed":
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
             connection.send(client.Recorded(order.name))
             return
@@ -62,9 +62,13 @@ class Verdicts:
             connection.send(client.Recorded(order.name))
             return
         verdict = statements.verdict(end, order, request, now)
-        if verdict.state != request.outcome and record.doubted and not order.seen_unfulfilled:
+        if (
+            verdict.state != request.outcome
+            and record.both_ends_restarted
+            and not order.seen_unfulfilled
+        ):
             # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
-            verdict = Verdict("unconfirmed", Reason.HISTORY_LOST)
+            verdict = RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
         if record.verdict is None or record.verdict.state == "unconfirmed":
             wait_ns, terms = None, record.ticket.terms
             if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
@@ -79,7 +83,7 @@ class Verdicts:
             order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
         end.changed(order, now)
 
-    def count_if_peers(self, order: Order, now: int) -> None:
+    def count_if_peers(self, order: LinkOrder, now: int) -> None:
         """The other end of a removed link may give the verdict, which is counted here too."""
         verdict, was_undecided = order.record.verdict, order in self._undecided
         self._undecided.discard(order)
@@ -89,7 +93,7 @@ class Verdicts:
         elif order.side == REQUESTER and order.name in self._end.book.open:
             self._undecided.add(order)
 
-    def confirm(self, order: Order) -> None:
+    def confirm(self, order: LinkOrder) -> None:
         """Say `recorded` once it is safe. A closing client first hears of its last stored pairs."""
         end, record = self._end, order.record
         if order.name not in self.unrecorded or end.replica.safe_verdict(order) != record.verdict:
@@ -98,16 +102,16 @@ class Verdicts:
         if is_over or not order.stored:
             self.unrecorded.pop(order.name).send(client.Recorded(order.name))
 
-    def speak_for_waiting_heir(self, order: Order, now: int) -> None:
+    def speak_for_waiting_heir(self, order: LinkOrder, now: int) -> None:
         """It has said that the holder is gone, but had every pair and so could not take over."""
         reader = self._readers.connection_of(order)
         is_heir = reader and reader.client != order.holder
         if is_heir and order.side == REQUESTER and self._end.replica.is_safe(order):
             self.fulfil_for_lost_holder(order, now)
             if order.record.failure and order.only_holder_knows and not order.record.verdict:
-                self._speak(order, Verdict("unconfirmed", Reason.HISTORY_LOST), now)
+                self._speak(order, RecordedVerdict("unconfirmed", Reason.HISTORY_LOST), now)
 
-    def fulfil_for_lost_holder(self, order: Order, now: int) -> None:
+    def fulfil_for_lost_holder(self, order: LinkOrder, now: int) -> None:
         """Both applications have every pair, and the holder was gone before it could time out.
 
         On a removed link an earlier process may have told it `failed`, on a disk that is lost.
@@ -116,7 +120,7 @@ class Verdicts:
         is_in_time = deadlines.remaining_ns(order, now) > 0 and not order.uncertainty_ns
         is_sure = is_in_time and (order.saw_removal or not record.notes.removed)
         if is_sure and statements.is_complete(order) and not record.verdict:
-            self._speak(order, Verdict("fulfilled"), now)
+            self._speak(order, RecordedVerdict("fulfilled"), now)
 
     def recall(self, now: int) -> None:
         """A holder that is told that its order runs repeats a lost verdict, or else lets go.
@@ -126,7 +130,7 @@ class Verdicts:
         """
         for order in self._end.book.open.values():
             record = order.record
-            is_peers = record.notes.removed and record.verdict == Verdict("unconfirmed")
+            is_peers = record.notes.removed and record.verdict == RecordedVerdict("unconfirmed")
             if order.side != REQUESTER or (record.verdict and not is_peers):
                 continue
             holder = self._clients.find(order.app, order.holder)
@@ -139,7 +143,7 @@ class Verdicts:
         for order in list(self._end.book.open.values()):
             if self._is_holder_mute(order, now):
                 self.speak_for_holder(order, now)
-            if order.record.doubted and order.record.failure:
+            if order.record.both_ends_restarted and order.record.failure:
                 self._review_doubt(order, now)
             self.await_verdict(order, now)
 
@@ -151,7 +155,7 @@ class Verdicts:
             if is_undecided and is_old and self._holder_lost_at(order, ended_by) <= now:
                 self.speak_for_holder(order, now)
 
-    def _is_holder_mute(self, order: Order, now: int) -> bool:
+    def _is_holder_mute(self, order: LinkOrder, now: int) -> bool:
         """Whether it runs, long past its deadline, and still gives no verdict."""
         end, record = self._end, order.record
         if order.side != REQUESTER or record.verdict or not record.ended:
@@ -162,7 +166,7 @@ class Verdicts:
             return False  # With the peer down, its verdicts come only a few at a time.
         return (self._pulses.take(order, holder, now) or 0) >= 2
 
-    def _review_doubt(self, order: Order, now: int) -> None:
+    def _review_doubt(self, order: LinkOrder, now: int) -> None:
         """With no holder, the station or the time may show that it cannot have been fulfilled."""
         end = self._end
         is_timed = order.standing and not order.uncertainty_ns
@@ -171,7 +175,7 @@ class Verdicts:
             statements.note_short(end, order)
         order.seen_unfulfilled |= is_early or statements.was_short(end, order)
 
-    def await_verdict(self, order: Order, now: int) -> None:
+    def await_verdict(self, order: LinkOrder, now: int) -> None:
         """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
         end, record = self._end, order.record
         if order.side != REQUESTER or record.verdict or not record.ended:
@@ -192,25 +196,27 @@ class Verdicts:
         elif due < now + HOUSEKEEPING_NS:
             end.alarms[self.await_verdict, order] = due
 
-    def speak_for_holder(self, order: Order, now: int) -> None:
+    def speak_for_holder(self, order: LinkOrder, now: int) -> None:
         """Where only the holder could know the outcome, say that nobody does."""
-        failed = Verdict("failed", order.record.failure)
-        self._speak(order, Verdict("unconfirmed") if order.only_holder_knows else failed, now)
+        failed = RecordedVerdict("failed", order.record.failure)
+        self._speak(
+            order, RecordedVerdict("unconfirmed") if order.only_holder_knows else failed, now
+        )
 
-    def _speak(self, order: Order, verdict: Verdict, now: int) -> None:
+    def _speak(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
         if verdict.state != "unconfirmed":
             self._tally.decided(order.record, verdict, None, now)
             self._undecided.discard(order)
         self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
         self._end.changed(order, now)
 
-    def _holder_lives(self, order: Order) -> bool | None:
+    def _holder_lives(self, order: LinkOrder) -> bool | None:
         """None if there is no telling, as of one on another machine that is not connected."""
         if order.is_released or order.app not in self._clients.config.applications:
             return False
         return self._readers.has_holder(order) or self._end.host.is_alive(order.record.lifeline)
 
-    def _holder_lost_at(self, order: Order, silent_since: int) -> int:
+    def _holder_lost_at(self, order: LinkOrder, silent_since: int) -> int:
         """One that may only be cut off gets longer than one that was seen to go."""
         if lives := self._holder_lives(order):
             return NEVER
@@ -218,7 +224,7 @@ class Verdicts:
             return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
         return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
 
-    def _failure_told_at(self, order: Order, silent_since: int) -> int:
+    def _failure_told_at(self, order: LinkOrder, silent_since: int) -> int:
         """A failure is true whatever has become of the holder, so that waits only for a while."""
         if self._holder_lives(order):
             return max(silent_since, self.listening_since) + SILENT_HOLDER_NS

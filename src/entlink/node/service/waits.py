@@ -5,11 +5,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from entlink.link.end import End
-from entlink.link.order import Order
+from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION
 from entlink.model.time import SECOND
-from entlink.node.connection import Connection
+from entlink.node.connection import ClientConnection
 
 PATIENCE_NS = 3 * SECOND
 """Less than a client's usual time-out."""
@@ -18,13 +18,13 @@ PATIENCE_NS = 3 * SECOND
 @dataclass(slots=True, eq=False)
 class _Wait:
     name: str
-    connection: Connection
-    is_done: Callable[[Order], bool]
+    connection: ClientConnection
+    is_done: Callable[[LinkOrder], bool]
     answer: Callable[[bool, int], None]
     until: int
 
 
-class Waits:
+class DiskWaits:
     def __init__(self, end: End) -> None:
         self.by_order: dict[str, list[_Wait]] = {}
         self._end = end
@@ -33,9 +33,9 @@ class Waits:
 
     def add(
         self,
-        order: Order,
-        connection: Connection,
-        is_done: Callable[[Order], bool],
+        order: LinkOrder,
+        connection: ClientConnection,
+        is_done: Callable[[LinkOrder], bool],
         answer: Callable[[bool, int], None],
         now: int,
     ) -> None:
@@ -49,7 +49,7 @@ class Waits:
         self._by_app[connection.app] += 1
         self._end.alarms[self._give_up, None] = self._by_age[0].until
 
-    def review(self, order: Order, now: int) -> None:
+    def review(self, order: LinkOrder, now: int) -> None:
         for wait in list(self.by_order.get(order.name, ())):
             if wait.is_done(order):
                 self._finish(wait, True, now)

@@ -25,7 +25,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.vault import Phase as Phase
 from entlink.runtime.config.vault import (
-    Rotation,
+    SecretRotation,
     Vault,
     issue_secrets,
     load_keyrings,
@@ -65,13 +65,13 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
     if (rotation := load_rotation(layout)) is None:
         if phase != Phase.PREPARE:
             raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
-        rotation = Rotation(issue_secrets(network, os.urandom), phase)
+        rotation = SecretRotation(issue_secrets(network, os.urandom), phase)
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
         raise NetworkError(
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
-    files.write_private({layout.rotation_file: Rotation(rotation.fresh, phase)})
+    files.write_private({layout.rotation_file: SecretRotation(rotation.fresh, phase)})
     return rotation.fresh
 
 

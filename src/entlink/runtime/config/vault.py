@@ -42,15 +42,15 @@ class Phase(StrEnum):
     RETIRE = "retire"
 
 
-class Rotation(files.Versioned):
+class SecretRotation(files.Versioned):
     fresh: Vault
     phase: Phase
     """The last that was begun."""
 
 
-def load_rotation(layout: Layout) -> Rotation | None:
+def load_rotation(layout: Layout) -> SecretRotation | None:
     path = layout.rotation_file
-    return files.read(path, Rotation, private=True) if path.exists() else None
+    return files.read(path, SecretRotation, private=True) if path.exists() else None
 
 
 def shared_keys(network: Network) -> list[tuple[str, str, str]]:

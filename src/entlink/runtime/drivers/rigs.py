@@ -14,7 +14,7 @@ from entlink.hardware.driver import DeviceDriver, Instrument, Site, StationDrive
 from entlink.model.config import DeviceConfig, StationConfig
 from entlink.model.time import NEVER
 from entlink.runtime.errors import NetworkError
-from entlink.simulator.midpoint import Conditions
+from entlink.simulator.midpoint import HardwareConditions
 from entlink.station.station import Station
 from entlink.station.trust import FirstStart
 from entlink.wire.channel import CHANNEL_ID, Channel, device_channel_name
@@ -31,7 +31,7 @@ class Rig(Protocol):
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool: ...
 
-    def set_conditions(self, conditions: Conditions, now: int) -> bool: ...
+    def set_conditions(self, conditions: HardwareConditions, now: int) -> bool: ...
 
     def advance(self, now: int) -> list[Datagram]: ...
 
@@ -66,7 +66,7 @@ class _Driven(ABC):
         self._receive(data, self._read_clock())
         return True
 
-    def set_conditions(self, conditions: Conditions, now: int) -> bool:
+    def set_conditions(self, conditions: HardwareConditions, now: int) -> bool:
         return False
 
     def advance(self, now: int) -> list[Datagram]:

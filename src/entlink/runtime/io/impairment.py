@@ -18,7 +18,7 @@ MAX_HELD = 50_000
 """Past this many, delayed datagrams are lost, as in a full router queue."""
 
 
-class Conditions(Struct, frozen=True):
+class RouteConditions(Struct, frozen=True):
     """Overlapping faults on one route, combined. Chances are independent and delays add up."""
 
     loss: float
@@ -38,7 +38,7 @@ class Impairment:
         self._node = node
         self._rng = rng
         self._active: tuple[Fault, ...] = ()
-        self._conditions: dict[Route, Conditions] = {}
+        self._conditions: dict[Route, RouteConditions] = {}
         self._risk = 0.0
         self._spared: float = math.inf
         self._held: list[tuple[int, int, Datagram]] = []
@@ -87,7 +87,7 @@ class Impairment:
             self._spared = 0 if self._risk else math.inf
 
     def _disturb(
-        self, datagram: Datagram, conditions: Conditions, now: int, out: list[Datagram]
+        self, datagram: Datagram, conditions: RouteConditions, now: int, out: list[Datagram]
     ) -> None:
         random = self._rng.random
         for _ in range(2 if conditions.duplicate and random() < conditions.duplicate else 1):
@@ -99,7 +99,7 @@ class Impairment:
             elif len(self._held) < MAX_HELD:
                 heapq.heappush(self._held, (now + hold_ns, next(self._tie_breaker), datagram))
 
-    def _combine(self, route: Route) -> Conditions:
+    def _combine(self, route: Route) -> RouteConditions:
         spared = {"loss": 1.0, "duplicate": 1.0, "reorder": 1.0}
         delay_ms = 0.0
         for fault in self._active:
@@ -112,7 +112,7 @@ class Impairment:
             else:
                 spared[fault.action] *= 1 - fault.value
         loss, duplicate, reorder = (1 - chance for chance in spared.values())
-        conditions = self._conditions[route] = Conditions(
+        conditions = self._conditions[route] = RouteConditions(
             loss, duplicate, reorder, round(delay_ms * MS), not (duplicate or reorder or delay_ms)
         )
         return conditions

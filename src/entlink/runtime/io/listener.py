@@ -104,7 +104,7 @@ def _next_in(party: _Party) -> _Connection:
     return next(each for each in reversed(party.queue) if each.awaits_handshake)
 
 
-class Listener:
+class ClientListener:
     def __init__(
         self,
         loop: Loop,

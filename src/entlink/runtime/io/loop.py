@@ -11,8 +11,8 @@ from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
 from entlink._native import Poller
-from entlink.clock import sleep_ns
-from entlink.libc import TimerFd
+from entlink.system.clock import sleep_ns
+from entlink.system.libc import TimerFd
 
 Handler = Callable[[int], None]
 """Takes the epoll events that are ready."""

@@ -14,23 +14,23 @@ _TOGETHER_NS = 50 * US
 _TRIES = range(5)
 
 
-class Clocks(NamedTuple):
+class ArrivalClock(NamedTuple):
     now: int
     slewed: int
     wall: int
 
 
-def read_clocks() -> Clocks:
+def read_clocks() -> ArrivalClock:
     """Again, if the process was interrupted between the readings."""
     for _ in _TRIES:
         slewed = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-        clocks = Clocks(now_ns(), slewed, time.time_ns())
+        clocks = ArrivalClock(now_ns(), slewed, time.time_ns())
         if time.clock_gettime_ns(time.CLOCK_BOOTTIME) - slewed < _TOGETHER_NS:
             break
     return clocks
 
 
-def time_of(stamp: int, before: Clocks, after: Clocks) -> int:
+def time_of(stamp: int, before: ArrivalClock, after: ArrivalClock) -> int:
     """When, between two readings, the wall clock showed `stamp`.
 
     If it jumped meanwhile, and that leaves two answers, this is the later one.

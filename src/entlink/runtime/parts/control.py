@@ -36,12 +36,12 @@ class PartOptions:
     """A node that runs by itself has none."""
 
 
-class Schedule(files.Versioned):
+class FaultSchedule(files.Versioned):
     faults: list[Fault]
     start_ns: int
 
 
-class Status(Struct):
+class PartStatus(Struct):
     """The answer to `REPORT`, and the last word of a part that cannot go on."""
 
     unready_links: list[str]

@@ -35,7 +35,7 @@ class Question(Struct):
     """How long to stand still, at most."""
 
 
-class Answer(Struct):
+class DeskAnswer(Struct):
     error: str | None = None
     """What it has refused, and why."""
     notes: list[str] = []
@@ -59,7 +59,7 @@ class Caller:
         self._connection = connection
         self.close = connection.close
 
-    def send(self, message: Question | Answer) -> bool:
+    def send(self, message: Question | DeskAnswer) -> bool:
         try:
             self._connection.send(msgspec.msgpack.encode(message), socket.MSG_DONTWAIT)
         except OSError:
@@ -77,9 +77,9 @@ class Caller:
         except OSError:
             return b""
 
-    def answer(self, timeout_s: float) -> Answer | None:
+    def answer(self, timeout_s: float) -> DeskAnswer | None:
         data = self.receive(timeout_s)
-        return msgspec.msgpack.decode(data, type=Answer) if data else None
+        return msgspec.msgpack.decode(data, type=DeskAnswer) if data else None
 
     def keep_until_exit(self) -> None:
         """The other end then learns when this process has ended."""
@@ -140,7 +140,7 @@ def call(layout: Layout, name: str, question: Question) -> Caller | None:
     return None
 
 
-def ask(layout: Layout, name: str, question: Question, timeout_s: float) -> Answer | None:
+def ask(layout: Layout, name: str, question: Question, timeout_s: float) -> DeskAnswer | None:
     if (caller := call(layout, name, question)) is None:
         return None
     try:

@@ -7,7 +7,7 @@ import sys
 from functools import cache
 from typing import Any
 
-from entlink.libc import libc
+from entlink.system.libc import libc
 
 TUNABLES = "glibc.malloc.tcache_count=0"
 """glibc's cache of freed chunks fills for hours, and pins pages that could go back."""

@@ -4,7 +4,6 @@ import os
 import time
 from contextlib import suppress
 
-from entlink import lifeline
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
 from entlink.model.time import SECOND
@@ -17,19 +16,20 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
-from entlink.runtime.io.listener import Listener
+from entlink.runtime.io.listener import ClientListener
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts import disk_swap
-from entlink.runtime.parts.desk import Answer
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
+from entlink.system import lifeline
 
 _MAX_NAMED = 10
 _TESTED_WITHIN_NS = 30 * SECOND
@@ -63,7 +63,7 @@ class NodeHost:
         self._syncer = Syncer(loop, self._node.synced)
         address = listening_address(settings.address)
         self.udp = UdpPort(loop, address, self._node.datagram_received)
-        self._listener = Listener(
+        self._listener = ClientListener(
             loop, address, self._node, settings.tls, self._node.application_of
         )
         self._names.look_up(hosts_of_links(settings.network))
@@ -100,7 +100,7 @@ class NodeHost:
         self._configure()
         self._names.look_up(hosts_of_links(settings.network))
 
-    def report(self) -> Answer:
+    def report(self) -> DeskAnswer:
         name, address = self._settings.name, self._settings.address
         moved = f"it stays at {address.host} port {address.port} until `entlink restart {name}`"
         histories = {
@@ -110,7 +110,7 @@ class NodeHost:
         }
         forgone = sorted(name for link in self._node.links for name in link.end.replica.forgone)
         notes = [moved] if self._settings.has_moved else []
-        return Answer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
+        return DeskAnswer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
 
     def new_trouble(self) -> str | None:
         return None

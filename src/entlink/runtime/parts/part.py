@@ -24,8 +24,8 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
-from entlink.runtime.parts.control import PartOptions, Schedule, Status
-from entlink.runtime.parts.desk import Answer, Caller, Desk, Question
+from entlink.runtime.parts.control import FaultSchedule, PartOptions, PartStatus
+from entlink.runtime.parts.desk import Caller, Desk, DeskAnswer, Question
 
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
@@ -39,7 +39,7 @@ _ASKED = 0
 log = logging.getLogger(__name__)
 
 
-class Host(Protocol):
+class CoreHost(Protocol):
     """Connects a protocol core to a `Loop`."""
 
     udp: UdpPort
@@ -50,7 +50,7 @@ class Host(Protocol):
     def reload(self) -> None:
         """Read the files again. `NetworkError` says what keeps its old configuration."""
 
-    def report(self) -> Answer: ...
+    def report(self) -> DeskAnswer: ...
 
     def new_trouble(self) -> str | None:
         """What has failed since the last call, and will be tried again."""
@@ -89,7 +89,7 @@ class _Part:
         self._signals: set[int] = set()
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
-        self._host: Host | None = None
+        self._host: CoreHost | None = None
 
     def run(self) -> None:
         try:
@@ -97,7 +97,7 @@ class _Part:
         except Exception as error:
             expected = isinstance(error, NetworkError | OSError)
             log.critical("cannot go on: %s", error, exc_info=not expected)
-            self._report(Status([], str(error) if expected else repr(error)))
+            self._report(PartStatus([], str(error) if expected else repr(error)))
             if self._host:
                 self._limit_exit()
                 self._host.abandon()
@@ -108,7 +108,7 @@ class _Part:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(EXIT_GRACE_S)
 
-    def _make_host(self, loop: Loop) -> Host:
+    def _make_host(self, loop: Loop) -> CoreHost:
         layout, name = self._layout, self._name
         # Imported here, because a node must not pay for the simulator.
         if is_hardware(name):
@@ -151,12 +151,12 @@ class _Part:
         self._limit_exit()
         log.info("stopped")
 
-    def _report(self, status: Status) -> None:
+    def _report(self, status: PartStatus) -> None:
         if self._supervisor:
             with contextlib.suppress(OSError):
                 self._supervisor.send(msgspec.msgpack.encode(status), socket.MSG_DONTWAIT)
 
-    def _obey(self, host: Host) -> None:
+    def _obey(self, host: CoreHost) -> None:
         """The report comes last, so that it confirms the requests sent before it."""
         signals = self._signals.copy()
         self._signals.clear()
@@ -166,9 +166,9 @@ class _Part:
             self._read_schedule(host)
         if control.REPORT in signals:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
-            self._report(Status(host.unready_links()[:MAX_REPORTED_LINKS], error))
+            self._report(PartStatus(host.unready_links()[:MAX_REPORTED_LINKS], error))
 
-    def _answer(self, host: Host, question: Question, caller: Caller) -> None:
+    def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:
         if question.what == "stop":
             self._signals.add(signal.SIGTERM)
             caller.keep_until_exit()
@@ -179,13 +179,13 @@ class _Part:
         elif question.what == "stand_still":
             # It ends with the command, or at its limit. The second answer says that it lasted.
             host.rest()
-            if not (caller.send(Answer()) and caller.receive(question.seconds)):
+            if not (caller.send(DeskAnswer()) and caller.receive(question.seconds)):
                 caller.close()
                 return
         caller.send(msgspec.structs.replace(host.report(), error=error))
         caller.close()
 
-    def _reload(self, host: Host) -> str | None:
+    def _reload(self, host: CoreHost) -> str | None:
         """Returns what it has refused."""
         try:
             host.reload()
@@ -195,11 +195,11 @@ class _Part:
         log.info("reloaded")
         return None
 
-    def _read_schedule(self, host: Host) -> None:
+    def _read_schedule(self, host: CoreHost) -> None:
         path = self._options.schedule_file
         if path is None or not path.exists():
             return
-        schedule = files.read(path, Schedule)
+        schedule = files.read(path, FaultSchedule)
         seed = self._options.seed
         host.udp.impairment = Impairment(
             schedule.faults,

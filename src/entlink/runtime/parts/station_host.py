@@ -18,10 +18,10 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import StampedUdpPort, UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts.control import PartOptions
-from entlink.runtime.parts.desk import Answer
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.head_start import HeadStart
 from entlink.runtime.parts.name_book import NameBook
-from entlink.simulator.midpoint import Conditions
+from entlink.simulator.midpoint import HardwareConditions
 from entlink.simulator.truth import TruthFile
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
@@ -34,9 +34,9 @@ RETRY_NS = (50 * MS, 2 * SECOND)
 log = logging.getLogger(__name__)
 
 
-def conditions_of(faults: Timeline, link: str, now: int) -> Conditions:
+def conditions_of(faults: Timeline, link: str, now: int) -> HardwareConditions:
     lit = not faults.is_dark(link, now)
-    return Conditions(lit, faults.rate_factor(link, now), faults.fidelity_loss(link, now))
+    return HardwareConditions(lit, faults.rate_factor(link, now), faults.fidelity_loss(link, now))
 
 
 class _Link:
@@ -115,8 +115,8 @@ class StationHost:
         if refused:
             raise NetworkError(listed(refused))
 
-    def report(self) -> Answer:
-        return Answer(notes=[f"{why}; it tries again" for why in self._unopened.values()])
+    def report(self) -> DeskAnswer:
+        return DeskAnswer(notes=[f"{why}; it tries again" for why in self._unopened.values()])
 
     def new_trouble(self) -> str | None:
         is_new, self._has_new_trouble = self._has_new_trouble, False

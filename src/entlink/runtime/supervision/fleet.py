@@ -27,7 +27,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
-from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, Status
+from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.forking import fork
@@ -69,7 +69,7 @@ class _Child:
     started: int
     error: str | None = None
     paused: bool = False
-    status: Status | None = None
+    status: PartStatus | None = None
     asked: bool = False
 
 
@@ -184,13 +184,13 @@ class Fleet:
         awake = (part for part, child in self._children.items() if not child.paused)
         return [*awake, *self._restart_at]
 
-    def reports(self, parts: list[str]) -> dict[str, Status | None]:
+    def reports(self, parts: list[str]) -> dict[str, PartStatus | None]:
         """Each part's new report, if any, else ask it for one. Leaves out those held down."""
-        reports: dict[str, Status | None] = {}
+        reports: dict[str, PartStatus | None] = {}
         for part in parts:
             child = self._children.get(part)
             if death := self._failing.pop(part, None):
-                reports[part] = Status([], death.error)
+                reports[part] = PartStatus([], death.error)
             elif child and not child.paused:
                 reports[part], child.status = child.status and self._excused(child.status), None
                 if not child.asked and reports[part] is None:
@@ -227,10 +227,10 @@ class Fleet:
             self._affinity.review(now)
         return min([self._affinity.review_at, *self._restart_at.values()])
 
-    def _excused(self, status: Status) -> Status:
+    def _excused(self, status: PartStatus) -> PartStatus:
         """Nobody waits for the links of a node that is meant to be stopped."""
         links = [link for link in status.unready_links if self._held.isdisjoint(ends_of(link))]
-        return Status(links, status.error)
+        return PartStatus(links, status.error)
 
     def _fork(self, part: str) -> _Child:
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -260,7 +260,7 @@ class Fleet:
     def _hear(self, child: _Child, _events: int = 0) -> None:
         with suppress(OSError):
             while report := child.reports.recv(control.MAX_STATUS_BYTES):
-                child.status, child.asked = msgspec.msgpack.decode(report, type=Status), False
+                child.status, child.asked = msgspec.msgpack.decode(report, type=PartStatus), False
                 child.error = child.status.error
 
     def _mourn(self, part: str, _events: int) -> None:

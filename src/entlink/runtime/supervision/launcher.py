@@ -16,7 +16,7 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import STOP_GRACE_S
-from entlink.runtime.parts.desk import Answer, Desk
+from entlink.runtime.parts.desk import Desk, DeskAnswer
 from entlink.runtime.supervision.fleet import Fleet
 
 PRELOADED = (
@@ -26,7 +26,7 @@ PRELOADED = (
     "encodings.idna",
 )
 """With what they would load on first use."""
-REHEARSAL = "entlink.virtual.rehearsal"
+REHEARSAL = "entlink.lab.virtual.rehearsal"
 """Named and not imported, as it lies above the runtime. journal/native.md has what it gains."""
 REHEARSES_FOR_PARTS = 16
 """Fewer would not repay the time that it takes."""
@@ -73,7 +73,7 @@ class Launcher:
     def _answer_command(self) -> None:
         """The command asks each part itself, so a reload only starts and stops them."""
         question, caller = self._desk.waiting.popleft()
-        answer = Answer(failing=self._fleet.errors)
+        answer = DeskAnswer(failing=self._fleet.errors)
         try:
             if question.what == "reload":
                 answer.started = self._fleet.rearrange()

@@ -1,0 +1,28 @@
+# The audit held applications to be late that were waiting for each other
+
+**Found by.** A benchmark round from which the host [withheld the CPUs](../cost-of-the-fixes.md) had 91 violations, of kinds that
+were not kept. We ran `overload`, `tidewater` and `storm` at a tenth to a quarter of their size on one core, beside busy loops, and
+with all or some of their processes stopped in bursts of 3 ms to 3 s.
+
+**How it showed.** Of 14 violations in 20 such runs, 12 were `late_outcome`, by 0.4 to 9 s. The others were
+[`share_denied`](starved-node-blames-others.md#what-is-left). No pair was wrong or poor, and no outcome false. That the 91 were of these
+kinds is likely, but cannot be shown.
+
+**Cause.** Each deadline had passed while the load generator was stopped. The audit gives a thawed process 5 ms to tell an
+outcome. But one generator runs hundreds of applications on one event loop, and took 5 to 22 ms to get round to the last.
+The record said that each of them had been running for all of that time.
+
+**Fix.** The generator records its loop's first whole turn after a freeze as `doubtful`, for no longer than the freeze
+itself. An outcome that is late by that is unverified, and never passed. The audit is unchanged.
+
+**Cost.** A client that is slow by its own fault in just that turn is not caught in that turn. On a shared CPU every short wait
+starts such a turn, so a client that took 0.5 s over an outcome was not caught at all beside three busy loops. That is an
+expected failure in tests/bench/test_freezes.py.
+
+**Test.** `test_thawed_applications_that_wait_for_each_other_are_not_held_to_be_late` in tests/bench/test_freezes.py. It needs
+real processes, as the virtual cluster gives each application its own.
+
+**A wrong guess.** That the kernel charges the host's long stops as CPU time. This one counts them apart.
+
+**Also tried.** 1,500 cases of the seed search with all turns on one or two virtual CPUs, at 0.2 to 30 ms each. They gave no
+wrong pair or outcome either.

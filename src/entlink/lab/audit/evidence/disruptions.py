@@ -1,0 +1,385 @@
+"""What went wrong around the service, and what that excuses. Spells are on the reference clock."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from itertools import product
+
+from entlink.lab.audit.evidence import faults
+from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
+from entlink.lab.audit.evidence.faults import LOSES_DISK, STOPS_NODE
+from entlink.lab.audit.evidence.history import Application, History
+from entlink.lab.audit.evidence.links import SECOND, link_between
+from entlink.lab.audit.evidence.noticing import after_seeing
+from entlink.lab.audit.evidence.spells import Interval, Spells
+from entlink.lab.audit.evidence.stories import EndStory, Story
+from entlink.lab.audit.evidence.truth import Truth
+from entlink.lab.audit.records import Fault
+from entlink.lab.audit.report import RecordError
+
+RECOVERY_NS = 2 * SECOND
+"""How long after its end a fault may still keep a link from serving."""
+SETTLE_NS = 3 * SECOND
+"""The undisturbed time before the run's end in which news must have reached the other end."""
+BRIEF_SHARE = 0.02
+"""Applications that stand still for less of some time hardly change what happens in it."""
+
+_Kind = Callable[[Fault], bool]
+
+
+class Disruptions:
+    def __init__(
+        self, history: History, truth: Truth, schedule: Sequence[Fault], clocks: Clocks
+    ) -> None:
+        if history.started is None or history.ended is None:
+            raise RecordError("the history lacks its run_started or run_ended record")
+        self.clocks = clocks
+        self.started = clocks.estimate(history.started)
+        self.ended = clocks.earliest(history.ended)
+        self._history = history
+        self._truth = truth
+        self._faults: defaultdict[str, list[tuple[Fault, Interval]]] = defaultdict(list)
+        scheduled = {fault.action for fault in schedule} & faults.OFF_CALIBRATION
+        # These are exact in the schedule, and would add up with their own records.
+        injected = [each for each in history.faults if each[1].action not in scheduled]
+        for origin, fault in (*injected, *((history.started, f) for f in schedule)):
+            spell = self._widened((origin + fault.t, origin + fault.until))
+            self._faults[_scope(fault.target)].append((fault, spell))
+        self._link_spells: dict[tuple[str, _Kind], Spells] = {}
+        self._unnoticed: dict[tuple[str, bool], Spells] = {}
+        self._noticed: dict[tuple[str, int, str, float], int] = {}
+        self._idle_spells: dict[Application | int, Spells] = {}
+        self._freeze_spells: dict[tuple[Application | int, bool], Spells] = {}
+
+    def killed(self, who: Application, since: int, until: int | None = None) -> bool:
+        """Whether the application may have been killed between two stamps."""
+        elapsed = self.clocks.elapsed
+        return any(
+            elapsed(since, kill)[1] >= 0 and (until is None or elapsed(kill, until)[1] >= 0)
+            for kill in self._history.kills.get(who, ())
+        )
+
+    def first_kill(self, who: Application, since: int) -> int | None:
+        """The earliest that the reference clock can have read at a kill after the stamp `since`."""
+        kills = self._history.kills.get(who, ())
+        later = (kill for kill in kills if self.clocks.elapsed(since, kill)[1] >= 0)
+        return min(map(self.clocks.earliest, later), default=None)
+
+    def ever_killed(self, who: Application) -> bool:
+        return who in self._history.kills
+
+    def either_killed(self, story: Story) -> bool:
+        """Whether either application was killed after the order's submission."""
+        return any(self.killed(who, story.submitted) for who in applications(story))
+
+    def withdrawn(self, story: Story) -> bool:
+        """Whether someone may have cancelled the order before it ended, or removed its link."""
+        if story.verdict and story.verdict.reason == "no_such_link":
+            return self.removed_at(story) < FOREVER
+        cancelled_at = story.cancelled_at
+        return (
+            cancelled_at is not None and self.clocks.elapsed(cancelled_at, story.open_until)[1] >= 0
+        )
+
+    def removed_at(self, story: Story) -> int:
+        """When its link was removed, if that failed the order. Its holder may never hear of it."""
+        outcomes = story.verdict, *(told for end in story.ends for told in end.outcomes)
+        told_at = [told.at for told in outcomes if told and told.reason == "no_such_link"]
+        if not told_at:
+            return FOREVER
+        span = self.clocks.earliest(story.submitted), self.clocks.latest(told_at[0])
+        removals = self._on_link(story.link, faults.removes_link).within(*span)
+        return min((start for start, _ in removals), default=FOREVER)
+
+    def absences(self, story: Story) -> Spells:
+        """When an end of the order had no client: from a kill until the order was resumed."""
+        spells = []
+        for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
+            if (killed_at := self.first_kill(who, story.submitted)) is None:
+                continue
+            resumed_at = end.resumed_at if end else None
+            if resumed_at is None or self.killed(who, resumed_at):
+                spells.append((killed_at, FOREVER))
+            else:
+                spells.append((killed_at, self.clocks.latest(resumed_at)))
+        return Spells(spells)
+
+    def freezes(
+        self, end: EndStory, start: int, until: int, *, or_doubtful: bool = False
+    ) -> Spells:
+        """When the application's process could not run between two stamps, on its own clock."""
+        history, spells = self._history, []
+        for who in ((end.node, end.app), end.part):
+            if (key := (who, or_doubtful)) not in self._freeze_spells:
+                doubtful = history.doubtful_freezes.get(who, ()) if or_doubtful else ()
+                self._freeze_spells[key] = Spells((*history.freezes.get(who, ()), *doubtful))
+            spells += self._freeze_spells[key].within(start, until)
+        return Spells(spells)
+
+    def outages(self, link: str) -> Spells:
+        """When an end, the station or an application did not run, or the loss was over 1%."""
+        return self._on_link(link, faults.is_outage)
+
+    def unnoticed(self, link: str, *, hardware: bool) -> Spells:
+        """When the hardware, or else the delays, had changed too recently to be known."""
+        if (key := (link, hardware)) not in self._unnoticed:
+            self._unnoticed[key] = Spells(
+                (start, until)
+                for fault, (start, end) in self._faults_on(link)
+                if (fault.action in faults.OFF_CALIBRATION) == hardware
+                and (until := min(self._noticed_by(link, fault, start), end)) > start
+            )
+        return self._unnoticed[key]
+
+    def _noticed_by(self, link: str, fault: Fault, start: int) -> int:
+        """There is one allowance for each fault. A restart at most pauses it."""
+        if (key := (link, start, fault.action, fault.value)) not in self._noticed:
+            physics = self._truth.links[link].physics
+            notice_ns = faults.notice_ns(fault, physics)
+            if notice_ns and fault.action in ("dim", "noisy"):
+                blind = self._on_link(link, faults.hides_hardware)
+                noticed_by = after_seeing(start, notice_ns, blind)
+                if vouching_ns := faults.vouching_ns(fault, physics):
+                    is_slow = physics.pairs_per_s < faults.YARDSTICK_PAIRS_PER_S
+                    renewals = self._on_link(
+                        link, faults.hides_age if is_slow else faults.makes_new
+                    )
+                    since = max([start, *(at for _, at in renewals.within(start, noticed_by))])
+                    noticed_by = min(noticed_by, since + vouching_ns)
+                self._noticed[key] = noticed_by
+            else:
+                self._noticed[key] = start + notice_ns
+        return self._noticed[key]
+
+    def lingering(self, link: str) -> Spells:
+        """When the link had recovered, but may still have been served as if it had not."""
+        physics = self._truth.links[link].physics
+        blind = self._on_link(link, faults.hides_hardware)
+        return Spells(
+            (end, after_seeing(end, lingers_ns, blind))
+            for fault, (_, end) in self._faults_on(link)
+            if (lingers_ns := faults.lingers_ns(fault, physics))
+        )
+
+    def rate_factor(self, link: str, start: int, end: int) -> float:
+        """At most the least share of its calibrated rate that the link had in this time."""
+        return math.prod(
+            min(faults.rate_factor(fault), 1)
+            for fault, (since, until) in self._faults_on(link)
+            if fault.action == "dim" and since <= end and start <= until
+        )
+
+    def fidelity_loss(self, link: str, start: int, end: int) -> tuple[float, float]:
+        """The most that a pair made in this time lacked, and the least that should be known."""
+        most = known = 0.0
+        for fault, (since, until) in self._faults_on(link):
+            if fault.action == "noisy" and since <= end and start < until:
+                most += fault.value
+                if end < until and start >= self._noticed_by(link, fault, since):
+                    known += fault.value
+        return most, known
+
+    def studied_ns(self, link: str, start: int, end: int) -> int:
+        """For how long, by `start`, the service has surely been measuring this time's noise."""
+        noticed_by = (
+            self._noticed_by(link, fault, since)
+            for fault, (since, until) in self._faults_on(link)
+            if fault.action == "noisy" and since <= end and start < until
+        )
+        upsets = self._on_link(link, faults.is_outage).within(0, start)
+        return max(start - max([0, *noticed_by, *(until for _, until in upsets)]), 0)
+
+    def trouble(self, story: Story, start: int, end: int, longer_than_ns: int = 0) -> Spells:
+        """When, in this time, the link could not serve the order or an application stood still."""
+        on_link = self._on_link(story.link, _stops_service).within(start - RECOVERY_NS, end)
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(start, end))
+        return Spells(
+            (
+                *((a, b + RECOVERY_NS) for a, b in on_link if b - a >= longer_than_ns),
+                *((a, b) for a, b in idle if b - a >= longer_than_ns),
+            )
+        )
+
+    def unsteady(self, story: Story) -> Spells:
+        """When anything may have cost a standing order its periods."""
+        spells = [*self._on_link(story.link, faults.hinders_orders), *self.lingering(story.link)]
+        for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
+            spells += (spell for _, spell in self._faults.get("/".join(who), ()))
+            reports = (end and end.periods) or ()
+            returns = [self.clocks.latest(each.at) for each in reports if each.is_resumption]
+            for kill in self._history.kills.get(who, ()):
+                at = self.clocks.earliest(kill)
+                if self.clocks.elapsed(story.submitted, kill)[1] >= 0:
+                    spells.append((at, min((t for t in returns if t >= at), default=FOREVER)))
+        idle = (spell for spells in self.idleness(story) for spell in spells)
+        return Spells([*((a, b + RECOVERY_NS) for a, b in spells), *idle])
+
+    def clock_upset_at(self, story: Story) -> int:
+        """When, in an order's life, the link got a new clock or an application's was slewed."""
+        since = self.clocks.earliest(story.submitted)
+        upsets = (
+            start
+            for fault, (start, until) in self._faults_on(story.link)
+            if fault.action in faults.UPSETS_CLOCKS and until >= since
+        )
+        lost = (self.clocks.earliest(start) for start, _ in self._truth.links[story.link].lost)
+        return min([FOREVER, *upsets, *lost])
+
+    def is_calm(self, story: Story) -> bool:
+        """Whether nothing hindered the link or the applications, from shortly before the order."""
+        start = self.clocks.earliest(story.submitted) - RECOVERY_NS
+        end = min(self.clocks.latest(story.open_until), self.ended)
+        if self._on_link(story.link, faults.hinders_orders).touch(start, end):
+            return False
+        if self.lingering(story.link).touch(start, end):
+            return False
+        if story.verdict is None or any(
+            self.killed(who, story.submitted - RECOVERY_NS, story.open_until)
+            for who in applications(story)
+        ):
+            return False
+        idle_ns = max((each.length_within(start, end) for each in self.idleness(story)), default=0)
+        return idle_ns <= BRIEF_SHARE * (end - start)
+
+    def unsettled(self, story: Story, since: int) -> bool:
+        """Whether news from the stamp `since` may still have been on its way when the run ended."""
+        start = self.ended - SETTLE_NS
+        if self.clocks.latest(since) > start:
+            return True
+        if self.blocked_in_last(SETTLE_NS, story):
+            return True
+        # Brief stalls are common, and hold nothing up for long.
+        idle_ns = sum(spells.length_within(start, self.ended) for spells in self.idleness(story))
+        return idle_ns > SETTLE_NS // 3
+
+    def blocked_in_last(self, span_ns: int, story: Story) -> bool:
+        """Whether a fault stopped the link's messages this close to the run's end."""
+        return self._on_link(story.link, faults.holds_up_news).touch(
+            self.ended - span_ns, self.ended
+        )
+
+    def history_lost(self, story: Story) -> bool:
+        """Whether, since the order, one end lost its disk before the other had caught up."""
+        since = self.clocks.earliest(story.submitted)
+        blocked = self._on_link(story.link, faults.holds_up_news)
+        a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
+        losses = list(product(a, b))
+        for fault, gone in self._faults_on(story.link):
+            if faults.removes_peer(fault):  # The end that it leaves has the only disk.
+                losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
+        for first, second in map(sorted, losses):
+            calm = blocked.gaps(first[1], second[0])
+            if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
+                return True
+        return False
+
+    def both_restarted(self, story: Story) -> bool:
+        """Whether, since the order, each end has lost what it had not yet synced."""
+        since = self.clocks.earliest(story.submitted)
+        return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
+
+    def count_lost(self, story: Story, until: int) -> bool:
+        """Whether, by that stamp, faults may have hidden how many stored pairs the order got.
+
+        Each end knows what it handed over, unless it restarts. The station knows too,
+        but cannot be waited for once the order is over.
+        """
+        start, end = self.clocks.earliest(story.submitted), self.clocks.latest(until)
+        restarts = sum(
+            self._struck((node, "*"), STOPS_NODE, start, end) for node in story.link.split(":")
+        )
+        silences = self._on_link(story.link, faults.silences_station)
+        is_hidden = self._on_link(story.link, faults.forgets_count).touch(start, end) or (
+            silences.touch(max(start, self._over_at(story) - RECOVERY_NS), max(start, end))
+        )
+        return restarts + is_hidden >= 2
+
+    def _over_at(self, story: Story) -> int:
+        """The earliest that a node may have given the order up, other than for pairs in doubt."""
+        verdict, times = story.verdict, [story.deadline, story.cancelled_at]
+        if verdict is None:
+            times.append(story.submitted)
+        elif verdict.reason != "handover_missed" or any(end.first_miss for end in story.ends):
+            times.append(verdict.at)
+        return min(self.clocks.earliest(at) for at in times if at is not None)
+
+    def memory_upset(self, story: Story, since: int, until: int) -> bool:
+        """Whether, between two stamps, a fault may have cost the ends the halves that they held.
+
+        A node's restart resets those of the orders that it had, and its peer then drops their
+        partners. Until it is back, neither does.
+        """
+        start, end = self.clocks.earliest(since), self.clocks.latest(until)
+        link, submitted = story.link, self.clocks.earliest(story.submitted)
+        stops = (spell for node in link.split(":") for spell in self._spells_of(node, STOPS_NODE))
+        is_reset = any(max(submitted, start - RECOVERY_NS) <= back <= end for _, back in stops)
+        return is_reset or self._on_link(link, faults.upsets_devices).touch(start, end)
+
+    def requester_cut_off(self, story: Story) -> bool:
+        """Whether, since the order, its node may have seen the requester's connection break."""
+        node, app = applications(story)[0]
+        since = self.clocks.earliest(story.submitted)
+        return self._struck((f"{node}/{app}", node, "*"), ("disconnect",), since)
+
+    def requesters_node_restarted(self, story: Story) -> bool:
+        """Whether, since the order, it may have missed or forgotten the loss of its client."""
+        since = self.clocks.earliest(story.submitted)
+        return self._struck((story.requester.node, "*"), STOPS_NODE, since)
+
+    def _struck(
+        self, scopes: Iterable[str], actions: Collection[str], since: int, by: int = FOREVER
+    ) -> bool:
+        return any(
+            fault.action in actions and until + RECOVERY_NS >= since and start <= by
+            for scope in scopes
+            for fault, (start, until) in self._faults.get(scope, ())
+        )
+
+    def _spells_of(self, node: str, actions: Collection[str]) -> list[Interval]:
+        found = (*self._faults.get(node, ()), *self._faults.get("*", ()))
+        return [spell for fault, spell in found if fault.action in actions]
+
+    def _faults_on(self, link: str) -> Iterator[tuple[Fault, Interval]]:
+        for scope in ("*", link, *link.split(":")):
+            yield from self._faults.get(scope, ())
+
+    def _on_link(self, link: str, kind: _Kind) -> Spells:
+        """The faults of this kind, and the simulator's downtime."""
+        if (key := (link, kind)) not in self._link_spells:
+            spells = [spell for fault, spell in self._faults_on(link) if kind(fault)]
+            if link in self._truth.links:
+                spells += map(self._widened, self._truth.links[link].downtime)
+            self._link_spells[key] = Spells(spells)
+        return self._link_spells[key]
+
+    def idleness(self, story: Story) -> Iterator[Spells]:
+        """When each of the order's applications, or its process, stood still."""
+        history = self._history
+        for who in (*applications(story), *(end.part for end in story.ends)):
+            if who not in history.freezes and who not in history.not_reading:
+                continue
+            if who not in self._idle_spells:
+                spells: Iterable[Interval] = history.freezes.get(who, ())
+                if isinstance(who, tuple):
+                    spells = (*spells, *history.not_reading.get(who, ()))
+                self._idle_spells[who] = Spells(map(self._widened, spells))
+            yield self._idle_spells[who]
+
+    def _widened(self, spell: Interval) -> Interval:
+        return self.clocks.earliest(spell[0]), self.clocks.latest(spell[1])
+
+
+def applications(story: Story) -> tuple[Application, Application]:
+    return (story.requester.node, story.requester.app), (story.peer, story.receiver_app)
+
+
+def _stops_service(fault: Fault) -> bool:
+    return faults.is_outage(fault) or faults.holds_up_news(fault) or fault.action == "dark"
+
+
+def _scope(target: str) -> str:
+    """The node, link or `*` that a fault touches. `a>b` is one direction of a link."""
+    nodes = [node for node in target.replace(">", ":").split(":") if node != "*"]
+    if len(nodes) == 2:
+        return link_between(*nodes)
+    return nodes[0] if nodes else "*"

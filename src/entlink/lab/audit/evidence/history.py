@@ -1,0 +1,209 @@
+"""Reads the applications' records once, keeping only what the checks need."""
+
+import sys
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from entlink.lab.audit import records
+from entlink.lab.audit.evidence.clocks import Clocks
+from entlink.lab.audit.evidence.links import MS, link_between
+from entlink.lab.audit.evidence.spells import Interval
+from entlink.lab.audit.evidence.stories import EndStory, Lookup, PeriodReport, Story, Told
+from entlink.lab.audit.evidence.truth import SEQ_BITS
+from entlink.lab.audit.report import Kind, RecordError, ViolationLog
+
+Application = tuple[str, str]
+"""Its node and its name."""
+WHOLE_PROCESS = "*"
+
+OnBatch = Callable[[Story, EndStory, records.Batch, int], None]
+"""Is shown each batch of pairs as it is read, with the origin of its clock."""
+
+
+class History:
+    """All times are stamps."""
+
+    def __init__(self, on_batch: OnBatch, clocks: Clocks, findings: ViolationLog) -> None:
+        self.stories: dict[str, Story] = {}
+        self.faults: list[tuple[int, records.Fault]] = []
+        """Each with the origin of its clock."""
+        self.kills: dict[Application, list[int]] = {}
+        self.freezes: dict[Application | int, list[Interval]] = {}
+        """By application, or by part for a whole process."""
+        self.doubtful_freezes: dict[Application | int, list[Interval]] = {}
+        self.actions: set[str] = set()
+        """Of the faults on record so far."""
+        self.not_reading: dict[Application, list[Interval]] = {}
+        self.sharing: list[tuple[int, records.Sharing]] = []
+        self.started: int | None = None
+        self.ended: int | None = None
+        self.reference = 0
+        self._on_batch = on_batch
+        self._clocks = clocks
+        self._findings = findings
+        self._origin = 0
+        self._part = 0
+        self._terms: dict[records.Asked, records.Asked] = {}
+
+    def read(self, history: Iterable[records.HistoryRecord]) -> None:
+        handlers: dict[type, Callable[[Any], None]] = {
+            records.Header: self._header,
+            records.RunStarted: self._run_started,
+            records.RunEnded: self._run_ended,
+            records.Fault: self._fault,
+            records.Sharing: lambda each: self.sharing.append((self._origin + each.t, each)),
+            records.ClockSample: self._clock_sample,
+            records.Killed: self._killed,
+            records.Frozen: self._frozen,
+            records.NotReading: self._not_reading,
+            records.Submitted: self._submitted,
+            records.Refused: self._refused,
+            records.Acknowledged: self._acknowledged,
+            records.Incoming: self._incoming,
+            records.Stored: self._batch,
+            records.Measured: self._batch,
+            records.Lost: self._batch,
+            records.Missed: self._missed,
+            records.Void: self._void,
+            records.Resumed: self._resumed,
+            records.Cancelled: self._cancelled,
+            records.Outcome: self._outcome,
+            records.LookedUp: self._looked_up,
+        }
+        for record in history:
+            if handler := handlers.get(type(record)):
+                handler(record)
+
+    def _header(self, record: records.Header) -> None:
+        self._origin = self._clocks.origin(record)
+        self._part += 1
+
+    def _run_started(self, record: records.RunStarted) -> None:
+        self.started, self.reference = self._origin + record.t, self._origin
+
+    def _run_ended(self, record: records.RunEnded) -> None:
+        self.ended = self._origin + record.t
+
+    def _fault(self, record: records.Fault) -> None:
+        self.faults.append((self._origin, record))
+        self.actions.add(record.action)
+
+    def _clock_sample(self, record: records.ClockSample) -> None:
+        self._clocks.add_sample(self._origin, record)
+
+    def _killed(self, record: records.Killed) -> None:
+        self.kills.setdefault((record.node, record.app), []).append(self._origin + record.t)
+
+    def _frozen(self, record: records.Frozen) -> None:
+        who = self._part if record.app == WHOLE_PROCESS else (record.node, record.app)
+        spell = self._origin + record.t, self._origin + record.until
+        freezes = self.doubtful_freezes if record.doubtful else self.freezes
+        freezes.setdefault(who, []).append(spell)
+
+    def _not_reading(self, record: records.NotReading) -> None:
+        spell = self._origin + record.t, self._origin + record.until
+        self.not_reading.setdefault((record.node, record.app), []).append(spell)
+
+    def _story(self, name: str) -> Story:
+        story = self.stories.get(name)
+        if story is None:
+            if name.count("/") != 2:
+                raise RecordError(f"the order name {name!r} is not node/application/id")
+            node, app, _ = name.split("/")
+            requester = EndStory(sys.intern(node), sys.intern(app), self._part)
+            story = self.stories[name] = Story(name, len(self.stories) + 1, requester)
+        return story
+
+    def _end(self, record: records.OrderRecord) -> tuple[Story, EndStory]:
+        story = self.stories.get(record.order) or self._story(record.order)
+        end = story.requester
+        if record.node != end.node:
+            if story.receiver is None:
+                story.receiver = EndStory(
+                    sys.intern(record.node), sys.intern(record.app), self._part
+                )
+            end = story.receiver
+        if record.app != end.app or record.node != end.node:
+            detail = f"it reached {record.node}/{record.app}"
+            self._findings.violation(Kind.WRONG_APPLICATION, detail, story.name)
+            return story, EndStory(record.node, record.app, self._part)
+        end.part = self._part
+        return story, end
+
+    def _submitted(self, record: records.Submitted) -> None:
+        story, _ = self._end(record)
+        if story.terms is not None and story.refusal is None:
+            return  # a retry, which the first submission's deadline still governs
+        story.refusal = None
+        story.terms = self._terms.setdefault(record.terms, record.terms)
+        story.link = sys.intern(link_between(record.node, record.peer))
+        story.peer, story.receiver_app = sys.intern(record.peer), sys.intern(record.receiver)
+        story.row = record.row
+        story.submitted = self._origin + record.t
+        if record.deadline_at is None:
+            story.deadline = story.submitted + round(record.terms.deadline_ms * MS)
+        else:
+            story.deadline = self._origin + record.deadline_at
+
+    def _refused(self, record: records.Refused) -> None:
+        story, _ = self._end(record)
+        story.refusal = Told(
+            self._origin + record.t, "refused", sys.intern(record.reason), record.cause
+        )
+        story.chance, story.counter_offers = record.chance, record.counter_offers
+
+    def _acknowledged(self, record: records.Acknowledged) -> None:
+        story, _ = self._end(record)
+        if story.acknowledged_at is None:
+            story.acknowledged_at, story.chance = self._origin + record.t, record.chance
+
+    def _incoming(self, record: records.Incoming) -> None:
+        self._end(record)[1].incoming = self._terms.setdefault(record.terms, record.terms)
+
+    def _batch(self, record: records.Batch) -> None:
+        story, end = self._end(record)
+        self._on_batch(story, end, record, self._origin)
+        if type(record) is records.Stored and record.period is not None and end.reported:
+            its_set = len(record.seqs), end.reported[-1]
+            end.add_period(PeriodReport(self._origin + record.t, record.period, 1, *its_set))
+
+    def _missed(self, record: records.Missed) -> None:
+        report = PeriodReport(self._origin + record.t, record.period, max(record.count, 1))
+        self._end(record)[1].add_period(report)
+
+    def _void(self, record: records.Void) -> None:
+        _, end = self._end(record)
+        if (run := (record.first_pair, record.last_pair)) not in end.voids:
+            end.voids += (run,)
+
+    def _resumed(self, record: records.Resumed) -> None:
+        _, end = self._end(record)
+        end.resumed_at = self._origin + record.t
+        if record.period is not None:
+            end.add_period(PeriodReport(end.resumed_at, record.period, 0))
+        saved = max(record.through - end.unrecorded, 0)
+        end.unrecorded += max(saved - len(end.reported), 0)
+        if end.link is None or saved >= len(end.reported):
+            return
+        unsaved, lost = set(end.reported[saved:]), end.lost or set()
+        end.unsaved = (unsaved - lost).union(end.unsaved or ())
+        end.lost = lost - unsaved
+        del end.reported[saved:]
+        end.last_reported = "", -1
+        if end.reported:
+            epoch = end.link.epochs[end.reported[-1] >> SEQ_BITS]
+            end.last_reported = epoch.prefix, end.reported[-1] - epoch.key_base
+
+    def _cancelled(self, record: records.Cancelled) -> None:
+        story = self._story(record.order)
+        if story.cancelled_at is None:
+            story.cancelled_at = self._origin + record.t
+
+    def _outcome(self, record: records.Outcome) -> None:
+        _, end = self._end(record)
+        end.outcomes += (Told(self._origin + record.t, record.state, record.reason),)
+
+    def _looked_up(self, record: records.LookedUp) -> None:
+        answer = Told(self._origin + record.t, record.state, record.reason)
+        lookup = Lookup(record.node, record.app, self._origin + record.asked, answer)
+        self._story(record.order).lookups += (lookup,)

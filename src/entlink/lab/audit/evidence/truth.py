@@ -1,0 +1,230 @@
+"""The simulator's record, packed into columns: under 75 bytes a pair."""
+
+from array import array
+from collections.abc import Iterable, Mapping
+
+from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
+from entlink.lab.audit.evidence.links import LinkPhysics
+from entlink.lab.audit.evidence.luck import Luck
+from entlink.lab.audit.evidence.spells import Interval
+from entlink.lab.audit.records import (
+    Attempted,
+    Born,
+    Down,
+    HalvesEnded,
+    Header,
+    MeasuredBatch,
+    TruthRecord,
+)
+from entlink.lab.audit.report import Kind, RecordError, ViolationLog
+
+STORED, MEASURED = 1, 2
+"""A pair that the truth lacks has 0."""
+BOTH_HALVES = 0b11
+SEQ_BITS = 48
+MAX_SEQ_GAP = 1 << 24
+"""A station numbers its heralds from 1, which lets their numbers index the columns."""
+
+
+def pair_id(prefix: str, seq: int) -> str:
+    return f"{prefix}{seq:012x}"
+
+
+class EpochPairs:
+    """The pairs whose IDs share a prefix. Every column is indexed by the pair's number."""
+
+    def __init__(self, prefix: str, link: "LinkTruth", origin: int | None) -> None:
+        self.prefix = prefix
+        self.link = link
+        self.origin = origin
+        """Of the clock that `born` and `discarded` are on; None if no truth names this epoch."""
+        self.key_base = len(link.epochs) << SEQ_BITS
+        """Added to a pair's number, it gives a key that is unique on the link."""
+        self.modes = bytearray()
+        self.bells = bytearray()
+        self.bases = bytearray(), bytearray()
+        self.bits = bytearray(), bytearray()
+        self.born = array("q")
+        """For a measured pair, when its batch began."""
+        self.discarded = array("q")
+        """When the service first ended a half."""
+        self.halves_ended = bytearray()
+        self.owners = array("i")
+        """The number of the order that reported the pair, or 0."""
+        self.settings = array("d")
+        """Only on a tunable link."""
+
+    def make_room(self, seq: int) -> None:
+        size = len(self.modes)
+        if not 0 <= seq < size + MAX_SEQ_GAP:
+            raise RecordError(f"the truth of {self.prefix} jumps to pair number {seq}")
+        if seq < size:
+            return
+        extra = seq + 16 - size + size // 8
+        for column in (self.modes, self.bells, *self.bases, *self.bits, self.halves_ended):
+            column.extend(bytes(extra))
+        self.born.extend(array("q", [0]) * extra)
+        self.discarded.extend(array("q", [FOREVER]) * extra)
+        self.owners.extend(array("i", [0]) * extra)
+        if self.link.physics.best_fidelity:
+            self.settings.extend(array("d", [1]) * extra)
+
+    def physics(self, seq: int) -> LinkPhysics:
+        """As it was for this pair."""
+        return self.link.physics.at(self.settings[seq]) if self.settings else self.link.physics
+
+    def pair_id(self, seq: int) -> str:
+        return pair_id(self.prefix, seq)
+
+
+class LinkTruth:
+    def __init__(self, name: str, physics: LinkPhysics) -> None:
+        self.name = name
+        self.physics = physics
+        self.nodes = name.split(":")
+        self.epochs: list[EpochPairs] = []
+        self.downtime: list[Interval] = []
+        self.lost: list[Interval] = []
+        self.recorded_until: dict[int, int] = {}
+        """For each clock's origin, the time of the last record."""
+        self.births: dict[int, array[int]] = {}
+        """For each clock's origin, when the stored pairs were heralded."""
+        self.batches: list[tuple[int, int, int]] = []
+        """The first stamp, last stamp and size of each measured batch."""
+        self.in_memory: dict[int, tuple[EpochPairs, int]] = {}
+        self.resets: dict[tuple[int, str], int] = {}
+        """By pair's key and node, the stamp at which the service ended that half."""
+        self.luck = Luck()
+
+    def pair_id(self, key: int) -> str:
+        epoch = self.epochs[key >> SEQ_BITS]
+        return epoch.pair_id(key - epoch.key_base)
+
+    def complete_until(self, stamp: int, clocks: Clocks) -> bool:
+        """Whether nothing that happened before `stamp` can be missing."""
+        if self.lost or len(self.recorded_until) != 1:
+            return False
+        ((origin, until),) = self.recorded_until.items()
+        return clocks.elapsed(stamp, origin + until)[0] >= 0
+
+
+class Truth:
+    def __init__(self, links: Mapping[str, LinkPhysics], clocks: Clocks, findings: ViolationLog):
+        self.links = {name: LinkTruth(name, physics) for name, physics in links.items()}
+        self.late_ns = array("q")
+        self._epochs: dict[str, EpochPairs] = {}
+        self._clocks = clocks
+        self._findings = findings
+        self._origin = 0
+
+    def read(self, records: Iterable[TruthRecord]) -> None:
+        for record in records:
+            if isinstance(record, HalvesEnded):
+                link, until = self._end_halves(record), record.t
+            elif isinstance(record, Born):
+                link, until = self._add_stored(record), record.t
+            elif isinstance(record, MeasuredBatch):
+                link, until = self._add_measured(record), record.until
+            elif isinstance(record, Attempted):
+                self._link(record.link).luck.add(self._origin, record.t, record.so_far)
+                continue
+            elif isinstance(record, Header):
+                self._origin = self._clocks.origin(record)
+                continue
+            elif isinstance(record, Down):
+                link, until = self._add_downtime(record), record.until
+            else:
+                link, until = self._link(record.link), record.t
+            if until >= link.recorded_until.get(self._origin, until):
+                link.recorded_until[self._origin] = until
+
+    def epoch(self, prefix: str, origin: int | None = None) -> EpochPairs | None:
+        """None if the prefix names no link of the scenario."""
+        epoch = self._epochs.get(prefix)
+        if epoch is None and (link := self.links.get(prefix.partition("/")[0])):
+            epoch = self._epochs[prefix] = EpochPairs(prefix, link, origin)
+            link.epochs.append(epoch)
+        return epoch
+
+    def _link(self, name: str) -> LinkTruth:
+        if name not in self.links:
+            raise RecordError(f"the truth names the link {name}, which the scenario lacks")
+        return self.links[name]
+
+    def _heralding_epoch(self, prefix: str) -> EpochPairs:
+        epoch = self.epoch(prefix, self._origin)
+        if epoch is None:
+            raise RecordError(f"the truth has pairs {prefix}..., of no link in the scenario")
+        return epoch
+
+    def _reused(self, epoch: EpochPairs, seq: int) -> None:
+        detail = f"{epoch.pair_id(seq)} was heralded twice"
+        self._findings.violation(Kind.PAIR_ID_REUSED, detail, link=epoch.link.name)
+
+    def _add_stored(self, record: Born) -> LinkTruth:
+        epoch = self._epochs.get(record.prefix) or self._heralding_epoch(record.prefix)
+        link, seq = epoch.link, record.seq
+        if not 0 <= seq < len(epoch.modes):
+            epoch.make_room(seq)
+        if epoch.modes[seq]:
+            self._reused(epoch, seq)
+        elif epoch.origin == self._origin:
+            epoch.modes[seq], epoch.bells[seq], epoch.born[seq] = STORED, record.bell, record.t
+            link.in_memory[self._origin + record.t] = epoch, seq
+            if epoch.settings:
+                epoch.settings[seq] = record.setting or 1
+        if self._origin not in link.births:
+            link.births[self._origin] = array("q")
+        link.births[self._origin].append(record.t + record.timed_ns)
+        if record.so_far:
+            link.luck.add(self._origin, record.t, record.so_far)
+        self.late_ns.append(record.late_ns)
+        return link
+
+    def _end_halves(self, record: HalvesEnded) -> LinkTruth:
+        link = self._link(record.link)
+        half = 1 if record.node == link.nodes[0] else 2
+        for born in record.born:
+            pair = link.in_memory.get(self._origin + born)
+            if pair is None:
+                continue
+            epoch, seq = pair
+            ended = epoch.halves_ended[seq]
+            if not (record.by_application or ended & half):
+                epoch.discarded[seq] = min(epoch.discarded[seq], record.t)
+                link.resets[epoch.key_base + seq, record.node] = self._origin + record.t
+            epoch.halves_ended[seq] = ended | half
+            if ended | half == BOTH_HALVES:
+                del link.in_memory[self._origin + born]
+        return link
+
+    def _add_measured(self, batch: MeasuredBatch) -> LinkTruth:
+        epoch = self._heralding_epoch(batch.prefix)
+        columns = batch.bells, batch.bases_a, batch.bits_a, batch.bases_b, batch.bits_b
+        if not batch.seqs or any(len(column) != len(batch.seqs) for column in columns):
+            raise RecordError(f"a measured batch of {batch.prefix} is empty or ragged")
+        epoch.make_room(min(batch.seqs))
+        epoch.make_room(max(batch.seqs))
+        modes, bells, born = epoch.modes, epoch.bells, epoch.born
+        (bases_a, bases_b), (bits_a, bits_b) = epoch.bases, epoch.bits
+        for seq, bell, basis_a, bit_a, basis_b, bit_b in zip(batch.seqs, *columns, strict=True):
+            if modes[seq]:
+                self._reused(epoch, seq)
+                continue
+            modes[seq], bells[seq], born[seq] = MEASURED, bell, batch.t
+            bases_a[seq], bits_a[seq] = basis_a, bit_a
+            bases_b[seq], bits_b[seq] = basis_b, bit_b
+        for seq in batch.seqs if epoch.settings else ():
+            epoch.settings[seq] = batch.setting or 1
+        origin = self._origin
+        epoch.link.batches.append((origin + batch.t, origin + batch.until, len(batch.seqs)))
+        self.late_ns.append(batch.late_ns)
+        return epoch.link
+
+    def _add_downtime(self, record: Down) -> LinkTruth:
+        link = self._link(record.link)
+        spell = self._origin + record.t, self._origin + record.until
+        link.downtime.append(spell)
+        if record.truth_lost:
+            link.lost.append(spell)
+        return link

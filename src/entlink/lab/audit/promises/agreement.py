@@ -1,0 +1,124 @@
+"""Promise 1: the two ends of an order report the same pairs."""
+
+from entlink.lab.audit.evidence.disruptions import Disruptions
+from entlink.lab.audit.evidence.stories import EndStory, Story
+from entlink.lab.audit.evidence.truth import MEASURED, STORED, pair_id
+from entlink.lab.audit.report import Doubt, Kind, ViolationLog
+
+
+def check_agreement(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
+    """Compare the ends, and count the pairs that they share."""
+    _check_addressing(story, findings)
+    requester = story.requester
+    receiver = story.receiver or EndStory(story.peer, story.receiver_app, part=0)
+    if requester.reported == receiver.reported and _is_plain(requester) and _is_plain(receiver):
+        story.shared = len(requester.reported)
+        return
+    story.shared = len(requester.kept() & receiver.kept())
+    story.one_sided = len(requester.handed() ^ receiver.handed())
+    for here, there in ((requester, receiver), (receiver, requester)):
+        _check_reported(story, here, there, disruptions, findings)
+        _check_voids(story, here, there, disruptions, findings)
+    _check_labels(story, requester, receiver, findings)
+
+
+def _is_plain(end: EndStory) -> bool:
+    return not (end.lost or end.voids or end.unsaved or end.labels_without_truth)
+
+
+def _check_addressing(story: Story, findings: ViolationLog) -> None:
+    assert story.terms is not None
+    if receiver := story.receiver:
+        if receiver.node != story.peer or receiver.app != story.receiver_app:
+            detail = f"it reached {receiver.node}/{receiver.app}"
+            findings.violation(Kind.WRONG_APPLICATION, detail, story.name)
+        if receiver.incoming is not None and receiver.incoming != story.terms:
+            detail = f"the receiver was told {receiver.incoming}, not {story.terms}"
+            findings.violation(Kind.WRONG_TERMS, detail, story.name)
+    mode = STORED if story.terms.mode == "keep" else MEASURED
+    for end in story.ends:
+        if end.link is not None and end.link.name != story.link:
+            detail = f"{end.node} got pairs of {end.link.name}"
+            findings.violation(Kind.WRONG_LINK, detail, story.name)
+        if end.modes & ~mode:
+            findings.violation(Kind.WRONG_MODE, f"{end.node} got the other mode", story.name)
+
+
+def _check_reported(
+    story: Story, here: EndStory, there: EndStory, disruptions: Disruptions, findings: ViolationLog
+) -> None:
+    missing = here.handed().difference(there.reported, there.unsaved or ())
+    if not missing:
+        return
+    assert here.link is not None and here.last_handed_at is not None
+    first = min(map(here.link.pair_id, missing))
+    # Reports come in order, so waiting would not bring a pair that the other end has passed.
+    passed = bool(there.reported) and first < pair_id(*there.last_reported)
+    if (
+        disruptions.killed((there.node, there.app), story.submitted)
+        or disruptions.history_lost(story)
+        or (not passed and disruptions.unsettled(story, _handed_at(here, len(missing))))
+    ):
+        findings.doubt(Doubt.PAIR_REPORT, len(missing))
+    else:
+        detail = f"{there.node} never reported {len(missing)} that {here.node} got, from {first}"
+        findings.violation(Kind.UNREPORTED_PAIR, detail, story.name)
+
+
+def _handed_at(end: EndStory, count: int) -> int:
+    """No earlier than when the first of the end's last `count` pairs was handed over."""
+    for at, size in reversed(end.progress or ()):
+        count -= size
+        if count <= 0:
+            return at
+    assert end.last_handed_at is not None
+    return end.last_handed_at
+
+
+def _check_voids(
+    story: Story, here: EndStory, there: EndStory, disruptions: Disruptions, findings: ViolationLog
+) -> None:
+    link = there.link
+    if link is None or not (here.voids or there.lost):
+        return
+
+    def is_void(key: int) -> bool:
+        pair = link.pair_id(key)
+        return any(first <= pair <= last for first, last in here.voids)
+
+    false = min(filter(is_void, there.kept()), default=None) if here.voids else None
+    if false is not None and not disruptions.killed((there.node, there.app), story.submitted):
+        detail = f"{here.node} was told that {link.pair_id(false)} is void, but {there.node} has it"
+        findings.violation(Kind.FALSE_VOID, detail, story.name)
+    untold = [key for key in here.kept().intersection(there.lost or ()) if not is_void(key)]
+    if not untold:
+        return
+    assert there.last_lost_at is not None
+    if (
+        disruptions.either_killed(story)
+        or disruptions.history_lost(story)
+        or disruptions.unsettled(story, there.last_lost_at)
+        or disruptions.unsettled(story, _handed_at(here, _count_from(here, min(untold))))
+    ):
+        findings.doubt(Doubt.VOID, len(untold))
+    else:
+        detail = f"{there.node} lost {link.pair_id(min(untold))}, and {here.node} was not told"
+        findings.violation(Kind.VOID_NOT_TOLD, detail, story.name)
+
+
+def _count_from(end: EndStory, key: int) -> int:
+    """How many pairs the end was handed, from `key` on."""
+    later = end.reported[end.reported.index(key) :]
+    return len(set(later).difference(end.lost or ()))
+
+
+def _check_labels(
+    story: Story, requester: EndStory, receiver: EndStory, findings: ViolationLog
+) -> None:
+    """Labels are checked against the truth. Without it, the ends must at least agree."""
+    theirs = receiver.labels_without_truth or {}
+    for key, bell in (requester.labels_without_truth or {}).items():
+        if theirs.get(key, bell) != bell:
+            assert requester.link is not None
+            detail = f"{requester.link.pair_id(key)} has labels {bell} and {theirs[key]}"
+            findings.violation(Kind.WRONG_LABEL, detail, story.name)

@@ -1,0 +1,74 @@
+"""Tells the time in which this process was kept from running from the time that it took itself.
+
+Once the event loop is overdue, an alarm signal comes twice a millisecond. Python handles it in the
+middle of a busy loop or a blocking call too, so only a process that cannot run misses any.
+
+A thawed process has a backlog, and each of its applications waits while the others work off theirs.
+"""
+
+import asyncio
+import signal
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Self
+
+from entlink.lab.audit.records import Frozen
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.runtime import linux
+
+ALARM_EVERY_NS = MS // 2
+SHORTEST_NS = 1 * MS
+BACKLOG_AFTER_NS = 100 * MS
+"""A shorter freeze leaves little backlog, and on a shared CPU many would excuse a slow client."""
+LONGEST_DOUBTFUL_NS = 20 * MS
+"""A virtual machine's host can stop it unseen, and the kernel then counts that as CPU time. A call
+into C looks the same. Such stops have been seen to last 9 ms."""
+
+
+class FreezeWatch:
+    """It owns SIGALRM while it is entered."""
+
+    def __init__(self, record: Callable[[Frozen], object]) -> None:
+        self.count = self.longest_ns = 0
+        self.loop: asyncio.AbstractEventLoop | None = None
+        """The one that its applications share."""
+        self._record = record
+        self._since = NEVER, 0
+        """From when the process should be running, and the CPU time that it had used before."""
+
+    def __enter__(self) -> Self:
+        signal.signal(signal.SIGALRM, self._on_alarm)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+    def expect(self, at: int, now: int) -> None:
+        """The loop will call this again by `at`, unless something holds it up."""
+        wait_ns = max(at - now, 0)
+        self._since = now + wait_ns, time.thread_time_ns()
+        first_s, every_s = (wait_ns + ALARM_EVERY_NS) / SECOND, ALARM_EVERY_NS / SECOND
+        signal.setitimer(signal.ITIMER_REAL, first_s, every_s)
+
+    def _on_alarm(self, *_: object) -> None:
+        now, cpu_ns = linux.now_ns(), time.thread_time_ns()
+        since, cpu_before_ns = self._since
+        if now < since:
+            return
+        self._since = now, cpu_ns
+        ran_until = min(since + cpu_ns - cpu_before_ns, now)
+        if SHORTEST_NS < ran_until - since <= LONGEST_DOUBTFUL_NS:
+            self._record(Frozen(since, "*", "*", ran_until, doubtful=True))
+        if now - ran_until > SHORTEST_NS:
+            self._record(Frozen(ran_until, "*", "*", now))
+            self.count += 1
+            self.longest_ns = max(self.longest_ns, now - ran_until)
+            if now - ran_until > BACKLOG_AFTER_NS and (loop := self.loop) and not loop.is_closed():
+                caught_up = partial(self._caught_up, now, 2 * now - ran_until)
+                loop.call_soon_threadsafe(lambda: loop.call_soon(caught_up))  # a whole turn later
+
+    def _caught_up(self, thawed_at: int, limit: int) -> None:
+        """Work that has piled up in a freeze takes no longer than that did."""
+        if (until := min(linux.now_ns(), limit)) - thawed_at > SHORTEST_NS:
+            self._record(Frozen(thawed_at, "*", "*", until, doubtful=True))

@@ -1,0 +1,244 @@
+"""One process of the load generator: many applications, each on a connection of its own."""
+
+import asyncio
+import gc
+import heapq
+import os
+import select
+import signal
+import sys
+import time
+from collections import Counter
+from multiprocessing.connection import Connection as Pipe
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.client.connection import Connection
+from entlink.client.credential import Credential
+from entlink.client.events import Event, Rejected
+from entlink.lab.audit.records import VERSION, Header
+from entlink.lab.bench.load.freezes import FreezeWatch
+from entlink.lab.bench.load.player import Player
+from entlink.lab.bench.load.succession import Seat, read_legacy
+from entlink.lab.bench.recording import Recorder
+from entlink.lab.scenario import Order
+from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.runtime import linux
+from entlink.runtime.config.layout import Layout
+from entlink.system.libc import TimerFd
+
+WATCH_EVERY_NS = (MS // 2, 10 * MS)
+"""Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
+PROGRESS_EVERY_S = 0.1
+MAX_NAMED = 3
+LATENESS_STEP_NS = 50 * US
+MAX_AHEAD_NS = 120 * US
+AHEAD_STEP_NS = 2 * US
+"""Waking up and preparing a release take time, so they start about that long before it is due."""
+OBJECTS_PER_COLLECTION = 400
+"""Only young ones, between turns: a full collection would stop every application here."""
+
+
+class Assignment(Struct, frozen=True):
+    layout: Layout
+    seats: list[Seat]
+    orders: list[tuple[int, Order]]
+    """With their rows, in order of time."""
+    history: Path
+    clock: str
+    earlier_parts: list[Path]
+    """The history of any processes that ran these applications before."""
+
+
+class BeginLoad(Struct, frozen=True):
+    start_ns: int
+    skip_before_ns: int
+    """Orders that were due earlier belong to a process that is gone."""
+
+
+Command = BeginLoad | Literal["cancel", "stop"]
+
+
+class LoadProgress(Struct):
+    accepting: bool = False
+    awaited: list[Seat] = []
+    """A few of the applications that do not accept orders yet."""
+    unsubmitted: int = 1
+    tally: dict[str, int] = {}
+    release_late: dict[int, int] = {}
+    """How many releases were how many steps of LATENESS_STEP_NS late. Only in the last report."""
+    cpu_s: float = 0.0
+    stalls: int = 0
+    longest_stall_ns: int = 0
+
+
+def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
+    """The process's entry point."""
+    linux.die_with_parent(parent)
+    linux.set_process_name("applications")
+    linux.raise_open_file_limit()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with (
+        Recorder(assignment.history, assignment.clock) as recorder,
+        FreezeWatch(recorder.write) as freezes,
+    ):
+        asyncio.run(_serve(assignment, pipe, recorder, freezes))
+
+
+async def _serve(
+    assignment: Assignment, pipe: Pipe, recorder: Recorder, freezes: FreezeWatch
+) -> None:
+    generator = _Generator(assignment, recorder, freezes)
+    generator.connect(assignment)
+    commands: asyncio.Queue[Command] = asyncio.Queue()
+    loop = freezes.loop = asyncio.get_running_loop()
+    loop.add_reader(pipe.fileno(), lambda: commands.put_nowait(pipe.recv()))
+    gc.collect()
+    gc.freeze()
+    gc.disable()
+    while True:
+        if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
+            pipe.send(generator.progress())
+        try:
+            command = await asyncio.wait_for(commands.get(), PROGRESS_EVERY_S)
+        except TimeoutError:
+            continue
+        if isinstance(command, BeginLoad):
+            generator.begin(command)
+        elif command == "cancel":
+            generator.cancel_open()
+        else:
+            os.set_blocking(pipe.fileno(), True)
+            pipe.send(generator.progress(last=True))
+            os._exit(0)  # The record has ended, so the clients must do nothing more.
+
+
+class _Application:
+    """A player on a connection."""
+
+    def __init__(self, generator: "_Generator", credential: Credential, recorder: Recorder) -> None:
+        self._generator = generator
+        self.alarm_at = NEVER
+        self.connection = Connection(credential, self._handle)
+        session, node, app = self.connection.session, credential.node, credential.app
+        self.player = Player(
+            session, node, app, recorder.write, linux.now_ns, tally=generator.tally
+        )
+
+    def _handle(self, event: Event) -> None:
+        if type(event) is Rejected:
+            sys.exit(f"{self.connection.session.credential} was rejected: {event.error}")
+        self.player.handle(event)
+        if self.player.wake_at < self.alarm_at:
+            self._generator.schedule_release(self)
+
+
+class _Generator:
+    """Keeps all times on one precise timer: the event loop's own are rounded to a millisecond."""
+
+    def __init__(self, assignment: Assignment, recorder: Recorder, freezes: FreezeWatch) -> None:
+        self.tally: Counter[str] = Counter()
+        self._recorder = recorder
+        self._orders = assignment.orders
+        self._due: list[tuple[int, int, Order]] = []  # the next is last
+        self._begun = False
+        self._releases: list[tuple[int, int, _Application]] = []
+        self._release_late: Counter[int] = Counter()
+        self._ahead_ns = 0
+        self._freezes = freezes
+        margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
+        self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
+        self._timer, self._timer_at = TimerFd(), NEVER
+        asyncio.get_running_loop().add_reader(self._timer.fd, self._wake)
+        self._applications: dict[Seat, _Application] = {}
+        self._not_yet_accepting = assignment.seats
+
+    def connect(self, assignment: Assignment) -> None:
+        recorder = self._recorder
+        legacy = read_legacy(assignment.earlier_parts, assignment.seats)
+        if legacy.obituaries:
+            for record in (*legacy.obituaries, Header(VERSION, assignment.clock)):
+                recorder.write(record)
+        for seat in assignment.seats:
+            credential = Credential.load(assignment.layout.credential(*seat))
+            application = self._applications[seat] = _Application(self, credential, recorder)
+            # A machine that replaces a lost one has no legacy, and learns only from `BeginLoad`
+            # that it is not the first.
+            application.player.start(legacy.cursors.get(seat, ()))
+            application.connection.flush_soon()
+
+    def begin(self, command: BeginLoad) -> None:
+        due = ((command.start_ns + round(o.at_s * SECOND), row, o) for row, o in self._orders)
+        self._due = [each for each in due if each[0] >= command.skip_before_ns][::-1]
+        self._begun = True
+        for application in self._applications.values():
+            application.player.has_predecessor = command.skip_before_ns > command.start_ns
+        self._set_timer(linux.now_ns())
+
+    def cancel_open(self) -> None:
+        self._due.clear()
+        for application in self._applications.values():
+            if application.player.open_orders:
+                application.player.cancel_open()
+                application.connection.flush()
+
+    def progress(self, *, last: bool = False) -> LoadProgress:
+        self._not_yet_accepting = [
+            seat
+            for seat in self._not_yet_accepting
+            if not self._applications[seat].player.accepting
+        ]
+        return LoadProgress(
+            accepting=not self._not_yet_accepting,
+            awaited=self._not_yet_accepting[:MAX_NAMED],
+            unsubmitted=len(self._due if self._begun else self._orders),
+            tally=dict(self.tally),
+            release_late=dict(self._release_late) if last else {},
+            cpu_s=time.process_time(),
+            stalls=self._freezes.count,
+            longest_stall_ns=self._freezes.longest_ns,
+        )
+
+    def schedule_release(self, application: _Application) -> None:
+        at = application.alarm_at = application.player.wake_at
+        if at < NEVER:
+            heapq.heappush(self._releases, (at, id(application), application))
+            if at - self._ahead_ns < self._timer_at:
+                self._set_timer(at - self._ahead_ns)
+
+    def _wake(self) -> None:
+        now, due, releases = linux.now_ns(), self._due, self._releases
+        while releases and releases[0][0] - self._ahead_ns <= now:
+            at, _, application = heapq.heappop(releases)
+            if at == application.alarm_at:
+                self._release(application, max(at, now))
+                self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
+                self.schedule_release(application)
+        if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
+            _, row, order = due.pop()
+            application = self._applications[order.node, order.app]
+            application.player.submit(row, order)
+            application.connection.flush()
+        next_order = due[-1][0] if due else NEVER
+        next_release = releases[0][0] - self._ahead_ns if releases else NEVER
+        self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
+        self._freezes.expect(self._timer_at, linux.now_ns())
+        if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
+            gc.collect(1)
+
+    def _release(self, application: _Application, at: int) -> None:
+        """Never early. One release in four is ready before its time, and waits for it."""
+        application.player.release_until(at)
+        if linux.now_ns() < at:
+            self._ahead_ns = max(self._ahead_ns - 3 * AHEAD_STEP_NS, 0)
+            while linux.now_ns() < at:
+                pass
+        elif self._ahead_ns < MAX_AHEAD_NS:
+            self._ahead_ns += AHEAD_STEP_NS
+        application.connection.flush()
+
+    def _set_timer(self, at: int) -> None:
+        self._timer_at = at
+        self._timer.set(at)

@@ -1,0 +1,211 @@
+"""A scenario's application at one node. Real and virtual replays both run it. It does no I/O."""
+
+import heapq
+from collections import Counter
+from collections.abc import Callable, Iterable
+from functools import lru_cache
+
+from entlink.client import events
+from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
+from entlink.client.order import Order as LiveOrder
+from entlink.client.session import MAX_OPEN_ORDERS, Session
+from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.scenario import Order
+from entlink.model.orders import MAX_PAIRS, Quote, Terms
+from entlink.model.time import NEVER
+from entlink.wire import client_messages as wire
+
+LIMITS = {"max_open": MAX_OPEN_ORDERS, "max_periods": MAX_PAIRS}
+
+
+class Player:
+    """Submits orders, takes and holds their pairs, and records all that it sends and gets.
+
+    Its host passes every event of the session to `handle`, and calls `advance` at `wake_at`.
+    `clock` is the application's own. If that is not the recorder's, `true_time` maps it there.
+    """
+
+    def __init__(
+        self,
+        session: Session,
+        node: str,
+        app: str,
+        record: Callable[[HistoryRecord], object],
+        clock: Callable[[], int],
+        true_time: Callable[[int], int] | None = None,
+        tally: Counter[str] | None = None,
+    ) -> None:
+        self.accepting = False
+        self.has_predecessor = False
+        """If so, an incoming order may be one that a lost client had begun."""
+        self.wake_at = NEVER
+        self.tally: Counter[str] = Counter() if tally is None else tally
+        """The orders placed here: `open`, or their outcome. Players may share one."""
+        self._session = session
+        self._node, self._app = node, app
+        self._record = record
+        self._clock = clock
+        self._drifts = true_time is not None
+        self._true_time = true_time or int
+        self._accept_ref = 0
+        self._open: dict[str, LiveOrder] = {}
+        self._streams: dict[str, LiveOrder] = {}
+        self._holds: list[tuple[int, str, list[str]]] = []
+
+    @property
+    def open_orders(self) -> int:
+        return len(self._open)
+
+    def start(self, cursors: Iterable[Cursor] | None = None) -> None:
+        """Accept orders. A client that replaces a lost one passes its `cursors`, even if empty."""
+        now = self._clock()
+        self.has_predecessor = cursors is not None
+        self._record(records.Started(self._true_time(now), self._node, self._app))
+        for cursor in cursors or ():
+            order = self._streams[cursor.order] = self._session.resume(cursor, now)
+            if order.is_requester:
+                self._hold(order)
+        self._accept_ref = self._session.accept([f"*/{self._app}"], now, **LIMITS)
+
+    def cursors(self) -> list[Cursor]:
+        """Where a successor would carry on with the measured and standing orders."""
+        return [order.cursor for order in self._streams.values()]
+
+    def submit(self, row: int, order: Order) -> None:
+        terms, now = order.terms, self._clock()
+        placed = self._session.place(order.peer, self._app, terms, now, id=str(row))
+        self._hold(placed)
+        deadline_at = self._true_time(now + terms.deadline_ns) if self._drifts else None
+        about = self._about(placed.name, now)
+        self._record(
+            records.Submitted(*about, order.peer, self._app, _asked(terms), row, deadline_at)
+        )
+
+    def advance(self) -> None:
+        """Release the qubits that have been held for long enough."""
+        self.release_until(self._clock())
+
+    def release_until(self, at: int) -> None:
+        """As `advance` at that time. A host that calls it sooner must not write until then."""
+        holds = self._holds
+        while holds and holds[0][0] <= at:
+            _, name, pair_ids = heapq.heappop(holds)
+            self._release(name, pair_ids, at)
+        self.wake_at = holds[0][0] if holds else NEVER
+
+    def cancel_open(self) -> None:
+        for order in list(self._open.values()):
+            now = self._clock()
+            self._record(records.Cancelled(*self._about(order.name, now)))
+            self._session.cancel(order, now)
+
+    def handle(self, event: events.Event) -> None:
+        if type(event) is events.PairsReady:
+            while self._session.take(event.order, self._clock()) is not None:
+                pass
+        elif type(event) is events.PairsReported:
+            self._keep(event.order, event.block)
+        elif isinstance(event, events.OrderEvent):
+            self._handle_order_event(event, event.order)
+        elif isinstance(event, events.Answered) and event.ref == self._accept_ref:
+            self.accepting = isinstance(event.answer, wire.Ok)
+
+    def _handle_order_event(self, event: events.OrderEvent, order: LiveOrder) -> None:
+        about = self._about(order.name, self._clock())
+        match event:
+            case events.OrderAcknowledged():
+                self._follow(order)
+                self._record(records.Acknowledged(*about, event.chance))
+            case events.OrderIncoming():
+                self._follow(order)
+                self._record(records.Incoming(*about, _asked(order.terms)))
+                if self.has_predecessor:
+                    self._record(records.Resumed(*about, event.position, order.cursor.period))
+            case events.OrderEnded():
+                state, reason = event.outcome.state, event.outcome.reason
+                if order.is_requester and not order.holding:
+                    self._record(records.LookedUp(*about, about[0], state, reason))
+                else:
+                    self._record(records.Outcome(*about, state, reason))
+                self._close(order, state)
+            case events.OrderRefused():
+                self._record(_refused(about, event.quote))
+                self._close(order, "refused")
+            case events.PairsVoided():
+                self._record(records.Void(*about, event.run.first_pair, event.run.last_pair))
+            case events.PeriodsMissed():
+                self._record(records.Missed(*about, event.periods.start, len(event.periods)))
+            case events.OrderResumed():
+                self._record(records.Resumed(*about, event.position, order.cursor.period))
+            case events.OrderKnown():
+                status = event.status
+                self._record(records.LookedUp(*about, about[0], status.state, status.reason))
+                self._close(order, "unconfirmed")
+
+    def _keep(self, order: LiveOrder, block: Block) -> None:
+        about = self._about(order.name, block.at_ns)
+        pairs = block.prefix, block.seqs, bytes(block.bells)
+        if block.lost:
+            self._record(records.Lost(*about, *pairs, block.in_doubt))
+            if isinstance(block, MeasuredBlock) and order.stream.has_given_up:
+                self._save(order, block.end)
+        elif isinstance(block, StoredBlock):
+            self._record(records.Stored(*about, *pairs, block.fidelities, block.period))
+            release_at = block.at_ns + order.terms.hold_ns
+            heapq.heappush(self._holds, (release_at, order.name, block.ids))
+            self.wake_at = min(self.wake_at, release_at)
+        elif isinstance(block, MeasuredBlock):
+            self._record(
+                records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
+            )
+            self._save(order, block.end)
+
+    def _save(self, order: LiveOrder, through: int) -> None:
+        now = self._clock()
+        self._record(records.Cursor(*self._about(order.name, now), through))
+        self._session.acknowledge(order, through, now)
+
+    def _release(self, name: str, pair_ids: list[str], at: int) -> None:
+        self._session.release(pair_ids, self._clock())
+        self._record(records.Released(*self._about(name, at), len(pair_ids)))
+
+    def _hold(self, order: LiveOrder) -> None:
+        self._open[order.name] = order
+        self.tally["open"] += 1
+
+    def _follow(self, order: LiveOrder) -> None:
+        if order.is_resumable:
+            self._streams[order.name] = order
+
+    def _close(self, order: LiveOrder, state: str) -> None:
+        self._streams.pop(order.name, None)
+        if self._open.pop(order.name, None):
+            self.tally["open"] -= 1
+            self.tally[state] += 1
+
+    def _about(self, order: str, now: int) -> tuple[int, str, str, str]:
+        return self._true_time(now), self._node, self._app, order
+
+
+def _refused(about: tuple[int, str, str, str], quote: Quote) -> records.Refused:
+    offers = tuple(records.Offer(_asked(o.terms), o.chance) for o in quote.counter_offers)
+    reason, retry_ms = quote.reason or "", quote.retry_after_ms
+    return records.Refused(*about, reason, quote.chance, retry_ms, offers, quote.cause)
+
+
+@lru_cache(maxsize=256)
+def _asked(terms: Terms) -> records.Asked:
+    return records.Asked(
+        terms.mode,
+        terms.pairs,
+        float(terms.min_fidelity),
+        float(terms.deadline_ms),
+        terms.together,
+        float(terms.hold_ms),
+        float(terms.confidence),
+        terms.use_within_ms,
+        terms.period_ms,
+        terms.periods,
+    )

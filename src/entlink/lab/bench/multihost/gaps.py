@@ -1,0 +1,124 @@
+"""What the hosts' probes of each other show about faults that came from outside the scenario.
+
+The probes do not pass through the service, so it cannot earn itself an excuse.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from entlink.lab.audit import records
+from entlink.lab.audit.evidence.spells import Spells
+from entlink.lab.audit.records import VERSION, ClockSample, Header, HistoryRecord, TruthRecord
+from entlink.lab.bench.multihost.beacon import round_ns
+from entlink.lab.bench.multihost.kit import ReplayPlan
+from entlink.lab.scenario import Scenario
+from entlink.model.time import SECOND
+
+SILENT_ROUNDS = 3.5
+"""Three lost round trips in a row are not the 1% of loss that the promises allow for."""
+KILL_EVERY_NS = SECOND
+"""A `Killed` record excuses only the moments before it, so a longer loss takes several."""
+
+
+class Silence(NamedTuple):
+    """From the last probe that was answered to the next, on the clock of the host that asked."""
+
+    clock: str
+    since: int
+    until: int
+    hosts: frozenset[str]
+
+
+class Probes:
+    """Every host's clock samples. A clock's name is `host/life/boot`."""
+
+    def __init__(
+        self, plan: ReplayPlan, scenario: Scenario, samples: Iterable[HistoryRecord]
+    ) -> None:
+        self._plan, self._scenario = plan, scenario
+        self.own: defaultdict[str, list[ClockSample]] = defaultdict(list)
+        """By the clock of the host that took them."""
+        self._readings: defaultdict[str, list[int]] = defaultdict(list)
+        clock = ""
+        for record in samples:
+            if isinstance(record, Header):
+                clock = record.clock
+            elif isinstance(record, ClockSample):
+                self.own[clock].append(record)
+                self._readings[clock].append(record.until)
+                self._readings[record.clock].append(record.reading)
+
+    def silences(self, ends_ns: dict[str, int]) -> Iterator[Silence]:
+        """`ends_ns` says, for clocks that ran to the end, when that was."""
+        longest_ns = SILENT_ROUNDS * round_ns(len(self._plan.hosts))
+        for clock, samples in self.own.items():
+            end_ns = ends_ns.get(clock, samples[-1].until)
+            heard: defaultdict[str, list[int]] = defaultdict(list)
+            for sample in samples:
+                heard[_host_of(sample.clock)].append(sample.t)
+            for other, times in heard.items():
+                for since, until in pairwise([*times, end_ns]):
+                    if until - since > longest_ns:
+                        yield Silence(clock, since, until, frozenset((_host_of(clock), other)))
+
+    def cuts(self, silences: Iterable[Silence]) -> Iterator[HistoryRecord]:
+        """A `cut` on the links between two hosts, for as long as one did not hear the other."""
+        hosts = self._plan.node_hosts
+        between: defaultdict[frozenset[str], list[str]] = defaultdict(list)
+        for link in self._scenario.links:
+            between[frozenset((hosts[link.a], hosts[link.b]))].append(link.name)
+        for clock, since, until, pair in silences:
+            yield Header(VERSION, clock)
+            yield from (records.Fault(since, until, "cut", link) for link in between[pair])
+
+    def lost_history(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
+        """A host that never finished lost its applications, their last records and its disks."""
+        applications = self._scenario.applications
+        for clock, first, last in self._lost_clocks(finished_lives):
+            yield Header(VERSION, clock)
+            recorded_until = self.own[clock][-1].until if clock in self.own else first
+            kills = [*range(recorded_until, last, KILL_EVERY_NS), last]
+            for node, host in self._plan.node_hosts.items():
+                if host == _host_of(clock):
+                    yield records.Fault(last, last + KILL_EVERY_NS, "wipe", node)
+                    for app in applications[node]:
+                        yield from (records.Killed(at, node, app) for at in kills)
+
+    def lost_writes(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
+        """A host that was heard, at times of which it has no samples, lost its records of then."""
+        near_ns = round(SILENT_ROUNDS * round_ns(len(self._plan.hosts)))
+        applications = self._scenario.applications
+        for clock, readings in self._readings.items():
+            if _life_of(clock) not in finished_lives:
+                continue
+            recorded = Spells((s.t - near_ns, s.until + near_ns) for s in self.own.get(clock, ()))
+            unrecorded = (at for at in sorted(readings) if not recorded.touch(at, at))
+            if kills := {at // KILL_EVERY_NS: at for at in unrecorded}.values():
+                yield Header(VERSION, clock)
+                for node, host in self._plan.node_hosts.items():
+                    for app in applications[node] if host == _host_of(clock) else ():
+                        yield from (records.Killed(at, node, app) for at in kills)
+
+    def lost_truth(self, finished_lives: Collection[str]) -> Iterator[TruthRecord]:
+        """The truth of its simulators went down with it, so their pairs stay unverified."""
+        for clock, first, last in self._lost_clocks(finished_lives):
+            yield Header(VERSION, clock)
+            for link, host in self._plan.station_hosts.items():
+                if host == _host_of(clock):
+                    yield records.Down(first, last, link, truth_lost=True)
+
+    def _lost_clocks(self, finished_lives: Collection[str]) -> Iterator[tuple[str, int, int]]:
+        """With their first reading, and the latest at which they can have stopped."""
+        for clock, readings in self._readings.items():
+            if _life_of(clock) not in finished_lives:
+                yield clock, min(readings), max(readings) + round_ns(len(self._plan.hosts))
+
+
+def _life_of(clock: str) -> str:
+    return clock.split("/")[1]
+
+
+def _host_of(clock: str) -> str:
+    return clock.partition("/")[0]

@@ -1,0 +1,41 @@
+"""What a replay is told besides its scenario, and the network that the two call for."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec import Struct
+
+from entlink.lab.bench.outages import STATION_OUTAGES
+from entlink.lab.scenario import Scenario
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.faults import EVERYTHING
+from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
+
+
+class Settings(Struct, frozen=True):
+    seed: int
+    drain_s: float
+    policy: str
+    generators: int | None = None
+    """Processes on each machine; by default, enough for the load."""
+    retention_s: float = DEFAULT_RETENTION_S
+
+
+def create_network_for(
+    scenario: Scenario,
+    directory: Path,
+    settings: Settings,
+    hosts: Iterable[str] = (),
+    base_port: int | None = None,
+) -> Layout:
+    named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
+    return create_network(
+        directory,
+        {(link.a, link.b): link.calibration for link in scenario.links},
+        scenario.applications,
+        hosts=list(hosts),
+        base_port=base_port,
+        own_station=[target for target in named if target != EVERYTHING],
+        policy=settings.policy,
+        retention_s=settings.retention_s,
+    )

@@ -1,0 +1,178 @@
+"""One machine's part in a real replay: its nodes, stations, applications and faults."""
+
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from entlink.lab.bench.ending import SETTLE_S
+from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.footprint import SAMPLE_EVERY_S, measure_footprint
+from entlink.lab.bench.injector import Injector
+from entlink.lab.bench.leftovers import inspect_nodes
+from entlink.lab.bench.load.pool import Pool, deal
+from entlink.lab.bench.outages import process_steps
+from entlink.lab.bench.recording import Recorder, next_part
+from entlink.lab.bench.settings import Settings
+from entlink.lab.bench.usage import SHORTEST_WINDOW_S, Usage, UsageSample
+from entlink.lab.scenario import Scenario
+from entlink.model.time import SECOND
+from entlink.runtime import linux
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.linux import now_ns
+from entlink.runtime.supervisor import Supervisor
+
+POLL_S = 0.1
+PROGRESS_EVERY_S = 5
+HEAL_TIMEOUT_S = 5
+
+Say = Callable[[str], object]
+
+
+@contextmanager
+def open_stage(
+    scenario: Scenario,
+    layout: Layout,
+    settings: Settings,
+    parts: Path,
+    clock: str,
+    host: str | None = None,
+) -> Iterator["Stage"]:
+    """Start all that is placed on `host`. Its records go into `parts`, with times on `clock`."""
+    linux.raise_open_file_limit()
+    network = load_network(layout)
+    here = {name for name, part in network.parts.items() if host in (None, part.host)}
+    stations = {name: link.station for name, link in network.links.items() if link.station in here}
+    nodes = [node for node in network.nodes if node in here]
+    with (
+        Supervisor(layout, host, settings.seed) as supervisor,
+        Recorder(next_part(parts), clock) as recorder,
+    ):
+        injector = Injector(
+            supervisor, process_steps(scenario.faults, nodes, stations), recorder.write
+        )
+        with Pool(
+            scenario, deal(scenario, here, settings.generators), layout, parts, clock
+        ) as pool:
+            yield Stage(scenario, nodes, supervisor, pool, injector)
+
+
+class Stage:
+    def __init__(
+        self,
+        scenario: Scenario,
+        nodes: list[str],
+        supervisor: Supervisor,
+        pool: Pool,
+        injector: Injector,
+    ) -> None:
+        self.supervisor = supervisor
+        self._scenario, self._nodes = scenario, nodes
+        self._pool, self._injector = pool, injector
+        self._next_progress_s = 0.0
+
+    @property
+    def accepting(self) -> bool:
+        return all(progress.accepting for progress in self._pool.poll())
+
+    @property
+    def awaited(self) -> str:
+        """Some of the applications that keep `accepting` false."""
+        return ", ".join("/".join(seat) for each in self._pool.poll() for seat in each.awaited)
+
+    def wait_accepting(self, timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        while not self.accepting:
+            if time.monotonic() > deadline_s:
+                raise BenchError(f"not accepting orders after {timeout_s:g} s: {self.awaited}")
+            time.sleep(POLL_S)
+
+    def play(self, start_ns: int, drain_s: float, say: Say, *, alone: bool) -> Usage:
+        """Run from time zero to the end. A machine that is `alone` can stop once it is idle."""
+        usage = Usage()
+        last_order_s = self._scenario.last_order_s
+        self._pool.begin(start_ns)
+        self.supervisor.set_faults(self._scenario.faults, start_ns)
+        with ThreadPoolExecutor(1) as thread:
+            faults = thread.submit(self._injector.run, start_ns)
+
+            def watch_until(until_s: float, *, or_idle: bool = False) -> None:
+                while (now_s := (now_ns() - start_ns) / SECOND) < until_s:
+                    if self._is_idle(now_s, faults, say) and or_idle:
+                        return
+                    time.sleep(min(POLL_S, until_s - now_s))
+
+            try:
+                watch_until(0)
+                with self._measuring(usage):
+                    for minute, until_s in _minutes_left(start_ns, last_order_s):
+                        with self._sampling(usage, minute):
+                            watch_until(until_s)
+                watch_until(last_order_s + drain_s, or_idle=alone)
+            finally:
+                self._injector.call_off()
+            faults.result()
+        self._finish(usage, start_ns)
+        return usage
+
+    def _is_idle(self, now_s: float, faults: Future[None], say: Say) -> bool:
+        """Look in on everything, and say how it is going from time to time."""
+        reports = self._pool.poll()
+        if faults.done():
+            faults.result()
+        tally = sum((Counter(report.tally) for report in reports), Counter[str]())
+        if now_s >= self._next_progress_s + PROGRESS_EVERY_S:
+            self._next_progress_s = now_s - now_s % PROGRESS_EVERY_S
+            counts = (f"{tally[key]:,} {key}" for key in ("fulfilled", "failed", "refused", "open"))
+            say(f"{now_s:5.0f} s of {self._scenario.last_order_s:.0f}: {', '.join(counts)}")
+        return faults.done() and not tally["open"] and not any(r.unsubmitted for r in reports)
+
+    @contextmanager
+    def _measuring(self, usage: Usage) -> Iterator[None]:
+        def read() -> tuple[float, float, float, float]:
+            by_part = self.supervisor.cpu_by_part()
+            stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_hardware(part))
+            nodes_s = sum(by_part.values()) - stations_s
+            return time.monotonic(), nodes_s, stations_s, self._pool.cpu_s()
+
+        before = read()
+        yield
+        span_s, *cpu_s = (end - start for start, end in zip(before, read(), strict=True))
+        usage.node_cores, usage.station_cores, usage.generator_cores = (s / span_s for s in cpu_s)
+        usage.memory_mb = self.supervisor.memory_mb()
+        usage.processes = len(self.supervisor.pids())
+
+    @contextmanager
+    def _sampling(self, usage: Usage, minute: int) -> Iterator[None]:
+        began_s, cpu_s = time.monotonic(), self.supervisor.cpu_s()
+        yield
+        cores = (self.supervisor.cpu_s() - cpu_s) / (time.monotonic() - began_s)
+        usage.samples[minute] = UsageSample(cores, measure_footprint(self.supervisor, self._nodes))
+
+    def _finish(self, usage: Usage, start_ns: int) -> None:
+        """With every fault over, the cancellations get through and the nodes can be inspected."""
+        with suppress(NetworkError):  # A stuck node shows in the audit and among the silent ones.
+            self.supervisor.set_faults((), start_ns)
+            self.supervisor.wait_ready(HEAL_TIMEOUT_S)
+        self._pool.cancel_open()
+        time.sleep(SETTLE_S)
+        self._pool.poll()
+        usage.leftovers = inspect_nodes(self.supervisor.layout, self._nodes)
+        usage.ended_ns = now_ns()
+        usage.generators = self._pool.stop()
+        usage.crashes = [str(death) for death in self.supervisor.deaths()]
+
+
+def _minutes_left(start_ns: int, last_order_s: float) -> Iterator[tuple[int, float]]:
+    """Each with its end. A machine that joins late has missed some."""
+    end_s = max(last_order_s, SHORTEST_WINDOW_S)
+    for minute in range(math.ceil(end_s / SAMPLE_EVERY_S)):
+        until_s = min((minute + 1) * SAMPLE_EVERY_S, end_s)
+        if now_ns() < start_ns + until_s * SECOND:
+            yield minute, until_s

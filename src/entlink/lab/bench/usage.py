@@ -1,0 +1,33 @@
+"""CPU, memory and leftovers, as each machine of a replay measures its own."""
+
+from msgspec import Struct
+
+from entlink.lab.bench.footprint import Footprint
+from entlink.lab.bench.leftovers import Leftovers
+from entlink.lab.bench.load.generator import LoadProgress
+
+SHORTEST_WINDOW_S = 1.0
+"""CPU is measured up to the last order, but for no less than this."""
+
+
+class UsageSample(Struct, frozen=True):
+    cores: float
+    """Since the sample before."""
+    footprint: Footprint
+
+
+class Usage(Struct):
+    """What one machine measured itself. Cores and memory are up to the last order."""
+
+    startup_s: float | None = None
+    node_cores: float = 0.0
+    station_cores: float = 0.0
+    generator_cores: float = 0.0
+    memory_mb: float = 0.0
+    processes: int = 0
+    samples: dict[int, UsageSample] = {}
+    """By the minute at whose end each was taken."""
+    generators: list[LoadProgress] = []
+    crashes: list[str] = []
+    leftovers: Leftovers = Leftovers()
+    ended_ns: int = 0

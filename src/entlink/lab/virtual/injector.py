@@ -1,0 +1,256 @@
+"""Carries out faults on a virtual cluster, at a time or at a step of their victim."""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from msgspec import Struct
+
+from entlink.lab.audit import records
+from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.virtual.application import EXIT_WITHIN_NS, ApplicationProcess
+from entlink.lab.virtual.loop import VirtualLoop
+from entlink.lab.virtual.network import TAMPERING, VirtualNetwork
+from entlink.lab.virtual.node import IO_STEPS, NodeProcess
+from entlink.lab.virtual.process import Process, Step
+from entlink.lab.virtual.station import StationProcess
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
+from entlink.simulator.midpoint import HardwareConditions
+from entlink.storage.interface import DiskError
+from entlink.storage.memory import Snapshot
+from entlink.wire import client_messages as wire
+
+NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
+NODE_ACTIONS = NODE_KILLS | {
+    "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
+    "drain", "rot", "read_error",
+}  # fmt: skip
+STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
+APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
+CLOSES, DETACHES = 1, 2
+"""As the value of `kill_app`: the application exits in good order."""
+
+Heal = Callable[[], object]
+
+
+class Moment(Struct, frozen=True):
+    """What a fault waits for once its time has come: first a cue and a lag, then a step."""
+
+    cue: type[HistoryRecord] | None = None
+    """The kind of record that any application must make."""
+    lag_ns: int = 0
+    step: Step | None = None
+    """Where its victim must be. Faults of the network have no victim."""
+    patience_ns: int = NEVER
+    """How long it waits for each, before it strikes anyway."""
+
+
+ON_TIME = Moment()
+
+
+class VirtualInjector:
+    """An application is named `node/app`. A node's name aims at all of its applications."""
+
+    def __init__(
+        self,
+        loop: VirtualLoop,
+        network: VirtualNetwork,
+        nodes: Mapping[str, NodeProcess],
+        stations: Mapping[str, StationProcess],
+        applications: Mapping[str, ApplicationProcess],
+        operator: Callable[[str], ApplicationProcess],
+        record: Callable[[HistoryRecord], object],
+    ) -> None:
+        self._loop = loop
+        self._network = network
+        self._nodes = nodes
+        self._stations = stations
+        self._applications = applications
+        self._operator = operator
+        self._record = record
+        self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
+        self._full_disks: Counter[str] = Counter()
+        self._awaiting_cue: list[tuple[Moment, Callable[[], object]]] = []
+        self.start_ns = 0
+        """When the faults' times count from."""
+        self.healed_at = 0
+        """When the last of the faults that have struck is over."""
+        self.pending = 0
+        """How many have yet to strike."""
+
+    def schedule(self, fault: Fault, moment: Moment = ON_TIME) -> None:
+        at = self.start_ns + round(fault.at_s * SECOND)
+        strikes: list[Callable[[], object]] = []
+        if fault.action in NETWORK_ACTIONS | TAMPERING:
+            strikes.append(partial(self._impair, fault))
+        else:
+            for victim in self._victims(fault):
+                if fault.action == "rollback":
+                    copied_at = at - round(fault.value * SECOND)
+                    self._loop.call_at(copied_at, self._copy_disk, fault, victim)
+                strike = partial(self._strike, fault, victim)
+                if moment.step:
+                    strike = partial(victim.trap, moment.step, strike, moment.patience_ns)
+                strikes.append(strike)
+        for action in strikes:
+            self.pending += 1
+            self._loop.call_at(at, self._await_cue, moment, action)
+
+    def observe(self, record: HistoryRecord) -> None:
+        """An application has recorded something, which may be a fault's cue."""
+        for waiting in self._awaiting_cue[:]:
+            if type(record) is waiting[0].cue:
+                self._take_cue(waiting)
+
+    def _await_cue(self, moment: Moment, strike: Callable[[], object]) -> None:
+        if moment.cue is None:
+            strike()
+        else:
+            self._awaiting_cue.append((moment, strike))
+            self._loop.call_in(moment.patience_ns, self._take_cue, (moment, strike))
+
+    def _take_cue(self, waiting: tuple[Moment, Callable[[], object]]) -> None:
+        if waiting in self._awaiting_cue:
+            self._awaiting_cue.remove(waiting)
+            self._loop.call_in(waiting[0].lag_ns, waiting[1])
+
+    def _impair(self, fault: Fault) -> None:
+        self._network.add_fault(fault)
+        self._announce(fault, fault.target, _length_ns(fault))
+
+    def _victims(self, fault: Fault) -> list[Process]:
+        action, target = fault.action, fault.target
+        victims: list[Process]
+        if action == "unlink":
+            victims = [self._nodes[target.partition(">")[0]]]
+        elif action in NODE_ACTIONS:
+            victims = [p for name, p in self._nodes.items() if target in (name, EVERYTHING)]
+        elif action in STATION_ACTIONS:
+            victims = [p for link, p in self._stations.items() if fault.covers_link(link)]
+        elif action in APPLICATION_ACTIONS:
+            victims = [
+                p
+                for p in self._applications.values()
+                if target in (p.name, p.credential.node, EVERYTHING)
+            ]
+        else:
+            raise ValueError(f"there is no fault called {action!r}")
+        if not victims and action not in APPLICATION_ACTIONS:
+            raise ValueError(f"{action} cannot be aimed at {target!r}")
+        return victims
+
+    def _copy_disk(self, fault: Fault, node: NodeProcess) -> None:
+        self._old_disks[fault, node.name] = node.disk.snapshot()
+
+    def _strike(self, fault: Fault, victim: Process) -> None:
+        length_ns = _length_ns(fault)
+        heal: Heal | None
+        if fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
+            victim.disk.corrupt(victim.rng, round(fault.value))
+            heal = victim.restart
+        elif fault.action == "kill_app" and fault.value and isinstance(victim, ApplicationProcess):
+            length_ns += EXIT_WITHIN_NS
+            victim.exit(detach=fault.value == DETACHES)
+            heal = victim.revive
+        elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
+            length_ns += victim.timing.process_start.draw(victim.rng)
+            victim.kill()
+            heal = victim.revive
+            self._after_kill(fault, victim)
+        elif fault.action.startswith("pause"):
+            victim.pause()
+            heal = victim.resume
+        else:
+            heal = self._hamper(fault, victim)
+        target = fault.target if fault.action == "unlink" else victim.name
+        if isinstance(victim, ApplicationProcess):
+            target, app, now = victim.credential.node, victim.credential.app, self._loop.now
+            if fault.action == "pause_app":
+                self._record(records.Frozen(now, target, app, now + length_ns))
+        self._announce(fault, target, length_ns)
+        if heal:
+            self._loop.call_in(length_ns, heal)
+
+    def _after_kill(self, fault: Fault, victim: Process) -> None:
+        match fault.action, victim:
+            case "power_cut", NodeProcess():
+                victim.lose_power()
+            case "power_cut_station", StationProcess():
+                victim.lose_power(wall_clock_error_ns=round(fault.value * MS))
+            case "wipe", NodeProcess():
+                victim.disk.wipe()
+                victim.clock = victim.new_clock()
+            case "rollback", NodeProcess():
+                victim.disk.restore(self._old_disks[fault, victim.name])
+            case "corrupt", NodeProcess():
+                victim.disk.corrupt(victim.rng)
+
+    def _hamper(self, fault: Fault, victim: Process) -> Heal | None:
+        """`skew` needs nothing: a node is given no wall clock."""
+        match fault.action, victim:
+            case "dark", StationProcess():
+                return victim.impair(HardwareConditions(lit=False))
+            case "dim", StationProcess():
+                return victim.impair(HardwareConditions(brightness=fault.value))
+            case "noisy", StationProcess():
+                return victim.impair(HardwareConditions(fidelity_loss=fault.value))
+            case "slew", NodeProcess():
+                there = [a for a in self._applications.values() if a.credential.node == victim.name]
+                for process in (victim, *there):
+                    process.slew(fault.value, self._loop.now + _length_ns(fault))
+            case "disk_full", NodeProcess():
+                self._fill_disk(victim, 1)
+                return partial(self._fill_disk, victim, -1)
+            case "disk_slow", NodeProcess():
+                victim.slow_syncs_ns.append(extra_ns := round(fault.value * MS))
+                return partial(victim.slow_syncs_ns.remove, extra_ns)
+            case "disk_error", NodeProcess():
+                victim.disk.fail_after(victim.rng.choice(IO_STEPS), DiskError("I/O error"))
+                return partial(victim.disk.fail_after, NEVER)
+            case "read_error", NodeProcess():
+                first = victim.disk.reads + victim.rng.choice((1, 1, 2, 3, 5))
+                victim.disk.failing_reads = range(first, first + round(fault.value))
+                return partial(setattr, victim.disk, "failing_reads", range(0))
+            case "unlink", NodeProcess():
+                peer = self._nodes[fault.target.partition(">")[2]]
+                return victim.unlink(peer, with_peer=bool(fault.value))
+            case "rot", NodeProcess():
+                victim.disk.corrupt(victim.rng, round(fault.value))
+            case "rekey", NodeProcess():
+                victim.rekey()
+            case "recalibrate", NodeProcess():
+                victim.recalibrate()
+            case "drain", NodeProcess():
+                self._drain(victim.name, True)
+                return partial(self._drain, victim.name, False)
+            case "stop_accepting", ApplicationProcess():
+                victim.accept_orders(accepting=False)
+                return partial(victim.accept_orders, accepting=True)
+            case "disconnect", ApplicationProcess():
+                victim.disconnect(node_notices_after_ns=_length_ns(fault))
+        return None
+
+    def _drain(self, node: str, draining: bool) -> None:
+        operator = self._operator(node)
+        operator.post(lambda: operator.player.ask(wire.Drain, None, draining=draining))
+
+    def _fill_disk(self, node: NodeProcess, change: int) -> None:
+        self._full_disks[node.name] += change
+        node.disk.full = self._full_disks[node.name] > 0
+
+    def _announce(self, fault: Fault, target: str, length_ns: int) -> None:
+        now = self._loop.now
+        self.pending -= 1
+        self.healed_at = max(self.healed_at, now + length_ns)
+        self._record(records.Fault(now, now + length_ns, fault.action, target, float(fault.value)))
+        if self._loop.trace:
+            value = f" ({fault.value:g})" if fault.value else ""
+            self._loop.trace(
+                fault.target, f"FAULT {fault.action}{value} for {length_ns / MS:.1f} ms"
+            )
+
+
+def _length_ns(fault: Fault) -> int:
+    return round(fault.for_s * SECOND)

@@ -1,0 +1,240 @@
+"""The shipped node in a virtual process, with a disk that outlives it."""
+
+import contextlib
+import itertools
+from collections.abc import Callable
+from hashlib import sha256
+from random import Random
+
+from msgspec.structs import replace
+
+from entlink.lab.audit.records import Sharing
+from entlink.lab.virtual.loop import VirtualLoop
+from entlink.lab.virtual.network import VirtualNetwork
+from entlink.lab.virtual.process import Process, Step, Turn
+from entlink.lab.virtual.stream import StreamEnd, VirtualStream
+from entlink.lab.virtual.timing import Timing
+from entlink.model.config import LinkEnd, NodeConfig
+from entlink.model.time import MS, NEVER
+from entlink.node.node import Node
+from entlink.runtime.config.vault import SECRET_BYTES
+from entlink.storage.interface import DiskError
+from entlink.storage.ledger import DiskLedger
+from entlink.storage.memory import MemoryDisk, PowerCut
+
+RETRY_START_NS = 100 * MS
+"""A node that cannot open its disk exits, and its supervisor tries again."""
+IO_STEPS = (0, 1, 1, 1, 2, 3, 4, 5, 6, 7, 8)
+"""How far an interrupted sync may get: one takes two steps, and a checkpoint six."""
+
+
+class NodeProcess(Process):
+    def __init__(
+        self,
+        config: NodeConfig,
+        network: VirtualNetwork,
+        checkpoint_bytes: int,
+        loop: VirtualLoop,
+        timing: Timing,
+        rng: Random,
+    ) -> None:
+        super().__init__(config.name, loop, timing, rng)
+        self.config = config
+        self.sharing = [Sharing(0, config.name)]
+        """For the audit: the defaults, and each change of its reserve or weights."""
+        self.disk = MemoryDisk()
+        self.slow_syncs_ns: list[int] = []
+        """Each adds to every sync."""
+        self.syncs = 0
+        self.living_clients: set[str] = set()
+        self.is_restored = False
+        """The mark that `entlink restore` leaves for the next start."""
+        self.node: Node
+        self._network = network
+        self._checkpoint_bytes = checkpoint_bytes
+        self._streams: dict[int, VirtualStream] = {}
+        self._stream_numbers = itertools.count(1)
+        self._writing: Callable[[], None] | None = None  # the sync or checkpoint that is under way
+        self._just_synced = False
+
+    def lose_power(self) -> None:
+        """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
+        self.disk.crash(self.rng)
+        self.clock = self.new_clock()
+
+    def reload(self, config: NodeConfig) -> None:
+        """A node that is down reads it when it starts."""
+        self.config = config
+        self._note_sharing(self.sharing[-1].reserve)
+        self.post(self._reconfigure, config)
+
+    def _note_sharing(self, reserve: float) -> None:
+        """Weights change at a reload, and the reserve only at a start."""
+        apps, last = self.config.applications, self.sharing[-1]
+        weights = {name: app.weight for name, app in apps.items() if app.weight != 1}
+        if (reserve, weights) != (last.reserve, last.weights):
+            self.sharing.append(Sharing(self.loop.now, self.name, reserve, weights))
+
+    def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[], None]:
+        """Remove the link to `peer`, and perhaps that node too. The result adds it again."""
+        end = next(end for end in self.config.links if end.peer == peer.name)
+        end = replace(end, removals=end.removals + 1)
+        secrets = () if with_peer else (sha256(end.peer_secrets[0]).digest(),)
+        self._use(LinkEnd.removed(peer.name, end.removals, end.peer_address, secrets))
+
+        def add_again() -> None:
+            self._use(end)
+            peer.hear_of_removals(self)
+
+        return add_again
+
+    def hear_of_removals(self, peer: "NodeProcess") -> None:
+        """A link comes back only once both ends have read the files, which count its removals."""
+        (theirs,) = (end for end in peer.config.links if end.peer == self.name)
+        for end in self.config.links:
+            if end.peer == peer.name and end.removals < theirs.removals:
+                self._use(replace(end, removals=theirs.removals))
+
+    def _use(self, end: LinkEnd) -> None:
+        config = self.config
+        ends = [e for e in (*config.links, *config.removed_links) if e.peer != end.peer] + [end]
+        removed = tuple(e for e in ends if e.is_removed)
+        links = tuple(e for e in ends if not e.is_removed)
+        self.reload(replace(config, links=links, removed_links=removed))
+
+    def rekey(self) -> None:
+        """As if the secrets in use were withdrawn, which ends every session but no process."""
+        self.rng.randbytes(SECRET_BYTES)  # Recorded seeds count on this draw.
+        self.post(self._reconfigure, self.config)
+        self.post(self._end_sessions, self.config)
+
+    def recalibrate(self) -> None:
+        """Change each link's calibration by a hair and back, which ends its epoch."""
+        links = tuple(
+            replace(end, calibration=replace(end.calibration, km=end.calibration.km + 0.001))
+            for end in self.config.links
+        )
+        for config in (replace(self.config, links=links), self.config):
+            self.post(self._reconfigure, config)
+
+    def datagrams_arrived(self, datagrams: list[bytes]) -> None:
+        self.post(self._read_datagrams, datagrams)
+
+    def accept(self, client: StreamEnd) -> VirtualStream | None:
+        """The kernel accepts a connection even for a process that is paused."""
+        if not self.alive:
+            return None
+        number = next(self._stream_numbers)
+        stream = VirtualStream(number, (client, self), self.loop, self.timing.stream, self.rng)
+        self._streams[number] = stream
+        self.post(lambda: self.node.client_connected(number, self.now()))
+        return stream
+
+    def stream_data(self, stream: VirtualStream, data: bytes) -> None:
+        self.post(self._read_stream, stream.number, data)
+
+    def stream_closed(self, stream: VirtualStream) -> None:
+        self.post(self._forget_stream, stream.number)
+
+    def _boot(self) -> None:
+        config = self.config
+        self._note_sharing(config.reserve)
+        try:
+            ledger = DiskLedger(
+                self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes
+            )
+            self.node = Node(config, ledger, self.rng.randbytes, self.now())
+            if self.is_restored:
+                self.node.note_restored(lambda: setattr(self, "is_restored", False))
+            if self.timing.lifelines:
+                self.node.use_lifelines(lambda text: text in self.living_clients if text else None)
+        except DiskError as cause:
+            self.note(f"exits: {cause}")
+            self.kill()
+            self.loop.call_in(RETRY_START_NS, self.revive)
+
+    def _die(self) -> None:
+        if writing := self._writing:
+            self._writing = None
+            self.disk.fail_after(self.rng.choice(IO_STEPS))
+            with contextlib.suppress(PowerCut, DiskError):
+                writing()
+            self.disk.fail_after(NEVER)
+        for stream in self._streams.values():
+            stream.close(self)
+        self._streams.clear()
+
+    def _reconfigure(self, config: NodeConfig) -> None:
+        self.node.reconfigure(config, self.now())
+
+    def _end_sessions(self, config: NodeConfig) -> None:
+        for link in self.node.links.present:
+            link.end.peer.reset()
+            link.end.hardware.station.reset()
+        self._reconfigure(config)
+
+    def _read_datagrams(self, datagrams: list[bytes]) -> None:
+        now = self.now()
+        for data in datagrams:
+            self.node.datagram_received(data, now)
+
+    def _read_stream(self, number: int, data: bytes) -> None:
+        if number in self._streams:
+            self.node.client_data(number, data, self.now())
+
+    def _forget_stream(self, number: int) -> None:
+        if self._streams.pop(number, None):
+            self.node.client_closed(number, self.now())
+
+    def _act(self) -> Turn:
+        streams = self._streams
+        if self._just_synced:
+            self._just_synced = False
+            yield Step.SYNCED
+        while True:
+            out = self.node.advance(self.now())
+            if out.commands or out.writes or out.datagrams:
+                yield Step.DECIDED
+                yield from self._send(self._network, self.name, out.commands)
+                for number, data in out.writes:
+                    if stream := streams.get(number):
+                        stream.write(self, data)
+                        yield Step.SENDING
+                yield from self._send(self._network, self.name, out.datagrams)
+            for number in out.closes:
+                if stream := streams.pop(number, None):
+                    stream.close(self)
+            if not out.more:
+                break
+            if not out.checkpoint:
+                continue
+            self.note("checkpoints")
+            self._writing = lambda: self.node.checkpoint(self.now())
+            yield Step.WRITTEN
+            yield self._sync_ns()
+            self._writing = None
+            self.node.checkpoint(self.now())
+        self._sleep_until(out.wake_at)
+        if out.sync:
+            self.note("syncs")
+            self.syncs += 1
+            self._writing = out.sync
+            self.loop.call_in(self._sync_ns(), self._finish_sync, out.sync)
+            yield Step.WRITTEN
+
+    def _sync_ns(self) -> int:
+        return self.timing.sync.draw(self.rng) + sum(self.slow_syncs_ns)
+
+    def _finish_sync(self, sync: Callable[[], None]) -> None:
+        """The disk goes on even while the process is paused."""
+        if self._writing is sync:
+            self._writing, error = None, None
+            try:
+                sync()
+            except DiskError as cause:
+                error = cause
+            self.post(self._synced, error)
+
+    def _synced(self, error: DiskError | None) -> None:
+        self._just_synced = True
+        self.node.synced(error, self.now())

@@ -1,0 +1,286 @@
+"""A scenario's application, with the habits of real ones: slow, forgetful or inquisitive."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from random import Random
+from typing import Any, NamedTuple
+
+from msgspec import Struct, structs
+
+from entlink.client import events
+from entlink.client.blocks import Block, MeasuredBlock
+from entlink.client.order import Order
+from entlink.client.session import Question, Session
+from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.bench.load.player import Player
+from entlink.model.orders import Terms
+from entlink.model.physics import Basis, X, Z
+from entlink.model.time import NEVER, US
+from entlink.wire import client_messages as wire
+
+BRINK_NS = 5 * US
+ACTIONS_A_REQUEST = 256
+
+
+def basis_for(pair: str) -> Basis:
+    """The same at both ends. Each shows one bit of the pair's label."""
+    return X if int(pair[-1], 16) % 2 else Z
+
+
+def parity_of(pair: str, bell: int) -> int:
+    """Whether a perfect pair's two outcomes in that basis differ."""
+    return bell >> 1 if basis_for(pair) == Z else bell & 1
+
+
+class Habits(Struct, frozen=True):
+    """Chances apply to each block of pairs. With the defaults, it plays a scenario plainly."""
+
+    dawdle: float = 0
+    """The chance that it waits before it takes pairs, or before it saves measured ones."""
+    dawdle_ns: int = 0
+    """The longest such wait."""
+    brink: float = 0
+    """The chance that it takes stored pairs only just before they would be lost."""
+    hoard: float = 0
+    """The chance that it never releases its qubits."""
+    measure: float = 0
+    """The chance that it flips its qubits and measures them, and does not release them."""
+    resumes: bool = True
+    """Whether, after a kill, it takes over the orders that it can, and asks about the others."""
+    saves_outcomes: bool = True
+    """If not, after a kill it takes over even the measured orders that had ended."""
+    retries: bool = True
+    """Whether it asks by placing them again, which is safe while the link has its history."""
+
+
+class Placed(NamedTuple):
+    peer: str
+    receiver: str
+    terms: Terms
+    id: str
+    bases: Sequence[Basis]
+    submitted: int
+
+
+class Notebook:
+    """What an application has saved, and so still has after a kill."""
+
+    def __init__(self) -> None:
+        self.lives = 0
+        self.orders_placed = 0
+        self.open: dict[str, Placed] = {}
+        self.cursors: dict[str, Cursor] = {}
+        self.flipped_bits: dict[str, int] = {}
+        """By pair: what its half measured in `basis_for` it, after one flip."""
+
+
+class QuirkyPlayer(Player):
+    def __init__(
+        self,
+        session: Session,
+        record: Callable[[HistoryRecord], object],
+        clock: Callable[[], int],
+        true_time: Callable[[int], int] | None,
+        habits: Habits,
+        notebook: Notebook,
+        rng: Random,
+    ) -> None:
+        who = session.credential
+        super().__init__(session, who.node, who.app, record, clock, true_time)
+        self.habits = habits
+        self._notebook = notebook
+        self._rng = rng
+        self._chores: list[tuple[int, int, Callable[[], object]]] = []
+        self._tie_breaker = itertools.count()
+        self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
+
+    def begin(self) -> None:
+        notebook = self._notebook
+        notebook.lives += 1
+        if not self.habits.resumes:
+            notebook.cursors.clear()
+            notebook.open.clear()
+        self.start(list(notebook.cursors.values()) if notebook.lives > 1 else None)
+        for name, placed in list(notebook.open.items()):
+            if name in notebook.cursors:
+                continue
+            if self.habits.retries and self._clock() < placed.submitted + placed.terms.deadline_ns:
+                self._place(placed)
+            else:
+                del notebook.open[name]
+                self.look_up(name)
+
+    def place(
+        self,
+        peer: str,
+        terms: Terms,
+        *,
+        receiver: str | None = None,
+        id: str | None = None,
+        bases: Sequence[Basis] = wire.DEFAULT_BASES,
+    ) -> Order:
+        """By default the receiver is the application of the same name."""
+        self._notebook.orders_placed += 1
+        id = id or f"o{self._notebook.orders_placed}"
+        return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
+
+    def cancel(self, order: Order) -> None:
+        now = self._clock()
+        self._record(records.Cancelled(*self._about(order.name, now)))
+        self._session.cancel(order, now)
+
+    def close(self, *, detach: bool) -> None:
+        """From now on it only notes what it is told."""
+        now = self._clock()
+        for order in self._open.values():
+            if not (detach and order.is_resumable):
+                self._record(records.Cancelled(*self._about(order.name, now)))
+        self._chores.clear()
+        self._holds.clear()
+        self._on_answer.clear()
+        self._session.close(now, detach=detach)
+
+    def cancel_by_name(self, name: str) -> None:
+        """As the receiver would, or the requester from anywhere."""
+        if order := self._open.get(name):
+            self.cancel(order)
+        else:
+            self._record(records.Cancelled(*self._about(name, self._clock())))
+            self.ask(wire.Cancel, None, order=name)
+
+    def look_up(self, name: str, on_error: Callable[[str], object] | None = None) -> None:
+        asked = self._true_time(self._clock())
+
+        def note(answer: events.Answer) -> None:
+            if isinstance(answer, wire.Status):
+                about = self._about(name, self._clock())
+                self._record(records.LookedUp(*about, asked, answer.state, answer.reason))
+            elif on_error:
+                on_error(name)
+
+        self.ask(wire.LookUp, note, order=name)
+
+    def ask(
+        self,
+        question: type[Question],
+        on_answer: Callable[[events.Answer], object] | None,
+        **fields: Any,
+    ) -> None:
+        ref = self._session.ask(question, self._clock(), **fields)
+        if on_answer:
+            self._on_answer[ref] = on_answer
+
+    def advance(self) -> None:
+        if self._session.closed:
+            self.wake_at = NEVER
+            return
+        chores, now = self._chores, self._clock()
+        while chores and chores[0][0] <= now:
+            heapq.heappop(chores)[2]()
+        super().advance()
+        self.wake_at = min(self.wake_at, chores[0][0] if chores else NEVER)
+
+    def handle(self, event: events.Event) -> None:
+        if isinstance(event, events.Answered) and event.ref in self._on_answer:
+            self._on_answer.pop(event.ref)(event.answer)
+        elif isinstance(event, events.PairsReady) and not self._session.closed:
+            take, last_moment = partial(super().handle, event), event.order.stream.expires_at
+            if last_moment < NEVER and self._does(self.habits.brink):
+                self._put_off(take, last_moment - self._rng.randint(1, BRINK_NS))
+            else:
+                self._sooner_or_later(take)
+        else:
+            super().handle(event)
+
+    def _place(self, placed: Placed) -> Order:
+        peer, receiver, terms, id, bases, submitted = placed
+        order = self._session.place(
+            peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted
+        )
+        self._open[order.name] = order
+        self._notebook.open[order.name] = placed
+        asked = records.Asked(**structs.asdict(terms))
+        deadline_at = self._true_time(submitted + terms.deadline_ns)
+        about = self._about(order.name, submitted)
+        self._record(records.Submitted(*about, peer, receiver, asked, None, deadline_at))
+        return order
+
+    def _follow(self, order: Order) -> None:
+        super()._follow(order)
+        if order.is_resumable:
+            self._notebook.cursors.setdefault(order.name, order.cursor)
+
+    def _close(self, order: Order, state: str) -> None:
+        super()._close(order, state)
+        self._notebook.open.pop(order.name, None)
+        if self.habits.saves_outcomes:
+            self._notebook.cursors.pop(order.name, None)
+
+    def _keep(self, order: Order, block: Block) -> None:
+        if isinstance(block, MeasuredBlock) and not block.lost:
+            pairs = block.prefix, block.seqs, bytes(block.bells)
+            about = self._about(order.name, block.at_ns)
+            self._record(
+                records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
+            )
+            self._sooner_or_later(partial(self._save, order, block.end))
+        else:
+            super()._keep(order, block)
+            if order.terms.periods and order.name in self._notebook.cursors:
+                self._notebook.cursors[order.name] = order.cursor
+
+    def _save(self, order: Order, through: int) -> None:
+        saved = self._notebook.cursors.get(order.name)
+        if saved and saved.through < through:
+            cursor = order.cursor
+            lost = tuple(run for run in cursor.lost if run.position < through)
+            self._notebook.cursors[order.name] = structs.replace(cursor, through=through, lost=lost)
+        super()._save(order, through)
+
+    def _release(self, name: str, pair_ids: list[str], now: int) -> None:
+        if self._does(self.habits.hoard):
+            return
+        if not self._does(self.habits.measure):
+            super()._release(name, pair_ids, now)
+            return
+        for start in range(0, len(pair_ids), ACTIONS_A_REQUEST):
+            some = pair_ids[start : start + ACTIONS_A_REQUEST]
+            flips = [wire.Rotation(pair, "y", math.pi) for pair in some]
+            self.ask(wire.Operate, partial(self._measure_flipped, name, some), actions=flips)
+
+    def _measure_flipped(self, name: str, pair_ids: list[str], flipped: events.Answer) -> None:
+        """A request of its own, so that a flip that is done twice shows."""
+        if not isinstance(flipped, wire.Results):
+            super()._release(name, pair_ids, self._clock())
+            return
+        readings = [wire.Measurement(pair, basis_for(pair)) for pair in pair_ids]
+        self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=readings)
+        self._record(records.Released(*self._about(name, self._clock()), len(pair_ids)))
+
+    def _note_bits(self, pair_ids: list[str], answer: events.Answer) -> None:
+        if isinstance(answer, wire.Results):
+            for pair, bit in zip(pair_ids, answer.results, strict=True):
+                if bit is not None:
+                    self._notebook.flipped_bits[pair] = bit
+
+    def _sooner_or_later(self, chore: Callable[[], object]) -> None:
+        if self._does(self.habits.dawdle):
+            wait_ns = int(self.habits.dawdle_ns * self._rng.random() ** 2)
+            self._put_off(chore, self._clock() + wait_ns)
+        else:
+            chore()
+
+    def _put_off(self, chore: Callable[[], object], until: int) -> None:
+        now = self._clock()
+        start, end = self._true_time(now), self._true_time(max(until, now))
+        self._record(records.NotReading(start, self._node, self._app, end))
+        heapq.heappush(self._chores, (until, next(self._tie_breaker), chore))
+        self.wake_at = min(self.wake_at, until)
+
+    def _does(self, chance: float) -> bool:
+        return chance > 0 and self._rng.random() < chance

@@ -1,0 +1,74 @@
+"""What one seed stands for."""
+
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.injector import Moment
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Timing
+from entlink.model.orders import Terms
+from entlink.runtime.faults import Fault
+
+Verb = Literal["cancel", "look_up", "repeat"]
+Meddler = Literal["requester", "receiver", "operator", "far_operator", "second_client"]
+"""The far operator is the one at the receiver's node. The second client is the requester's."""
+
+
+class Meddling(Struct, frozen=True):
+    """Something that one of an order's applications, or an operator, does about it."""
+
+    after_s: float
+    verb: Verb
+    by: Meddler
+
+
+class CaseOrder(Struct, frozen=True):
+    at_s: float
+    id: str
+    app: str
+    node: str
+    peer: str
+    terms: Terms
+    patient: bool = False
+    """A measured or standing order whose deadline leaves ample time after the last fault."""
+    meddling: tuple[Meddling, ...] = ()
+
+
+class Strike(Struct, frozen=True):
+    fault: Fault
+    moment: Moment
+
+
+class Case(Struct, frozen=True):
+    seed: int
+    links: tuple[Link, ...]
+    habits: dict[str, Habits]
+    """By `node/application`."""
+    requests: tuple[CaseOrder, ...]
+    strikes: tuple[Strike, ...]
+    timing: Timing
+    retention_s: float
+    checkpoint_bytes: int
+    drains_first: bool
+    """Look for leaks before placing fresh orders, which could hide them."""
+    listed_runs: tuple[int, int] | None = None
+    """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
+
+    def describe(self) -> Iterator[str]:
+        yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
+        if not self.timing.steady_clients:
+            yield "the applications read their machines' system clocks"
+        if self.listed_runs:
+            yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
+        yield from map(str, self.links)
+        yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
+        for r in self.requests:
+            extras = "".join(f" {meddling}" for meddling in r.meddling)
+            yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
+        for strike in self.strikes:
+            cue, step = strike.moment.cue, strike.moment.step
+            after = f", after a record of {cue.__name__}" if cue else ""
+            yield f"{strike.fault}{after}{f', {step.value}' if step else ''}"

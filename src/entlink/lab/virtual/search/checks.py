@@ -1,0 +1,239 @@
+"""What the audit cannot see: that a healed cluster serves, drains and remembers."""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from entlink.client.order import Order
+from entlink.lab.audit import records
+from entlink.lab.audit.report import AuditReport
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
+from entlink.lab.virtual.player import parity_of
+from entlink.lab.virtual.search.case import Case, CaseOrder
+from entlink.lab.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
+from entlink.lab.virtual.search.noise import usual_notice_s
+from entlink.lab.virtual.search.strikes import both_disks_lost
+from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
+from entlink.model.names import flow_of, link_name, link_of, order_name, pair_id
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.time import MS, SECOND
+from entlink.runtime.setup import DEFAULT_RETENTION_S
+from entlink.wire import client_messages as wire
+
+PROBE = "probe"
+"""The application that places the fresh orders. No fault is aimed at it."""
+PROBE_TERMS = Terms("keep", 1, 0.25, 10_000, hold_ms=1)
+SERVES_WITHIN_NS = SECOND
+PROBE_ANSWER_NS = 100 * MS
+BUSY = (Reason.OVERLOADED, Reason.OVER_SHARE)
+SETTLE_S = 3.1
+"""After this much calm, the audit excuses no report that is still missing."""
+DRAIN_SLACK_NS = 5 * SECOND
+DAY_S = 86_400
+BOOKED_UP = 0.9
+"""The part of a patient order's spare time that a link spent on making measured pairs."""
+
+
+class Failure(Struct, frozen=True):
+    kind: str
+    detail: str
+
+
+def recovers_from_noise(cluster: Cluster, case: Case) -> Iterator[Failure]:
+    """Test pairs show that within three times their usual time for showing the noise."""
+    for fault in (strike.fault for strike in case.strikes if strike.fault.action == "noisy"):
+        link = cluster.links[fault.target]
+        cluster.run(3 * usual_notice_s(link, fault.value) + SETTLE_S)
+        for end in cluster.inspect(link.a).links:
+            if end.state == "noisy":
+                yield Failure("still_noisy", f"{link.name} has {end.measured}")
+
+
+def serves_again(cluster: Cluster) -> Iterator[Failure]:
+    """Both ends of each link admit an order within a second of the last fault, and fulfil it.
+
+    A link that still has earlier orders may say that it is busy, and is then asked again later.
+    """
+    loop = cluster.loop
+    loop.run_until(cluster.faults.healed_at + SERVES_WITHIN_NS - PROBE_ANSWER_NS)
+    ways = [(k.a, k.b) for k in cluster.links.values()]
+    ways += [(b, a) for a, b in ways]
+    probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in ways]
+    loop.run_until(loop.now + PROBE_ANSWER_NS)
+    for probe in probes:
+        if probe.chance is None and not _was_busy(probe):
+            yield Failure("slow_recovery", f"{probe.name}: {probe.declined or 'no answer'}")
+    cluster.run_until(lambda: all(probe.is_over for probe in probes))
+    yield from _unfulfilled([probe for probe in probes if probe.chance is not None])
+    if busy := [way for way, probe in zip(ways, probes, strict=True) if _was_busy(probe)]:
+        _wait_for_outcomes(cluster)
+        cluster.run(SETTLE_S)
+        probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in busy]
+        cluster.run_until(lambda: all(probe.is_over for probe in probes))
+        yield from _unfulfilled(probes)
+
+
+def drains(cluster: Cluster, case: Case) -> list[Failure]:
+    """In the end no qubit is in use, and both ends can say how each order ended."""
+    _wait_for_outcomes(cluster)
+    limit = _all_decided_by(cluster, case) + LINGER_NS + DRAIN_SLACK_NS
+    wait_s = 2.0
+    while True:
+        cluster.run(wait_s)
+        leaks = list(_leaks(cluster)) or list(_look_everything_up(cluster, case))
+        if not leaks or cluster.loop.now > limit:
+            return leaks
+        wait_s = min(2 * wait_s, 16)
+
+
+def patient_orders_fulfilled(case: Case, report: AuditReport) -> Iterator[Failure]:
+    """A resumable order with time to spare outlasts every fault that leaves it a reader."""
+    facts = {order.name: order for order in report.orders}
+    gone = {
+        strike.fault.target
+        for strike in case.strikes
+        if strike.fault.action == "kill_app" and not case.habits[strike.fault.target].resumes
+    }
+    for request in case.requests:
+        order = facts.get(order_name(request.node, request.app, request.id))
+        if (
+            request.patient
+            and order is not None
+            and order.outcome == "failed"
+            and not any(meddling.verb == "cancel" for meddling in request.meddling)
+            and not gone & {f"{node}/{request.app}" for node in (request.node, request.peer)}
+            and not both_disks_lost(case.strikes, order.link)
+            and not (order.reason == "no_such_link" and _was_removed(case, order.link))
+            and not (order.reason == "cancelled" and _was_closed(case, request))
+            and not (order.reason == "deadline" and _is_booked_up(case, report, order.link))
+        ):
+            yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
+
+
+def _was_removed(case: Case, link: str) -> bool:
+    faults = (strike.fault for strike in case.strikes if strike.fault.action == "unlink")
+    return any(link_name(*fault.target.split(">")) == link for fault in faults)
+
+
+def _was_closed(case: Case, request: CaseOrder) -> bool:
+    ends = {f"{node}/{request.app}" for node in (request.node, request.peer)}
+    faults = (strike.fault for strike in case.strikes if strike.fault.action == "kill_app")
+    return any(fault.value == CLOSES and fault.target in ends for fault in faults)
+
+
+def _is_booked_up(case: Case, report: AuditReport, name: str) -> bool:
+    """Whether other orders took up the time to spare. Only a burst of long ones can."""
+    link = next(link for link in case.links if link.name == name)
+    pairs = sum(o.pairs for o in report.orders if o.link == name and o.terms.mode == "measure")
+    return pairs / (link.emitters * link.calibration.emitter_rate) > BOOKED_UP * PATIENCE_S
+
+
+def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    """The audit lets the loss of both disks excuse `unconfirmed`, but the holder still knows.
+
+    It excuses it of one that was cut off too, but a node that can test its lifeline must wait.
+    """
+    faults = [strike.fault for strike in case.strikes]
+    struck = {f.target for f in faults if f.action == "kill_app" or not case.timing.lifelines}
+    refused = {r.order for r in cluster.history if isinstance(r, records.Refused)}
+    answers = [r for r in cluster.history if isinstance(r, records.LookedUp)]
+    for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
+        if flow_of(name) not in struck:
+            yield Failure("holder_not_heard", f"{name} is unconfirmed")
+
+
+def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
+    """On a perfect link, halves that were each flipped once still have their label's parity."""
+    bits: dict[str, list[int]] = {}
+    for application in cluster.applications.values():
+        for pair, bit in application.notebook.flipped_bits.items():
+            bits.setdefault(pair, []).append(bit)
+    for born in cluster.truth:
+        if isinstance(born, records.Born):
+            pair = pair_id(born.prefix, born.seq)
+            link, seen = cluster.links[link_of(pair)], bits.get(pair, ())
+            perfect = link.decay_ms == PERFECT_DECAY_MS and born.fidelity is None
+            if perfect and len(seen) == 2 and seen[0] ^ seen[1] != parity_of(pair, born.bell):
+                yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
+
+
+def _all_decided_by(cluster: Cluster, case: Case) -> int:
+    """A node waits longer for a holder if it may have missed its death, or lost its verdict.
+
+    If the station's clock was lost too, the order may get its whole time anew.
+    """
+    now, actions = cluster.loop.now, {strike.fault.action for strike in case.strikes}
+    deadlines = [r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted)]
+    death_unseen = "kill_app" in actions and actions & NODE_KILLS
+    if not (death_unseen or any(both_disks_lost(case.strikes, link) for link in cluster.links)):
+        return max([now, *deadlines]) + VERDICT_GRACE_NS
+    if "power_cut_station" in actions:
+        deadlines += [now + request.terms.deadline_ns for request in case.requests]
+    return max([now, *deadlines]) + SILENT_HOLDER_NS
+
+
+def _was_busy(probe: Order) -> bool:
+    return isinstance(probe.declined, Quote) and probe.declined.reason in BUSY
+
+
+def _unfulfilled(probes: list[Order]) -> Iterator[Failure]:
+    for probe in probes:
+        if not (probe.outcome and probe.outcome.fulfilled):
+            yield Failure("fresh_order_failed", f"{probe.name}: {probe.outcome or probe.declined}")
+
+
+def _wait_for_outcomes(cluster: Cluster) -> None:
+    applications = cluster.applications.values()
+    cluster.run_until(lambda: not any(a.player.open_orders for a in applications), within_s=200)
+
+
+def _leaks(cluster: Cluster) -> Iterator[Failure]:
+    for name, station in cluster.stations.items():
+        if any(occupied := station.occupied()):
+            yield Failure("qubit_leaked", f"{name} has {occupied} qubits in use")
+    for name, application in cluster.applications.items():
+        if not application.session.settled:
+            yield Failure("verdict_unrecorded", f"{name} is still waiting")
+    for node in cluster.nodes:
+        yield from _leaks_at(cluster.inspect(node))
+
+
+def _leaks_at(report: wire.Report) -> Iterator[Failure]:
+    for link in report.links:
+        where = f"{report.node}'s link to {link.peer}"
+        if link.open_orders:
+            yield Failure("order_leaked", f"{where} has {link.open_orders} open orders")
+        if link.held_qubits:
+            yield Failure("qubit_leaked", f"{where} counts {link.held_qubits} held qubits")
+        if link.state != "idle":
+            yield Failure("not_idle", f"{where} is {link.state}")
+
+
+def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
+    """The audit checks that the answers agree with the outcomes."""
+    acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
+    start, links, damaged = len(cluster.history), {}, list[str]()
+    for request in case.requests:
+        name = order_name(request.node, request.app, request.id)
+        links[name] = link_name(request.node, request.peer)
+        for node in (request.node, request.peer):
+            cluster.app(node, request.app).player.look_up(name, on_error=damaged.append)
+    for application in cluster.applications.values():
+        application.nudge()
+    cluster.loop.run_until(cluster.loop.now + PROBE_ANSWER_NS)
+    answers = [r for r in cluster.history[start:] if isinstance(r, records.LookedUp)]
+    count = len(answers) + sum(both_disks_lost(case.strikes, links[name]) for name in damaged)
+    if count < 2 * len(links):
+        yield Failure("look_up_unanswered", f"{count} of {2 * len(links)} were answered")
+    for answer in answers:
+        detail = f"{answer.node} says that {answer.order} is {answer.state}"
+        if answer.state in ("running", "catching_up"):
+            yield Failure("order_leaked", detail)
+        elif (
+            answer.state == "unknown"
+            and answer.order in acknowledged
+            and case.retention_s >= DEFAULT_RETENTION_S
+            and not both_disks_lost(case.strikes, links[answer.order])
+        ):
+            yield Failure("order_forgotten", detail)

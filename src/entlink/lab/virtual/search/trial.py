@@ -1,0 +1,178 @@
+"""Runs one case: faults and the audit first, then progress and leaks once the faults are over."""
+
+import logging
+import signal
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+
+from entlink.lab.audit import records
+from entlink.lab.audit.report import AuditReport
+from entlink.lab.virtual.application import ApplicationProcess
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search import checks
+from entlink.lab.virtual.search.attrition import bounds_of
+from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling
+from entlink.lab.virtual.search.checks import PROBE, Failure
+from entlink.lab.virtual.search.repeats import Repeats
+from entlink.model.names import order_name
+
+MAX_CPU_S = 10
+"""A hundred times what a case needs."""
+_PEER_COMPLAINTS = ("entlink.client", "entlink.wire")
+
+Trace = Callable[[int, str, str], None]
+
+
+class Stuck(Exception):
+    """Some computation does not end."""
+
+
+class TrialResult(Struct, frozen=True):
+    seed: int
+    failures: list[Failure]
+    tally: dict[str, int]
+    """What the case exercised: its orders by outcome, its pairs and its faults."""
+
+
+def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
+    failures: list[Failure] = []
+    tally: Counter[str] = Counter()
+    with _alarms(failures), bounds_of(case):
+        try:
+            cluster = _build(case, trace)
+            repeats = Repeats(cluster)
+            _play(cluster, case, repeats)
+            failures += checks.recovers_from_noise(cluster, case)
+            if case.drains_first:
+                failures += checks.drains(cluster, case)
+            failures += checks.serves_again(cluster)
+            failures += checks.drains(cluster, case)
+            cluster.finish(checks.SETTLE_S)
+            report = cluster.audit()
+            failures += (Failure(v.kind.value, str(v)) for v in report.violations)
+            failures += checks.patient_orders_fulfilled(case, report)
+            failures += checks.living_holders_heard(case, cluster)
+            failures += checks.operations_done_once(cluster)
+            failures += repeats.failures()
+            tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
+        except Exception as error:  # whatever the product raises is a finding
+            failures.append(_crash(error))
+    return TrialResult(case.seed, failures, dict(tally))
+
+
+def _build(case: Case, trace: Trace | None) -> Cluster:
+    cluster = Cluster(
+        case.links,
+        [*dict.fromkeys(who.partition("/")[2] for who in case.habits), PROBE],
+        seed=case.seed,
+        timing=case.timing,
+        retention_s=case.retention_s,
+        checkpoint_bytes=case.checkpoint_bytes,
+        trace=trace,
+    )
+    for who, habits in case.habits.items():
+        cluster.applications[who].habits = habits
+    return cluster
+
+
+def _play(cluster: Cluster, case: Case, repeats: Repeats) -> None:
+    """Run until the last order is placed and the last fault is over."""
+    for strike in case.strikes:
+        cluster.faults.schedule(strike.fault, strike.moment)
+    for request in case.requests:
+        requester = cluster.app(request.node, request.app)
+        cluster.at(request.at_s, requester.post, _place, requester, request)
+        name = order_name(request.node, request.app, request.id)
+        for meddling in request.meddling:
+            if meddling.verb == "repeat":
+                cluster.at(request.at_s + meddling.after_s, repeats.place, request)
+                continue
+            who = _meddler(cluster, request, meddling.by)
+            cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
+    cluster.run(max((request.at_s for request in case.requests), default=0))
+    cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
+    cluster.loop.run_until(cluster.faults.healed_at)
+
+
+def _place(requester: ApplicationProcess, request: CaseOrder) -> None:
+    if not requester.session.closed:
+        requester.player.place(request.peer, request.terms, id=request.id)
+
+
+def _meddler(cluster: Cluster, request: CaseOrder, by: Meddler) -> ApplicationProcess:
+    node = request.node if by in ("requester", "operator") else request.peer
+    return cluster.operator(node) if by.endswith("operator") else cluster.app(node, request.app)
+
+
+def _meddle(who: ApplicationProcess, meddling: Meddling, name: str) -> None:
+    if who.session.closed:
+        return
+    if meddling.verb == "cancel":
+        who.player.cancel_by_name(name)
+    else:
+        who.player.look_up(name)
+
+
+def _tally(cluster: Cluster, report: AuditReport) -> Counter[str]:
+    tally = Counter(
+        f"orders {order.outcome}{f': {order.reason}' if order.reason else ''}"
+        for order in report.orders
+        if order.app != PROBE
+    )
+    for periods in filter(None, (order.periods for order in report.orders)):
+        tally.update({"periods reported": periods.reported, "periods served": periods.served})
+    tally["pairs delivered"] = report.pairs_delivered
+    tally["pairs one-sided"] = report.pairs_one_sided
+    tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))
+    tally.update({f"undecided: {doubt}": count for doubt, count in report.unverified.items()})
+    return tally
+
+
+def _crash(error: BaseException) -> Failure:
+    place = traceback.extract_tb(error.__traceback__)[-1]
+    kind = f"crash: {type(error).__name__} in {Path(place.filename).name}, {place.name}"
+    if isinstance(error, Stuck):
+        kind = "stuck"
+    return Failure(kind, "".join(traceback.format_exception(error, limit=-8)))
+
+
+class _Alarms(logging.Handler):
+    """No fault in the model should make a process swallow an exception, or misread another.
+
+    A node may hang up on a client only as `busy`: over its disk, or a `hello` that is late.
+    """
+
+    def __init__(self, failures: list[Failure]) -> None:
+        super().__init__(logging.WARNING)
+        self._failures = failures
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info and record.exc_info[1]:
+            self._failures.append(_crash(record.exc_info[1]))
+        elif record.name in _PEER_COMPLAINTS and getattr(record, "code", "") != "busy":
+            self._failures.append(Failure("protocol_error", record.getMessage()))
+
+
+def _give_up(*_: object) -> None:
+    raise Stuck(f"the case has taken {MAX_CPU_S} s of CPU time")
+
+
+@contextmanager
+def _alarms(failures: list[Failure]) -> Iterator[None]:
+    logger, handler = logging.getLogger("entlink"), _Alarms(failures)
+    propagate, logger.propagate = logger.propagate, False
+    logger.addHandler(handler)
+    on_timer = signal.signal(signal.SIGVTALRM, _give_up)
+    signal.setitimer(signal.ITIMER_VIRTUAL, MAX_CPU_S)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, on_timer)
+        logger.removeHandler(handler)
+        logger.propagate = propagate
