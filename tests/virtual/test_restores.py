@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.link.old_disks import is_from_backups
+from entlink.link.stages import Trust, trust_in
 from entlink.wire import client_messages as wire
 from tests.fixtures.write_ledger import pairs_read
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
@@ -134,7 +134,7 @@ def test_a_history_that_began_apart_is_no_witness_for_a_backup(cluster, restored
     restore(cluster, backups, restored)
     for node in "ab":
         record = cluster.nodes[node].node.links.get("a:b").end.book.open[ORDER].record
-        assert is_from_backups(record) and record.failure == "history_lost"
+        assert trust_in(record) is Trust.RESTORED and record.failure == "history_lost"
 
 
 @IN_TURN

@@ -333,8 +333,7 @@ class End:
         """On disk, so that it is cancelled after any restart."""
         record, is_open = order.record, order.name in self.book.open
         if is_open and not (record.notes.cancelled or record.failure or record.verdict):
-            noted = records.Noted(order.name, records.Notes(cancelled=True))
-            self.replica.publish(noted, Pace.URGENT)
+            self.replica.note(order, records.Notes(cancelled=True))
 
     def fence(self, order: LinkOrder, now: int) -> None:
         if fenced := self.fences.fence(order):

@@ -1,24 +1,28 @@
-"""Keeps two old disks from reviving an order that had ended, where anything else still knows.
+"""The witnesses of what two old disks may have lost about an order that is not `Trust.LIVE`.
 
-The station is a third witness of the failures of resumable orders, which no client may be left to
-recall, and of how many pairs any order has had. And a catch-up marks those that only backups have.
+The station recalls the failures of resumable orders, so that those are not revived. An order is
+shown to be *short*, and so never fulfilled, by the station's count of its pairs, by a holder that
+lacks some, or by a last period that has yet to start.
 """
 
 from collections.abc import Callable
 
+from entlink.link import stages
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
 from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
-from entlink.wire.records import BOTH_SIDES, Record
+from entlink.wire.records import Notes, Record
 from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 
-def is_from_backups(record: Record) -> bool:
-    """Whether both disks are known to be old, so that it may have ended in any way."""
-    return record.notes.restored == BOTH_SIDES
+def has_periods_left(order: LinkOrder, now: int) -> bool:
+    """Whether a standing order's last period has yet to start, as far as this end can tell."""
+    record, terms = order.record, order.record.ticket.terms
+    last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
+    return order.expires is not None and now < order.expires - last_starts_ns
 
 
 class OldDisks:
@@ -55,12 +59,41 @@ class OldDisks:
 
     def keep_house(self) -> None:
         """Call once caught up."""
-        if self._totals and not any(
-            o.record.both_ends_restarted for o in self._replica.book.open.values()
-        ):
+        records = (order.record for order in self._replica.book.open.values())
+        if self._totals and not any(record.both_ends_restarted for record in records):
             self._totals.clear()
 
-    def had_too_few(self, record: Record) -> bool:
+    def review(self, order: LinkOrder, now: int) -> None:
+        """Stop an order that runs, if it has failed before or may have ended in any way."""
+        record = order.record
+        if record.both_ends_restarted and not record.ended:
+            if reason := self._failed.reasons.get(record.opened):
+                self._cancel(order, reason, now)
+            elif stages.trust_in(record) is stages.Trust.RESTORED:
+                self._cancel(order, Reason.HISTORY_LOST, now)
+
+    def review_failure(self, order: LinkOrder, now: int) -> None:
+        """Hear the witnesses that need no client."""
+        is_early = order.standing and not order.uncertainty_ns and has_periods_left(order, now)
+        if is_early or self._had_too_few(order.record):
+            self.note_short(order)
+        order.seen_unfulfilled |= is_early or self._was_short(order)
+
+    def note_short(self, order: LinkOrder, *, is_proof: bool = True) -> None:
+        """A receiver that lacks pairs is no proof. It only disputes the holder's `fulfilled`."""
+        book, record = self._replica.book, order.record
+        is_noted = self._is_since_restart(record.notes.short if is_proof else record.notes.disputed)
+        if record.both_ends_restarted and order.name in book.open and not is_noted:
+            seen = book.epoch, book.marks.lineage
+            self._replica.note(order, Notes(short=seen) if is_proof else Notes(disputed=seen))
+
+    def may_hide_fulfilment(self, order: LinkOrder) -> bool:
+        """Whether the holder's `fulfilled` must be believed, though the record lacks pairs."""
+        return order.record.both_ends_restarted and not (
+            self._is_since_restart(order.record.notes.disputed) or self._was_short(order)
+        )
+
+    def _had_too_few(self, record: Record) -> bool:
         """Whether the station shows that it was not fulfilled before this process started."""
         terms = record.ticket.terms
         totals = self._totals.get(terms.mode == "keep")
@@ -69,10 +102,13 @@ class OldDisks:
         unlisted = 0 if record.opened > totals.forgotten_through else NEVER
         return totals.counts.get(record.opened, unlisted) < terms.pairs
 
-    def review(self, order: LinkOrder, now: int) -> None:
-        record = order.record
-        if record.both_ends_restarted and not record.ended:
-            if reason := self._failed.reasons.get(record.opened):
-                self._cancel(order, reason, now)
-            elif is_from_backups(record):
-                self._cancel(order, Reason.HISTORY_LOST, now)
+    def _was_short(self, order: LinkOrder) -> bool:
+        """The note says nothing of a later seal, which an end that has restarted may abandon."""
+        notes, record = order.record.notes, order.record
+        is_made = order.standing or record.committed >= record.ticket.terms.pairs
+        return self._is_since_restart(notes.short) and not (notes.abandoned and is_made)
+
+    def _is_since_restart(self, seen: tuple[int, int]) -> bool:
+        """What was seen before both ends last restarted may itself be from old disks."""
+        epoch, lineage = seen
+        return epoch > 0 and lineage == self._replica.book.marks.lineage

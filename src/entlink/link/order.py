@@ -1,9 +1,6 @@
 """An order at one end of its link: the replicated record, and what only this process knows.
 
-    proposed -> acknowledged -> sealed or failed -> decided -> archived
-
-An order is *acknowledged* once both disks have it and its receiver has accepted it. The lead
-*fails* it, or it is *sealed* when it needs no more pairs. A verdict *decides* it.
+`stages.py` says which stages it passes through.
 """
 
 from bisect import insort
@@ -155,12 +152,6 @@ class LinkOrder(Struct, eq=False):
     def is_spoilt(self) -> bool:
         """Whether that keeps it from being fulfilled."""
         return self.has_missed_pairs and not self.standing
-
-    @property
-    def only_holder_knows(self) -> bool:
-        """Of an ended order: it is sealed, or two old disks may have lost its fulfilment."""
-        record = self.record
-        return record.failure is None or (record.both_ends_restarted and not self.seen_unfulfilled)
 
     def note_sent(self, start: int, end: int) -> None:
         sent = self.sent

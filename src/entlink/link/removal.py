@@ -11,18 +11,16 @@ nothing, and only *abandons* the orders that cannot have been fulfilled, which a
 
 from msgspec.structs import replace
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
-from entlink.link.history.left import from_backups
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS
-from entlink.wire.channel import Pace
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
-    Decided,
     Forgotten,
     Noted,
     Notes,
@@ -33,6 +31,7 @@ from entlink.wire.records import (
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
+_REFUSED = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
 
 
 class Removal:
@@ -86,8 +85,7 @@ class Removal:
             if not (order.saw_removal or order.recalls_removal):
                 self._note_forgetful(order)
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
-                verdict = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
-                end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
+                end.replica.decide(order, _REFUSED)
             self.review(order, now)
 
     def review(self, order: LinkOrder, now: int) -> None:
@@ -96,8 +94,9 @@ class Removal:
             end.cancel(order, Reason.NO_SUCH_LINK, now)
         if end.config.is_removed and record.ended:
             deadlines.note_without_clock(order, now)
-        if end.replica.is_alone and order.side == RECEIVER and order.name in end.book.open:
-            self._speak_for_peer(order, now)
+        is_cut_off = end.replica.is_alone and order.side == RECEIVER and order.name in end.book.open
+        if is_cut_off and stages.knowledge(order) is stages.FAILURE:
+            self._speak_for_holder(order, now)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
         """With no lead to file them, orders stay for the retention time after their verdicts."""
@@ -114,7 +113,9 @@ class Removal:
             return
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
         if self._peer_gone_ns >= retention_ns:  # Its first round may have been only a moment.
-            self._give_up_on_holders(orders)
+            for order in orders:  # The peer could have brought their verdicts for so long.
+                if order.side == RECEIVER and not order.record.verdict:
+                    end.replica.decide(order, stages.UNCONFIRMED)
         self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
@@ -125,17 +126,16 @@ class Removal:
             if notes.waived >> order.side & 1:  # Its client has had its last chance.
                 self._forget(order, now)
             elif so_far_ns - since >= retention_ns and not (is_held or notes.expired):
-                end.replica.publish(Noted(order.name, Notes(expired=True)), Pace.URGENT)
+                end.replica.note(order, Notes(expired=True))
 
     def _end_orders(self, now: int) -> None:
         end, orders = self._end, list(self._end.book.open.values())
         self._hang_up(now)
         for order in [order for order in orders if not order.record.notes.removed]:
             record, order.saw_removal = order.record, end.replica.has_merged
-            is_sealed = record.ended and not (record.failure or record.verdict)
+            is_sealed = stages.stage_of(record) is stages.SEALED and not record.verdict
             if is_sealed and order.side == REQUESTER:  # The other end may have failed it alone.
-                self._doubt(order)
-                self._abandon_if_lost(order)
+                self._settle_alone(order)
             end.replica.save(Noted(order.name, Notes(removed=True)), urgent=True)
         self._note_removal()
         self._had = {o.record.opened for o in orders} if end.book.removed.is_whole else None
@@ -148,8 +148,7 @@ class Removal:
         """Or a later process would trust the disk, which by then knows of the removal."""
         order.recalls_removal = False
         if not order.record.notes.forgetful >> order.side & 1:
-            notes = Notes(forgetful=1 << order.side)
-            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+            self._end.replica.note(order, Notes(forgetful=1 << order.side))
 
     def _was_never_acknowledged(self, order: LinkOrder) -> bool:
         """Only the lead had it, when the link was removed."""
@@ -185,8 +184,7 @@ class Removal:
         if not (replica.has_merged or end.book.removed.is_whole):
             replica.cold_at = now
         for order in list(end.book.open.values()):
-            self._doubt(order)
-            self._abandon_if_lost(order)
+            self._settle_alone(order)
         replica.go_alone()
 
     def _hang_up(self, now: int) -> None:
@@ -194,41 +192,19 @@ class Removal:
         self._end.peer.reset()
         self._end.follow_sessions(now)
 
-    def _doubt(self, order: LinkOrder) -> None:
-        """An end that has restarted may have an old disk."""
-        end, record = self._end, order.record
-        is_over = record.notes.abandoned or (record.failure and record.verdict)
-        if not (end.replica.has_merged or is_over):
-            is_old = end.book.lacks.is_restored
-            end.replica.save(
-                OrderOpened(
-                    from_backups(record) if is_old else replace(record, both_ends_restarted=True)
-                )
-            )
-
-    def _abandon_if_lost(self, order: LinkOrder) -> None:
-        replica = self._end.replica
-        if not (order.record.failure or _may_be_fulfilled(order, replica.is_safe(order))):
+    def _settle_alone(self, order: LinkOrder) -> None:
+        """An end that has restarted may have an old disk, and has no peer to vouch for it."""
+        end, record, replica = self._end, order.record, self._end.replica
+        if not (replica.has_merged or record.notes.abandoned):
+            trust = stages.Trust.RESTORED if end.book.lacks.is_restored else stages.Trust.RESTARTED
+            if (distrusted := stages.distrusted(record, trust)) is not record:
+                replica.save(OrderOpened(distrusted))
+        if stages.may_abandon(order, is_safe=replica.is_safe(order)):
             replica.save(Noted(order.name, Notes(abandoned=True)), urgent=True)
 
-    def _speak_for_peer(self, order: LinkOrder, now: int) -> None:
-        """The verdict comes from the requester's end, if it can."""
-        end, record = self._end, order.record
-        if record.verdict and record.verdict.state != "unconfirmed":
-            return
-        # An old disk may lack a later receiver that had the rest, so only a timetable is proof.
-        is_short = order.seen_unfulfilled and order.standing
-        if record.failure and (is_short or not record.both_ends_restarted):
-            verdict = RecordedVerdict("failed", _reason(order, record.failure, now))
-            end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
-
-    def _give_up_on_holders(self, orders: list[LinkOrder]) -> None:
-        """Their node could have come back with their verdicts, for as long as it keeps those."""
-        for order in orders:
-            if order.side == RECEIVER and not order.record.verdict:
-                self._end.replica.publish(
-                    Decided(order.name, RecordedVerdict("unconfirmed")), Pace.URGENT
-                )
+    def _speak_for_holder(self, order: LinkOrder, now: int) -> None:
+        if verdict := stages.verdict_without_holder(order, now):
+            self._end.replica.decide(order, verdict)
 
     def _forget(self, order: LinkOrder, now: int) -> None:
         """The peer's copy is then dropped too, should that node ever be back."""
@@ -238,22 +214,3 @@ class Removal:
         end.replica.save(Untold(order.record))
         end.replica.save(Forgotten(order.name))
         end.changed(order, now)
-
-
-def _may_be_fulfilled(order: LinkOrder, is_safe: bool) -> bool:
-    """A holder is told `complete` only once its node knows that both ends have sealed the order.
-
-    It must also have heard that the receiver has every pair, which this end no longer passes on.
-    """
-    record = order.record
-    is_sealed = record.ended and (is_safe or order.side == RECEIVER)
-    return is_sealed and (order.standing or record.cursors[RECEIVER].through >= record.committed)
-
-
-def _reason(order: LinkOrder, failure: Reason, now: int) -> Reason:
-    """The holder may have had one of its own first."""
-    if failure is not Reason.NO_SUCH_LINK:
-        return failure
-    if order.record.notes.cancelled:
-        return Reason.CANCELLED
-    return Reason.DEADLINE if now >= deadlines.passed_at(order) else failure

@@ -98,7 +98,7 @@ class ServedLink:
             self.progress.answer_claim(order, now)
         self.readers.report(order, now)
         if order.record.both_ends_restarted:
-            self.verdicts.speak_for_waiting_heir(order, now)
+            self.verdicts.speak_for_reading_heir(order, now)
         if self.verdicts.unrecorded:
             self.verdicts.confirm(order)
         if self.waits.by_order:
@@ -159,10 +159,7 @@ class ServedLink:
         self.receiving.adopt_orphans(now)
         ask_for_room(end.book, self.readers)
         self.holders.cancel_for_removed_applications(now)
-        self.verdicts.recall(now)
-        self.verdicts.note_missing(now)
-        if end.config.is_removed:
-            self.verdicts.stop_awaiting(now - retention_ns, now)
+        self.verdicts.keep_house(retention_ns, now)
         if self.lead:
             self.lead.file_lingering(retention_ns, now)
             self.lead.new_condition(now)

@@ -224,7 +224,7 @@ class CatchUp:
         if is_over:
             self._corrections.append(Forgotten(name))
         elif went_on or _may_have_more(theirs, self._mine):
-            self._save(known := OrderOpened(from_backups(record)))
+            self._save(known := from_backups(record))
             self._corrections.append(known)
         else:
             self._save(OrderOpened(record))
@@ -251,7 +251,7 @@ class CatchUp:
         self.left.finish()
         if self.cold and self._mine.is_restored and self._theirs.is_restored:
             for order in list(self._book.open.values()):
-                self._save(OrderOpened(from_backups(order.record)))
+                self._save(from_backups(order.record))
         self._note(Lacks(gap_after))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)

@@ -6,21 +6,15 @@ unless it has had pairs: then both ends had lost it, and this disk brings it bac
 
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from entlink.link.history import rules
 from entlink.link.history.book import Book
+from entlink.link.stages import Trust, distrusted
 from entlink.model.runs import count_between
 from entlink.wire.records import BOTH_SIDES, Entry, Forgotten, OrderOpened, Record, SavedOutcomes
 
 
-def from_backups(record: Record) -> Record:
-    """Both disks are known to be old, so it may have ended in any way."""
-    if record.failure and record.verdict:
-        return record
-    return replace(
-        record, both_ends_restarted=True, notes=replace(record.notes, restored=BOTH_SIDES)
-    )
+def from_backups(record: Record) -> OrderOpened:
+    return OrderOpened(distrusted(record, Trust.RESTORED))
 
 
 def is_worth_keeping(record: Record) -> bool:
@@ -61,5 +55,5 @@ class LeftOrders:
         for name, order in list(self._book.open.items()):
             if name in self.names:
                 is_kept = is_worth_keeping(order.record)
-                self._save(OrderOpened(from_backups(order.record)) if is_kept else Forgotten(name))
+                self._save(from_backups(order.record) if is_kept else Forgotten(name))
         self.names.clear()

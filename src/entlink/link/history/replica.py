@@ -18,6 +18,7 @@ from entlink.link.history.book import Book
 from entlink.link.history.catch_up import CatchUp
 from entlink.link.history.log import SharedLog
 from entlink.link.order import LinkOrder
+from entlink.link.stages import Stage, stage_of
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Synced
@@ -35,6 +36,7 @@ from entlink.wire.records import (
     Granted,
     Marks,
     Noted,
+    Notes,
     OrderArchived,
     OrderOpened,
     RecordedVerdict,
@@ -109,6 +111,9 @@ class Replica:
         """Whether all that the lead has decided about the order is on both disks."""
         return order.record.revision <= self.safe_stamp
 
+    def stage(self, order: LinkOrder) -> Stage:
+        return stage_of(order.record, self.safe_stamp, is_open=order.name in self.book.open)
+
     def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
         """The one that applications may be told of. An order is filed only once it is safe."""
         if order.name in self.unsafe_verdicts and order.name in self.book.open:
@@ -166,6 +171,12 @@ class Replica:
             return self.save(fact, urgent=type(fact) is Decided)
         self._channel.send(within or fact, pace)
         return self._take(fact, self._own)
+
+    def note(self, order: LinkOrder, notes: Notes) -> None:
+        self.publish(Noted(order.name, notes), Pace.URGENT)
+
+    def decide(self, order: LinkOrder, verdict: RecordedVerdict) -> None:
+        self.publish(Decided(order.name, verdict), Pace.URGENT)
 
     def flush(self) -> None:
         """Sync and send the facts that nobody is waiting for, as no others may follow them."""

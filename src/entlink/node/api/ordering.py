@@ -124,7 +124,7 @@ def _place_again(
     elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))
     else:
-        statements.note_short(link.end, order)  # it has yet to hear the answer
+        link.end.old_disks.note_short(order)  # it has yet to hear the answer
         link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection, now)
 

@@ -3,6 +3,7 @@
 Time alone does not end that: a client that is known to live is waited for until it has run.
 """
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history.untold import Client
 from entlink.link.order import LinkOrder
@@ -13,8 +14,7 @@ from entlink.node.service.pulses import Check, Pulses
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import described
 from entlink.wire import client_messages as client
-from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, Noted, Notes, Record, RecordedVerdict
+from entlink.wire.records import RECEIVER, Notes, Record
 
 ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
 """A client is asked to show that it has read its outcomes after so many of either."""
@@ -48,8 +48,8 @@ class OwedReports:
         if (record := end.book.untold.find(connection.app, request.order, request.opened)) is None:
             return False
         order = LinkOrder.at(end.host.node, record)
-        verdict = record.verdict or RecordedVerdict("failed", record.failure)
-        found = described(end.link, end.config.peer, order, verdict.state, verdict.reason, None)
+        state, reason = stages.report(record, record.verdict, is_open=False)
+        found = described(end.link, end.config.peer, order, state, reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder
         found.reading, found.claim = not found.holding, request.claim
         found.acknowledged = found.committed, found.committed  # The rest comes as a gap.
@@ -75,8 +75,7 @@ class OwedReports:
     def _waive(self, order: LinkOrder, now: int) -> None:
         has_client = self._client_of(order) is not None
         void_through(self._end, order, is_last_chance=True, has_client=has_client)
-        notes = Notes(waived=1 << order.side)
-        self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+        self._end.replica.note(order, Notes(waived=1 << order.side))
         self._end.changed(order, now)
 
     def _review_untold(self, who: Client, asked: tuple[Check, list[int]] | None, now: int) -> None:

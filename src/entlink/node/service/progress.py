@@ -5,9 +5,10 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines, rules
-from entlink.link.old_disks import is_from_backups
+from entlink.link.old_disks import has_periods_left
 from entlink.link.order import LinkOrder
 from entlink.model.limits import RECONNECT_GRACE_NS, WINDOW
 from entlink.model.orders import Lost, Reason
@@ -21,7 +22,7 @@ from entlink.node.service.verdicts import Verdicts
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import TakeOver
-from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Acked, Decided, RecordedVerdict
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Acked
 
 
 @dataclass(slots=True)
@@ -162,7 +163,7 @@ class Progress:
         acked = self._believed(order, connection, request, now)
         seen = 0 if stranger else request.send_from
         is_spent = _may_have_been_fulfilled(order, acked, seen, now)
-        is_settled = record.verdict or statements.is_complete(order) or is_from_backups(record)
+        is_settled = record.verdict or stages.is_complete(order) or stages.is_past_knowing(order)
         is_barred = is_spent and stranger and not is_settled
         if (
             stranger and takes_over and not (is_barred or record.ended)
@@ -235,15 +236,18 @@ class Progress:
             return
         holding = order.side == RECEIVER or order.holder == connection.client
         if request.take_over and order.side == REQUESTER:
-            holding &= not self._is_past_knowing(order)
+            holding &= not stages.is_past_knowing(order)
             is_over = record.ended or order.name not in self._end.book.open
             is_decided = outcome(self._end, order)[0] != "running"
             if not (holding or is_over) or not replica.is_safe(order):
                 return
             if holding and order.expires is None and claim.is_wanted and not is_decided:
                 return  # the new holder needs the time to its deadline
-            if not holding and not self._has_safe_outcome_if_any(order, request, now):
-                return  # it comes back here
+            if not holding:  # The order ended before it could be taken over.
+                is_gone = request.if_abandoned or not self._readers.has_holder(order)
+                self._verdicts.speak_for_heir(order, now, is_holder_gone=is_gone)
+                if replica.safe_verdict(order) != record.verdict:
+                    return  # The claim comes back here once that verdict is safe.
         del self.claims[order.name]
         if not claim.is_wanted:
             if holding and order.side == REQUESTER:
@@ -253,24 +257,6 @@ class Progress:
             reading = is_heir and not self._readers.has_holder(order)
             self._grant(order, connection, request, holding, now, reading=reading)
         self._take_up(self._in_line.pop(order.name, {}).values(), now)
-
-    def _is_past_knowing(self, order: LinkOrder) -> bool:
-        """Any outcome that a new holder gave could contradict one that two backups lack."""
-        return is_from_backups(order.record) and not statements.is_complete(order)
-
-    def _has_safe_outcome_if_any(self, order: LinkOrder, request: client.Resume, now: int) -> bool:
-        """The order ended before it could be taken over. Its node speaks for it, if it can."""
-        record = order.record
-        if record.verdict is None and order.name in self._end.book.open:
-            is_gone = request.if_abandoned or not self._readers.has_holder(order)
-            if self._is_past_knowing(order):
-                verdict = RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
-                self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
-            elif not order.only_holder_knows:
-                self._verdicts.speak_for_holder(order, now)
-            elif is_gone:
-                self._verdicts.fulfil_for_lost_holder(order, now)
-        return self._end.replica.safe_verdict(order) == record.verdict
 
     def _grant(
         self,
@@ -291,7 +277,7 @@ class Progress:
         answer.reading = reading or (not holding and answer.state != "running")
         if holding and _is_short(order, connection, request, now):
             is_proof = order.standing or order.side == REQUESTER
-            (statements.note_short if is_proof else statements.note_disputed)(self._end, order)
+            self._end.old_disks.note_short(order, is_proof=is_proof)
         if holding and request.take_over:
             order.stated_deadline = request.deadline or request.now + remaining_ns
         elif holding and not order.stated_deadline:
@@ -398,7 +384,7 @@ def _is_short(
     if not record.both_ends_restarted:
         return False
     if order.standing:
-        return statements.has_periods_left(order, now)
+        return has_periods_left(order, now)
     is_new = request.take_over or request.watching or record.notes.reader != (0, connection.client)
     if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
         return False  # Another client may have had the rest.
@@ -445,7 +431,7 @@ def _may_have_been_fulfilled(order: LinkOrder, acked: Acked | None, seen: int, n
     if not record.both_ends_restarted:
         return False
     if order.standing:
-        return not statements.has_periods_left(order, now)
+        return not has_periods_left(order, now)
     if acked:
         rules.apply(record := replace(record), acked)
     has_all = max(record.cursors[order.side].through, seen) >= record.committed

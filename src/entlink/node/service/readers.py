@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
@@ -383,7 +384,7 @@ class Readers:
             return  # the holder has spoken, as only it can for a sealed order
         elif reason := record.failure or _reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
-        elif statements.is_complete(order):
+        elif stages.is_complete(order):
             event = client.Complete(order.name, record.committed)
         else:
             return
@@ -415,4 +416,4 @@ def _reason_to_give_up(order: LinkOrder) -> Reason | None:
     """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
     if order.is_spoilt:
         return Reason.HANDOVER_MISSED
-    return None if statements.is_complete(order) else order.cancelled
+    return None if stages.is_complete(order) else order.cancelled

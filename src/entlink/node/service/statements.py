@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.history.rules import commit_of
@@ -18,8 +19,7 @@ from entlink.model.orders import Lost, Reason
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
 from entlink.wire import client_messages as client
-from entlink.wire.channel import Pace
-from entlink.wire.records import Noted, Notes, Record, RecordedVerdict
+from entlink.wire.records import Record, RecordedVerdict
 
 
 def pair_at(link: str, record: Record, position: int) -> str | None:
@@ -57,35 +57,6 @@ def is_whole(record: Record) -> bool:
     return is_fulfilled and not record.ticket.terms.is_resumable
 
 
-def is_complete(order: LinkOrder) -> bool:
-    """Whether the requester's end has all that it needs to tell the holder `complete`."""
-    record = order.record
-    has_all = order.standing or order.far_cursor.through >= record.committed
-    return record.ended and record.failure is None and has_all
-
-
-def note_short(end: End, order: LinkOrder) -> None:
-    """Its holder, the station or the time shows that no lost disk had the order fulfilled."""
-    is_news = not _is_since_restart(end, order.record.notes.short)
-    if order.record.both_ends_restarted and order.name in end.book.open and is_news:
-        short = end.book.epoch, end.book.marks.lineage
-        end.replica.publish(Noted(order.name, Notes(short=short)), Pace.URGENT)
-
-
-def note_disputed(end: End, order: LinkOrder) -> None:
-    """Its receiver lacks pairs. That is no proof, but the holder's word alone no longer does."""
-    if order.name in end.book.open and not _is_since_restart(end, order.record.notes.disputed):
-        disputed = end.book.epoch, end.book.marks.lineage
-        end.replica.publish(Noted(order.name, Notes(disputed=disputed)), Pace.URGENT)
-
-
-def has_periods_left(order: LinkOrder, now: int) -> bool:
-    """Whether a standing order's last period has yet to start, as far as this end can tell."""
-    record, terms = order.record, order.record.ticket.terms
-    last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
-    return order.expires is not None and now < order.expires - last_starts_ns
-
-
 def own_losses(link: str, order: LinkOrder, lost: Runs) -> Runs:
     """With the measured pairs that have expired here. Their void has been told, and must stand."""
     start = order.cursor.through
@@ -115,13 +86,17 @@ def progress(
 
 def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> RecordedVerdict:
     """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
+    record = order.record
     if stated.outcome == "fulfilled":
-        if _can_be_fulfilled(end, order):
+        if _can_be_fulfilled(order) or end.old_disks.may_hide_fulfilment(order):
             return RecordedVerdict("fulfilled")
+        if record.both_ends_restarted and not order.seen_unfulfilled:
+            # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
+            return RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
     elif stated.reason and _can_have_failed(order, stated.reason, stated.now, now):
         return RecordedVerdict("failed", stated.reason)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
-    return RecordedVerdict("failed", order.record.failure or missed or Reason.CANCELLED)
+    return RecordedVerdict("failed", record.failure or missed or Reason.CANCELLED)
 
 
 def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
@@ -155,26 +130,9 @@ def _never_had(order: LinkOrder, through: int, lost: Runs) -> Iterator[int]:
             yield positions.start
 
 
-def was_short(end: End, order: LinkOrder) -> bool:
-    """That says nothing of a later seal, which an end that has restarted may abandon."""
-    record = order.record
-    is_made = order.standing or record.committed >= record.ticket.terms.pairs
-    return _is_since_restart(end, record.notes.short) and not (record.notes.abandoned and is_made)
-
-
-def _is_since_restart(end: End, seen: tuple[int, int]) -> bool:
-    """What was seen before both ends last restarted may itself be from old disks."""
-    epoch, lineage = seen
-    return epoch > 0 and lineage == end.book.marks.lineage
-
-
-def _can_be_fulfilled(end: End, order: LinkOrder) -> bool:
-    record = order.record
-    is_disputed = _is_since_restart(end, record.notes.disputed)
-    if record.both_ends_restarted and not (is_disputed or was_short(end, order)):
-        return True
-    unsent = order.stored and any(at >= 0 for at in _never_had(order, record.committed, ()))
-    return is_complete(order) and not unsent and not order.is_spoilt
+def _can_be_fulfilled(order: LinkOrder) -> bool:
+    unsent = order.stored and any(at >= 0 for at in _never_had(order, order.record.committed, ()))
+    return stages.is_complete(order) and not unsent and not order.is_spoilt
 
 
 def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: int) -> bool:

@@ -1,5 +1,6 @@
 """What one end can truthfully say about an order."""
 
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
@@ -11,13 +12,8 @@ from entlink.wire.client_messages import State, Status
 
 
 def outcome(end: End, order: LinkOrder) -> tuple[State, Reason | None]:
-    """Only a safe verdict is final: old disks can undo a failure that the holder has not heard."""
-    record = order.record
-    if verdict := end.replica.safe_verdict(order):
-        return verdict.state, verdict.reason
-    if record.failure and order.name not in end.book.open:
-        return "failed", record.failure  # it was filed with none, past its deadline
-    return "running", None
+    is_open = order.name in end.book.open
+    return stages.report(order.record, end.replica.safe_verdict(order), is_open=is_open)
 
 
 def void(link: str, order: LinkOrder) -> Runs:

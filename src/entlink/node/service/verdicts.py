@@ -1,8 +1,11 @@
-"""Recording the verdicts of one link's orders: the holder's, or its node's once it is lost."""
+"""Records the verdicts of one link's orders, and decides how long each holder is waited for.
 
+`link/stages.py` says which verdict a node may then give in the holder's place.
+"""
+
+from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
-from entlink.link.old_disks import is_from_backups
 from entlink.link.order import LinkOrder
 from entlink.model.limits import (
     DEADLINE_SLACK_NS,
@@ -43,45 +46,19 @@ class Verdicts:
     def decide(
         self, order: LinkOrder, connection: ClientConnection, request: client.Verdict, now: int
     ) -> None:
-        """Record the holder's verdict. A receiver can only recall a failure."""
-        end, record = self._end, order.record
-        if order.side == RECEIVER:
-            if record.both_ends_restarted and not record.ended and request.outcome == "failed":
+        """Record the holder's verdict. Any other client can at most stop the order."""
+        end, record, who = self._end, order.record, connection.client
+        has_failed = request.outcome == "failed"
+        if order.side == RECEIVER:  # It recalls a failure that old disks may have lost.
+            if has_failed and record.both_ends_restarted and not record.ended:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
-            connection.send(client.Recorded(order.name))
-            return
-        submitted = request.submitted
-        if submitted is not None and not statements.is_placing(
-            record, connection.client, submitted
-        ):
-            connection.send(client.Recorded(order.name))  # It is about a repeat of the order's ID.
-            return
-        if connection.client != record.holder:  # It gave up before it heard that it was replaced.
-            if request.outcome == "failed" and not record.verdict:
+        elif request.submitted is None or statements.is_placing(record, who, request.submitted):
+            if who == record.holder:
+                self._record(order, connection, request, now)
+                return
+            if has_failed and not record.verdict:  # It gave up before it heard of its successor.
                 end.cancel(order, Reason.CANCELLED, now)
-            connection.send(client.Recorded(order.name))
-            return
-        verdict = statements.verdict(end, order, request, now)
-        if (
-            verdict.state != request.outcome
-            and record.both_ends_restarted
-            and not order.seen_unfulfilled
-        ):
-            # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
-            verdict = RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
-        if record.verdict is None or record.verdict.state == "unconfirmed":
-            wait_ns, terms = None, record.ticket.terms
-            if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
-                wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
-            self._tally.decided(record, verdict, wait_ns, now)
-            self._undecided.discard(order)
-        elif not record.verdict.refused:
-            verdict = record.verdict
-        self.unrecorded[order.name] = connection
-        end.watch.forget(order)
-        if verdict != record.verdict:
-            order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
-        end.changed(order, now)
+        connection.send(client.Recorded(order.name))
 
     def count_if_peers(self, order: LinkOrder, now: int) -> None:
         """The other end of a removed link may give the verdict, which is counted here too."""
@@ -102,86 +79,44 @@ class Verdicts:
         if is_over or not order.stored:
             self.unrecorded.pop(order.name).send(client.Recorded(order.name))
 
-    def speak_for_waiting_heir(self, order: LinkOrder, now: int) -> None:
-        """It has said that the holder is gone, but had every pair and so could not take over."""
+    def speak_for_heir(self, order: LinkOrder, now: int, *, is_holder_gone: bool) -> None:
+        """A client has asked to take over an order that has ended, and awaits the answer."""
+        if order.record.verdict or order.name not in self._end.book.open:
+            return
+        known = stages.knowledge(order)
+        if stages.is_past_knowing(order):
+            self._end.replica.decide(order, RecordedVerdict("unconfirmed", Reason.HISTORY_LOST))
+        elif known is stages.FAILURE or (is_holder_gone and known is stages.HOLDER_ONLY):
+            self._speak(order, now, has_heir=True)
+
+    def speak_for_reading_heir(self, order: LinkOrder, now: int) -> None:
+        """The order's reader had every pair, so it could not take over from the lost holder."""
         reader = self._readers.connection_of(order)
-        is_heir = reader and reader.client != order.holder
-        if is_heir and order.side == REQUESTER and self._end.replica.is_safe(order):
-            self.fulfil_for_lost_holder(order, now)
-            if order.record.failure and order.only_holder_knows and not order.record.verdict:
-                self._speak(order, RecordedVerdict("unconfirmed", Reason.HISTORY_LOST), now)
+        is_heir = reader and reader.client != order.holder and self._end.replica.is_safe(order)
+        if is_heir and _awaits_verdict(order) and stages.knowledge(order) is not stages.FAILURE:
+            self._speak(order, now, has_heir=True)
 
-    def fulfil_for_lost_holder(self, order: LinkOrder, now: int) -> None:
-        """Both applications have every pair, and the holder was gone before it could time out.
-
-        On a removed link an earlier process may have told it `failed`, on a disk that is lost.
-        """
-        record = order.record
-        is_in_time = deadlines.remaining_ns(order, now) > 0 and not order.uncertainty_ns
-        is_sure = is_in_time and (order.saw_removal or not record.notes.removed)
-        if is_sure and statements.is_complete(order) and not record.verdict:
-            self._speak(order, RecordedVerdict("fulfilled"), now)
-
-    def recall(self, now: int) -> None:
-        """A holder that is told that its order runs repeats a lost verdict, or else lets go.
-
-        Before its deadline, one that is still placing the order could take that for its answer.
-        An order that two backups have ended has no other to get.
-        """
-        for order in self._end.book.open.values():
-            record = order.record
-            is_peers = record.notes.removed and record.verdict == RecordedVerdict("unconfirmed")
-            if order.side != REQUESTER or (record.verdict and not is_peers):
-                continue
-            holder = self._clients.find(order.app, order.holder)
-            is_due = now >= deadlines.passed_at(order) or (record.ended and is_from_backups(record))
-            if holder and is_due and not self._readers.has_holder(order):
-                holder.send(status(self._end, order, now, holding=True))
-
-    def note_missing(self, now: int) -> None:
+    def keep_house(self, retention_ns: int, now: int) -> None:
+        end, ended_by = self._end, now - retention_ns
         self._pulses.begin_round()
-        for order in list(self._end.book.open.values()):
+        for order in list(end.book.open.values()):
+            self._ask_holder_again(order, now)
             if self._is_holder_mute(order, now):
-                self.speak_for_holder(order, now)
+                self._speak(order, now)
             if order.record.both_ends_restarted and order.record.failure:
-                self._review_doubt(order, now)
+                end.old_disks.review_failure(order, now)
             self.await_verdict(order, now)
-
-    def stop_awaiting(self, ended_by: int, now: int) -> None:
-        """On a removed link no client is waited for until a deadline, which may be a guess."""
-        for order in list(self._end.book.open.values()):
-            is_undecided = order.side == REQUESTER and not order.record.verdict
-            is_old = order.quiet_since is not None and order.quiet_since <= ended_by
-            if is_undecided and is_old and self._holder_lost_at(order, ended_by) <= now:
-                self.speak_for_holder(order, now)
-
-    def _is_holder_mute(self, order: LinkOrder, now: int) -> bool:
-        """Whether it runs, long past its deadline, and still gives no verdict."""
-        end, record = self._end, order.record
-        if order.side != REQUESTER or record.verdict or not record.ended:
-            return False
-        is_overdue = now >= max(deadlines.passed_at(order), self.listening_since) + MUTE_HOLDER_NS
-        holder = self._clients.find(order.app, order.holder) if is_overdue else None
-        if holder is None or not order.only_holder_knows or end.trouble(now) is Reason.LINK_DOWN:
-            return False  # With the peer down, its verdicts come only a few at a time.
-        return (self._pulses.take(order, holder, now) or 0) >= 2
-
-    def _review_doubt(self, order: LinkOrder, now: int) -> None:
-        """With no holder, the station or the time may show that it cannot have been fulfilled."""
-        end = self._end
-        is_timed = order.standing and not order.uncertainty_ns
-        is_early = is_timed and statements.has_periods_left(order, now)
-        if is_early or end.old_disks.had_too_few(order.record):
-            statements.note_short(end, order)
-        order.seen_unfulfilled |= is_early or statements.was_short(end, order)
+            # On a removed link no client is waited for until a deadline, which may be a guess.
+            is_old = end.config.is_removed and (order.quiet_since or NEVER) <= ended_by
+            if is_old and _awaits_verdict(order) and self._holder_lost_at(order, ended_by) <= now:
+                self._speak(order, now)
 
     def await_verdict(self, order: LinkOrder, now: int) -> None:
         """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
-        end, record = self._end, order.record
-        if order.side != REQUESTER or record.verdict or not record.ended:
+        if not _awaits_verdict(order):
             return
-        deadline = deadlines.passed_at(order)
-        if order.only_holder_knows:
+        end, deadline = self._end, deadlines.passed_at(order)
+        if stages.knowledge(order) is not stages.FAILURE:
             due = max(self._holder_lost_at(order, deadline), deadline + DEADLINE_SLACK_NS)
         elif end.replica.is_safe(order) and order.name in end.book.open:
             told_at = (order.quiet_since or now) if order in self._readers else order.left_at
@@ -192,23 +127,61 @@ class Verdicts:
         else:
             return
         if due <= now:
-            self.speak_for_holder(order, now)
+            self._speak(order, now)
         elif due < now + HOUSEKEEPING_NS:
             end.alarms[self.await_verdict, order] = due
 
-    def speak_for_holder(self, order: LinkOrder, now: int) -> None:
-        """Where only the holder could know the outcome, say that nobody does."""
-        failed = RecordedVerdict("failed", order.record.failure)
-        self._speak(
-            order, RecordedVerdict("unconfirmed") if order.only_holder_knows else failed, now
-        )
-
-    def _speak(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
-        if verdict.state != "unconfirmed":
-            self._tally.decided(order.record, verdict, None, now)
+    def _record(
+        self, order: LinkOrder, holder: ClientConnection, request: client.Verdict, now: int
+    ) -> None:
+        end, record = self._end, order.record
+        verdict = statements.verdict(end, order, request, now)
+        if record.verdict is None or record.verdict.state == "unconfirmed":
+            wait_ns, terms = None, record.ticket.terms
+            if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
+                wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
+            self._tally.decided(record, verdict, wait_ns, now)
             self._undecided.discard(order)
-        self._end.replica.publish(Decided(order.name, verdict), Pace.URGENT)
-        self._end.changed(order, now)
+        elif not record.verdict.refused:
+            verdict = record.verdict
+        self.unrecorded[order.name] = holder
+        end.watch.forget(order)
+        if verdict != record.verdict:
+            order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
+        end.changed(order, now)
+
+    def _speak(self, order: LinkOrder, now: int, *, has_heir: bool = False) -> None:
+        if verdict := stages.verdict_without_holder(order, now, has_heir=has_heir):
+            if verdict.state != "unconfirmed":
+                self._tally.decided(order.record, verdict, None, now)
+                self._undecided.discard(order)
+            self._end.replica.decide(order, verdict)
+            self._end.changed(order, now)
+
+    def _ask_holder_again(self, order: LinkOrder, now: int) -> None:
+        """A holder that is told that its order runs repeats a lost verdict, or else lets go.
+
+        Before its deadline, one that is still placing the order could take that for its answer.
+        An order that two backups have ended has no other answer to get.
+        """
+        record = order.record
+        is_peers = record.notes.removed and record.verdict == stages.UNCONFIRMED
+        if order.side == REQUESTER and (is_peers or not record.verdict):
+            is_lost = record.ended and stages.trust_in(record) is stages.Trust.RESTORED
+            is_due = is_lost or now >= deadlines.passed_at(order)
+            holder = self._clients.find(order.app, order.holder)
+            if holder and is_due and not self._readers.has_holder(order):
+                holder.send(status(self._end, order, now, holding=True))
+
+    def _is_holder_mute(self, order: LinkOrder, now: int) -> bool:
+        """Whether the holder runs, long past its deadline, and still gives no verdict."""
+        is_overdue = now >= max(deadlines.passed_at(order), self.listening_since) + MUTE_HOLDER_NS
+        if not (is_overdue and _awaits_verdict(order)) or stages.knowledge(order) is stages.FAILURE:
+            return False
+        holder = self._clients.find(order.app, order.holder)
+        if holder is None or self._end.trouble(now) is Reason.LINK_DOWN:
+            return False  # With the peer down, its verdicts come only a few at a time.
+        return (self._pulses.take(order, holder, now) or 0) >= 2
 
     def _holder_lives(self, order: LinkOrder) -> bool | None:
         """None if there is no telling, as of one on another machine that is not connected."""
@@ -229,3 +202,7 @@ class Verdicts:
         if self._holder_lives(order):
             return max(silent_since, self.listening_since) + SILENT_HOLDER_NS
         return max(order.left_at, self.listening_since) + VERDICT_GRACE_NS
+
+
+def _awaits_verdict(order: LinkOrder) -> bool:
+    return order.side == REQUESTER and order.record.ended and not order.record.verdict
