@@ -34,10 +34,10 @@ class Lead:
         self._epochs = Epochs(end)
         self._findings = self._epochs.findings
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
-        self._policy = self._admissions.policy
-        self._jobs = self._admissions.jobs
+        self._reservations = self._admissions.reservations
+        self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
         self._streams = MeasuredStreams(end)
-        self._standing = StandingOrders(end, self._epochs, self._admissions, self.advance)
+        self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
         self._abandoned: list[int] = []
         self._last_look: tuple[int, records.Epoch | None] = 0, None  # at lingering orders
@@ -85,7 +85,7 @@ class Lead:
             self._run(order, now)
         if record.ended or not is_open:
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
-                self._admissions.remove(order, now)
+                self._reservations.remove(order, now)
                 self._streams.drop(order, now)
             if order.standing:
                 self._standing.drop(order)
@@ -99,7 +99,7 @@ class Lead:
             herald = hold.herald
             if herald.turn:
                 self._standing.heralded(order, job, now)
-            self._admissions.bound(order, job, herald, now)
+            self._reservations.bound(order, job, herald, now)
         else:
             self._admissions.bound_late(order, hold.herald, now)
 
@@ -117,14 +117,14 @@ class Lead:
         end = self._end
         self._epochs.active = True
         self._streams.clear()
-        self._policy = self._admissions.follow_calibration()
+        self._policy = self._reservations.follow_calibration()
         self._policy.set_link(end.calibration)
         self._policy.set_rate(self._findings.health.rate_left)
         self._policy.begin(end.clock.name, end.clock.at_least(now))
         self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
-        self._admissions.keep_places(now)
+        self._reservations.keep_places(now)
 
     def new_calibration(self, old: Calibration) -> None:
         self._findings.recalibrated(old)
@@ -212,7 +212,7 @@ class Lead:
             if record.grant or record.ended:
                 return
         elif order.stored and not (attended or order.standing):
-            self._admissions.remove(order, now)  # It was waiting for a grant.
+            self._reservations.remove(order, now)  # It was waiting for a grant.
         acknowledged = rules.acknowledged(record)
         is_waiting = is_over and has_requester and acknowledged < record.committed
         if is_waiting and (not attended or self._standing.is_overdue(order, now)):
@@ -232,23 +232,23 @@ class Lead:
 
     def _serve(self, order: LinkOrder, attended: bool, now: int) -> None:
         """An order that has no open grant, or is measured."""
-        end, record, admissions = self._end, order.record, self._admissions
+        end, record, reservations = self._end, order.record, self._reservations
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
         is_ready = not order.stored or (attended and rules.acknowledged(record) == record.committed)
-        if not (admissions.may_serve(order, now) and is_ready):
+        if not (reservations.may_serve(order, now) and is_ready):
             return
-        if (job := admissions.job_of(order, now)) is None:
+        if (job := reservations.job_of(order, now)) is None:
             return
         if not order.stored:
-            admissions.pace(order, job, attended, now)
+            reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.announced_there
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
                 self._streams.update(order, job, now, attended=attended)
-                admissions.streams(job, now)
+                reservations.streams(job, now)
             return
         if order.standing:
             self._standing.regranting(order, job, now)
-        if planned := admissions.grant(order, job, now):
+        if planned := reservations.grant(order, job, now):
             count, slot = planned
             grant = self._epochs.grant(record.committed, count)
             granted = records.Granted(order.name, grant, behind_ns(job))
@@ -263,7 +263,7 @@ class Lead:
     def _close(self, order: LinkOrder, grant: records.Grant, now: int) -> None:
         """Once both ends have fenced it, no pair beyond the further one can be handed over."""
         if not order.standing:
-            self._admissions.remove(order, now)
+            self._reservations.remove(order, now)
         here, there = self._end.fences.fence(order), order.fenced_there
         if there is None or there.stamp != grant.stamp:
             if order.asked_to_fence != grant.stamp:  # In a new session it does so unasked.

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from entlink.link.end import End
 from entlink.link.history import rules
-from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.reservations import Reservations
 from entlink.link.order import LinkOrder
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.interface import Delays, Job
@@ -23,12 +23,12 @@ class StandingOrders:
         self,
         end: End,
         epochs: Epochs,
-        admissions: Admissions,
+        reservations: Reservations,
         advance: Callable[[LinkOrder, int], None],
     ) -> None:
         self._end = end
         self._epochs = epochs
-        self._admissions = admissions
+        self._reservations = reservations
         self._advance = advance
         self._rate = 1.0
 
@@ -41,7 +41,7 @@ class StandingOrders:
             return False
         if now < (over_at := end.clock.local_after(_ends(record))):
             end.alarms[self._advance, order] = over_at
-        if job := self._admissions.job_of(order, now):
+        if job := self._reservations.job_of(order, now):
             self._watch(order, job, now)
         return attended and now >= over_at
 
@@ -73,12 +73,12 @@ class StandingOrders:
         job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
         job.period += job.period == order.rests_in
         job.starts = record.starts
-        job.delays = self._admissions.timings.delays(record.ticket, now)
+        job.delays = self._reservations.timings.delays(record.ticket, now)
 
     def heralded(self, order: LinkOrder, job: Job, now: int) -> None:
         job.period = order.period
         if not order.period % _RETIME_EVERY:
-            job.delays = self._admissions.timings.delays(order.record.ticket, now)
+            job.delays = self._reservations.timings.delays(order.record.ticket, now)
 
     def overstays(self, late_set: tuple[LinkOrder, int], now: int) -> None:
         """A set, known by its first half, that takes the reserve costs its own order a period.
@@ -86,10 +86,10 @@ class StandingOrders:
         Otherwise the next turn would take each qubit as soon as it is free.
         """
         end, (order, first_half) = self._end, late_set
-        job = self._admissions.jobs.get(order.name)
+        job = self._reservations.jobs.get(order.name)
         if not (job and order.record.grant and self._epochs.is_equipped()):
             return
-        if (at := self._admissions.policy.takes_reserve_at(job, first_half)) == NEVER:
+        if (at := self._reservations.policy.takes_reserve_at(job, first_half)) == NEVER:
             return
         if now < (at := end.clock.local_after(at)):
             end.alarms[self.overstays, late_set] = at
@@ -113,12 +113,12 @@ class StandingOrders:
         record = order.record
         if not any(each.lost and each.lost[-1].end > grant.position for each in record.cursors):
             return False
-        slow_ns = _hand_over_ns(self._admissions.timings.delays(record.ticket, now))
+        slow_ns = _hand_over_ns(self._reservations.timings.delays(record.ticket, now))
         return slow_ns > max(2 * order.planned_for_ns, order.margin_ns)
 
     def _plan_anew(self, order: LinkOrder, now: int) -> None:
         """Its grant misses periods, perhaps for a plan that is out of date."""
-        self._admissions.timings.retime(order.record.ticket, now)
+        self._reservations.timings.retime(order.record.ticket, now)
         self._end.fence(order, now)
 
 
