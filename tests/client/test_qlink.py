@@ -6,7 +6,7 @@ import math
 import pytest
 import qlink_interface as qlink
 
-from entlink import AsyncClient
+from entlink import AsyncClient, Basis, Z
 from entlink.client.qlink import QlinkAdapter
 from tests.support.cluster import FAST, PATIENCE_S
 
@@ -150,3 +150,44 @@ def test_a_request_that_is_no_longer_welcome_leaves_no_pairs_on_the_node(cluster
         return {r.error_code.name for r in responses if isinstance(r, qlink.ResError)}
 
     assert with_adapters(cluster, scenario) == {"EXPIRE", "OTHER"}
+
+
+def inherited(cluster, first_bases):
+    """The responses at both ends, if a client in those bases leaves its order to an adapter."""
+
+    async def main():
+        async with (
+            AsyncClient(cluster.credential("a", "alice")) as here,
+            AsyncClient(cluster.credential("b", "alice")) as first,
+            AsyncClient(cluster.credential("b", "alice")) as second,
+        ):
+            await first.accept("a/alice", bases=first_bases)
+            request = qlink.ReqMeasureDirectly(**COMMON, number=600)
+            ours = asyncio.create_task(flatten(QlinkAdapter(here, NODES).create(request)))
+            await anext(await first.receive())
+            await first.close(detach=True)
+            receiver = QlinkAdapter(second, NODES, receiver_basis=qlink.RandomBasis.CHSH)
+            await receiver.put(qlink.ReqReceive(remote_node_id=1, purpose_id=7))
+            return await asyncio.gather(ours, flatten(receiver.receive()))
+
+    return asyncio.run(main())
+
+
+def test_an_inherited_order_s_bases_are_named_as_they_were_measured(cluster):
+    ours, theirs = inherited(cluster, (Basis(math.pi / 2, weight=3), Z))
+    assert {response.measurement_basis.name for response in theirs} == {"X", "Z"}
+    fits = [
+        a.measurement_outcome ^ b.measurement_outcome == (a.bell_state.name in ODD_PARITY["Z"])
+        for a, b in zip(ours, theirs, strict=True)
+        if b.measurement_basis.name == "Z"
+    ]
+    assert sum(fits) / len(fits) > 0.85
+
+
+def test_pairs_in_a_basis_that_has_no_name_are_expired_at_both_ends(cluster):
+    ours, theirs = inherited(cluster, (Z, Basis(0.3)))
+    assert {response.error_code.name for response in theirs} == {"EXPIRE", "OTHER"}
+    errors = [response for response in ours if isinstance(response, qlink.ResError)]
+    expired = [range(error.sequence_number_low, error.sequence_number_high) for error in errors]
+    for pair in (response for response in ours if response not in errors):
+        assert any(pair.sequence_number in span for span in expired)

@@ -35,6 +35,8 @@ class StoredPair(Struct, frozen=True, gc=False):
     born_ns: int = 0
     """When it was made, or a little earlier."""
     decay_ms: float = 0.0
+    owner: str = ""
+    """`node/application` of the end that has the qubit. Only its clients accept the handle."""
 
     def age_ms(self, at_ns: int | None = None) -> float:
         """At a reading of `now_ns`, or now. It errs on the old side, and is 0 if lost."""
@@ -104,6 +106,8 @@ class StoredBlock(Block, frozen=True):
     """With `use_within_ms`: when the station bound them, which is one instant at both ends."""
     period: int | None = None
     """Each period of a standing order has one block: its set, or a lost one with no pairs."""
+    owner: str = ""
+    """As in each of its pairs."""
 
     def __iter__(self) -> Iterator[StoredPair]:
         fidelities, births = self.fidelities or [0.0] * len(self), self.born_ns or [0] * len(self)
@@ -122,6 +126,7 @@ class StoredBlock(Block, frozen=True):
                 self.in_doubt,
                 born_ns,
                 self.decay_ms,
+                self.owner,
             )
 
 

@@ -9,7 +9,7 @@ import math
 import re
 import secrets
 from collections import OrderedDict, deque
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
 import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found, unused-ignore]
@@ -110,7 +110,7 @@ class QlinkAdapter:
         except (Refused, Unanswered) as error:
             yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
             return
-        async for responses in self._responses(order, request.purpose_id, create_id, [*bases]):
+        async for responses in self._responses(order, request.purpose_id, create_id, bases):
             yield responses
 
     async def put(self, request: Any) -> None:
@@ -138,8 +138,9 @@ class QlinkAdapter:
             if match and (order.peer, int(match[1])) in self._welcome:
                 break
             order._abandon()
-        names = [*_bases(self._receiver_basis.name)]
-        async for responses in self._responses(order, int(match[1]), int(match[2]), names):
+        # An earlier client may have accepted the order, in other bases than this adapter's.
+        named = _bases("XYZ") | _bases("CHSH")
+        async for responses in self._responses(order, int(match[1]), int(match[2]), named):
             yield responses
 
     def claim(self, logical_qubit_id: int) -> StoredPair:
@@ -170,7 +171,7 @@ class QlinkAdapter:
         return Terms("keep", *asked, together=bool(request.atomic), hold_ms=self._hold_ms)
 
     async def _responses(
-        self, order: AsyncOrder[Any], purpose_id: int, create_id: int, basis_names: list[str]
+        self, order: AsyncOrder[Any], purpose_id: int, create_id: int, named: dict[str, Basis]
     ) -> Responses:
         common = {
             "create_id": create_id,
@@ -196,14 +197,17 @@ class QlinkAdapter:
                 recent.append(block)
                 while recent[0].end < block.position - 2 * WINDOW:
                     recent.popleft()
+                ids = block.ids
+                responses = [expiry(_number(ids[0]), _number(ids[-1]))]
                 if block.lost:
-                    ids = block.ids
-                    responses = [expiry(_number(ids[0]), _number(ids[-1]))]
+                    pass
                 elif isinstance(block, StoredBlock):
                     responses = self._kept(block, common)
-                else:
-                    responses = _measured(block, common, basis_names)
-                given = _number(block.ids[-1]) + 1
+                elif names := _names_of(block.basis_set, named):
+                    responses = _measured(block, common, names)
+                else:  # No response could state these bases, so the pairs are given up.
+                    order._abandon()
+                given = _number(ids[-1]) + 1
                 responses += expiries(voids.due(order.take_void(forget=True), given))
                 yield responses
         finally:
@@ -300,6 +304,22 @@ def _measured(block: MeasuredBlock, common: dict[str, int], basis_names: list[st
         )
         for pair, basis in zip(block, block.bases, strict=True)
     ]
+
+
+def _names_of(bases: Sequence[Basis], named: dict[str, Basis]) -> list[str] | None:
+    """The name of each basis by its axis, or None if one has no name."""
+    names = []
+    for basis in bases:
+        alike = (name for name in named if math.dist(_axis(named[name]), _axis(basis)) < 1e-9)
+        if (name := next(alike, None)) is None:
+            return None
+        names.append(name)
+    return names
+
+
+def _axis(basis: Basis) -> tuple[float, float, float]:
+    across = math.sin(basis.theta)
+    return across * math.cos(basis.phi), across * math.sin(basis.phi), math.cos(basis.theta)
 
 
 def _local_bases(request: Any) -> dict[str, Basis]:

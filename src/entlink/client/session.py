@@ -80,6 +80,8 @@ class Session:
         self.complaint = ""
         """Why the node last hung up."""
         self._clock, self._steady = clock, steady
+        self.owner = f"{credential.node}/{credential.app}"
+        """This end, as the handles of its qubits name it."""
         self._own_prefix = order_name(credential.node, credential.app, "")
         self._out = Outbox(2 * MAX_DRIFT + (0 if steady else MAX_SLEW))
         self.events = self._out.events
@@ -502,8 +504,10 @@ class Session:
         self._last_claim += 1
         own = self._out, self._clock, self._last_claim
         if is_standing:
-            return StandingOrder(name, peer, is_requester, SetStream(is_requester), *own)
-        return Order(name, peer, is_requester, PairStream(is_requester), *own)
+            return StandingOrder(
+                name, peer, is_requester, SetStream(is_requester, self.owner), *own
+            )
+        return Order(name, peer, is_requester, PairStream(is_requester, self.owner), *own)
 
     def _let_go(self, order: Order, now: int) -> None:
         """A receiver whose `resume` had no answer has not had the order, and may be offered it."""

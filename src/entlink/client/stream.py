@@ -56,6 +56,8 @@ class Cursor(Struct, frozen=True):
 
 class PairStream(Struct, eq=False, gc=False):
     at_requester: bool
+    owner: str
+    """This end, as `node/application`."""
     terms: Terms | None = None
     bases: tuple[Basis, ...] = ()
     seen: int = 0
@@ -117,7 +119,7 @@ class PairStream(Struct, eq=False, gc=False):
         head = order, start, "", list[int](), list[int](), now, True, self.at_requester
         if self.terms and self.terms.mode == "measure":
             return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt, skipped=count)
-        return StoredBlock(*head, [], in_doubt=in_doubt, skipped=count)
+        return StoredBlock(*head, [], owner=self.owner, in_doubt=in_doubt, skipped=count)
 
     def settle(self, position: int) -> None:
         self.settled = max(self.settled, position)
@@ -166,7 +168,9 @@ class PairStream(Struct, eq=False, gc=False):
         self.acknowledged = self.reported
         least = self.terms.min_at_delivery(pairs.decay_ms) if self.terms else 0
         bounds = _fidelities(pairs, now, least)
-        return StoredBlock(*head, bounds, pairs.born, pairs.decay_ms, pairs.heralded)
+        return StoredBlock(
+            *head, bounds, pairs.born, pairs.decay_ms, pairs.heralded, None, self.owner
+        )
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""
@@ -178,7 +182,7 @@ class PairStream(Struct, eq=False, gc=False):
         in_doubt = isinstance(pairs, wire.LostPairs) and pairs.in_doubt
         if self.terms and self.terms.mode == "measure":
             return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt)
-        return StoredBlock(*head, [], in_doubt=in_doubt)
+        return StoredBlock(*head, [], owner=self.owner, in_doubt=in_doubt)
 
     def acknowledge(self, through: int) -> None:
         """Move the saved cursor to `through`, and on over lost pairs, which need no saving.

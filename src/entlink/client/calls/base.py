@@ -56,11 +56,28 @@ class BaseClient(ABC):
 
     def release(self, pairs: Pairs) -> None:
         """Free these qubits for other orders. Lost pairs are skipped."""
-        if isinstance(pairs, StoredBlock):
+        if isinstance(pairs, StoredBlock) and pairs.owner == self.session.owner:
             ids = [] if pairs.lost else pairs.ids
         else:
-            ids = [pair.id for pair in as_list(pairs) if not pair.lost]
+            ids = [pair.id for pair in self._own_pairs(pairs) if not pair.lost]
         self._act(lambda: self.session.release(ids, now_ns()))
+
+    def _own_pairs(self, pairs: Pairs) -> list[StoredPair]:
+        """Both ends share a pair's ID, so the other end's handle would spend this end's qubit."""
+        listed, owner = (
+            [pairs] if isinstance(pairs, StoredPair) else list(pairs),
+            self.session.owner,
+        )
+        for pair in listed:
+            if not isinstance(pair, StoredPair):
+                raise InvalidRequest(f"expected stored pairs, not a {type(pair).__name__}")
+            is_this_end = pair.at_requester == pair.order.startswith(f"{owner}/")
+            if not (is_this_end and pair.owner in ("", owner)):
+                raise InvalidRequest(
+                    f"this handle of pair {pair.id} belongs to {pair.owner or 'the other end'}, "
+                    f"and this client is {owner}: give each client the pairs that it has read"
+                )
+        return listed
 
     @abstractmethod
     def _act(self, action: Callable[[], object]) -> None:
@@ -105,11 +122,3 @@ class BaseClient(ABC):
 
     def _tell(self, on_event: Callable[[events.Event], object], event: events.Event) -> None:
         on_event(event)
-
-
-def as_list(pairs: Pairs) -> list[StoredPair]:
-    listed = [pairs] if isinstance(pairs, StoredPair) else list(pairs)
-    for pair in listed:
-        if not isinstance(pair, StoredPair):
-            raise InvalidRequest(f"expected stored pairs, not a {type(pair).__name__}")
-    return listed

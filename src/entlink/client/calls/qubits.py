@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Sequence
 
 from entlink.client.blocks import StoredPair
-from entlink.client.calls.base import BaseClient, Pairs, as_list
+from entlink.client.calls.base import BaseClient, Pairs
 from entlink.client.calls.waiting import answer_to, patiently
 from entlink.client.errors import EntlinkError, InvalidRequest
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
@@ -59,7 +59,7 @@ def measure(
     With `phi_plus` at both ends, unrotated pairs give the outcomes of Φ+, in any bases.
     `after_ms` is as in `operate`.
     """
-    held = _held(pairs)
+    held = _held(client, pairs)
     bases = [basis] * len(held) if isinstance(basis, Basis) else list(basis)
     if len(bases) != len(held):
         raise InvalidRequest(f"{len(bases)} bases were given for {len(held)} pairs")
@@ -72,7 +72,9 @@ def measure(
 
 def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Steps[bool]:
     """Turn each qubit by `angle` radians. False if any had already been reclaimed."""
-    results = yield from operate(client, [wire.Rotation(p.id, axis, angle) for p in _held(pairs)])
+    results = yield from operate(
+        client, [wire.Rotation(p.id, axis, angle) for p in _held(client, pairs)]
+    )
     return None not in results
 
 
@@ -85,13 +87,13 @@ def correct(client: BaseClient, /, pairs: Pairs) -> Steps[bool]:
         wire.Rotation(pair.id, CORRECTION[pair.bell], math.pi)
         if pair.at_requester and pair.bell in CORRECTION
         else wire.Rotation(pair.id, "z", 0.0)
-        for pair in _held(pairs)
+        for pair in _held(client, pairs)
     ]
     return None not in (yield from operate(client, turns))
 
 
-def _held(pairs: Pairs) -> list[StoredPair]:
-    listed = as_list(pairs)
+def _held(client: BaseClient, pairs: Pairs) -> list[StoredPair]:
+    listed = client._own_pairs(pairs)
     for pair in listed:
         if pair.lost:
             raise InvalidRequest(f"pair {pair.id} was lost: this end has no qubit to act on")
