@@ -158,7 +158,7 @@ def test_periods_between_a_cursor_and_the_nodes_come_as_missed(script):
 
 
 def test_a_cursor_times_the_periods_while_the_node_has_no_clock(script):
-    script.session._clock = "boot"
+    script.session._orders._clock = "boot"
     order = script.acknowledged(STANDING)
     script.say(wire.Period(OWN, 0, 100))
     cursor = order.cursor

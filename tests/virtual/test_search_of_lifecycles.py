@@ -6,10 +6,9 @@ import signal
 import pytest
 
 from entlink.cli import main
-from entlink.client.session import Session
+from entlink.client.live_order import LiveOrder
 from entlink.lab.virtual.search import sweep as sweeping
 from entlink.lab.virtual.search.sweep import run_seed, sweep
-from entlink.model.orders import Reason
 from entlink.storage.interface import DiskError
 from entlink.storage.memory import MemoryDisk
 
@@ -74,14 +73,10 @@ def test_no_close_and_no_short_retention_time_breaks_a_promise(draw):
 
 
 def test_it_finds_a_close_that_fails_an_order_which_a_successor_fulfils(monkeypatch):
-    cancel = Session.cancel
+    def fail_at_once(order, reason, now):
+        order.end("failed", reason, now)
 
-    def fail_at_once_if_closed(session, order, now):
-        if session.closed:
-            order.end("failed", Reason.CANCELLED, now)
-        cancel(session, order, now)
-
-    monkeypatch.setattr(Session, "cancel", fail_at_once_if_closed)
+    monkeypatch.setattr(LiveOrder, "give_up", fail_at_once)
     results = sweep(range(40), jobs=1, draw="closing")
     assert any(each.kind == "contradiction" for result in results for each in result.failures)
 

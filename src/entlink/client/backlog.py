@@ -6,23 +6,23 @@ Requests for a link that is down wait at the node, which hangs up on a client th
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
-from entlink.client.order import Order
+from entlink.client.live_order import LiveOrder
 
 MAX_REPEATING = 256
 
 
 class ReconnectBacklog:
-    def __init__(self, awaits_answer: Callable[[Order], bool]) -> None:
-        self.by_peer: dict[str, deque[Order]] = {}
-        self._sent: dict[str, list[Order]] = {}
+    def __init__(self, awaits_answer: Callable[[LiveOrder], bool]) -> None:
+        self.by_peer: dict[str, deque[LiveOrder]] = {}
+        self._sent: dict[str, list[LiveOrder]] = {}
         self._awaits_answer = awaits_answer
 
-    def restart(self, orders: Iterable[Order]) -> None:
+    def restart(self, orders: Iterable[LiveOrder]) -> None:
         self.by_peer, self._sent = {}, {}
         for order in filter(self._awaits_answer, orders):
             self.by_peer.setdefault(order.peer, deque()).append(order)
 
-    def take(self) -> Iterator[Order]:
+    def take(self) -> Iterator[LiveOrder]:
         """The next few, as earlier ones are answered."""
         for peer, line in list(self.by_peer.items()):
             sent = self._sent[peer] = list(filter(self._awaits_answer, self._sent.get(peer, ())))

@@ -1,15 +1,17 @@
-"""The orders that a session knows of, and which of them next needs the clock."""
+"""The orders that a session knows of, with their timers and what a new connection is told."""
 
 import heapq
 from collections import OrderedDict
 from collections.abc import Iterator
-from operator import attrgetter
 
 from entlink.client.backlog import ReconnectBacklog
 from entlink.client.failures import HeardFailures
-from entlink.client.order import Order
+from entlink.client.live_order import LiveOrder
+from entlink.client.outbox import Outbox
 from entlink.client.past import MAX_PAST, Past
-from entlink.client.standing import StandingOrder
+from entlink.client.stages import ENDED, Awaits
+from entlink.client.standing import SetStream, StandingOrder
+from entlink.client.stream import PairStream
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER, SECOND
 
@@ -24,28 +26,58 @@ MAX_VOIDABLE = 16_384
 
 
 class OrderBook:
-    def __init__(self) -> None:
-        self.known: dict[str, Order] = {}
+    def __init__(self, out: Outbox, owner: str, clock: str) -> None:
+        self.known: dict[str, LiveOrder] = {}
         """Each is in one of the next four too."""
-        self.open: dict[str, Order] = {}
-        self.unrecorded: OrderedDict[str, Order] = OrderedDict()
-        self.finished: OrderedDict[str, Order] = OrderedDict()
-        self.voidable: OrderedDict[str, Order] = OrderedDict()
+        self.open: dict[str, LiveOrder] = {}
+        self.unrecorded: OrderedDict[str, LiveOrder] = OrderedDict()
+        self.finished: OrderedDict[str, LiveOrder] = OrderedDict()
+        self.voidable: OrderedDict[str, LiveOrder] = OrderedDict()
         self.failures = HeardFailures()
         self.past = Recent[str, Past](MAX_PAST)
         """Those that `finished` and `voidable` have no room for."""
         self.follow_ns = MIN_FOLLOW_NS
-        self.requests = ReconnectBacklog(lambda order: order.is_unanswered and not order.detached)
+        self.requests = ReconnectBacklog(lambda order: order.is_unanswered)
         self.verdicts = ReconnectBacklog(lambda order: self.unrecorded.get(order.name) is order)
-        self.endings = ReconnectBacklog(attrgetter("is_asking"))
+        self.endings = ReconnectBacklog(self._awaits_status)
         self.wake_at = NEVER
         """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
-        self.untimed: dict[Order, None] = {}
+        self.untimed: dict[LiveOrder, None] = {}
         """Those that may need an earlier timer. Pairs that are taken at once never get one."""
-        self._timers: list[tuple[int, int, Order]] = []
-        self._timers_set = 0
+        self._timers: list[tuple[int, int, LiveOrder]] = []
+        self._timers_set = self._last_claim = 0
+        self._out, self._owner, self._clock = out, owner, clock
 
-    def unfulfilled(self, active_since: int) -> Iterator[Order]:
+    @property
+    def is_repeating(self) -> bool:
+        """Whether a new connection has yet to be told of some orders that are over."""
+        return bool(self.endings.by_peer or self.verdicts.by_peer)
+
+    def repeat_all(self, disconnected_at: int, now: int) -> None:
+        """Tell a new connection where the orders stand. Most of them wait in a backlog."""
+        ended = list(self.unfulfilled(active_since=disconnected_at - self.follow_ns))
+        for order in ended:
+            order.ask_what_followed()
+        self.endings.restart(ended)
+        for order in self.endings.take():
+            order.repeat(now)
+        for order in self.open.values():
+            if not order.is_unanswered:
+                _repeat_with_cancel(order, now)
+        self.requests.restart(self.open.values())
+        self.verdicts.restart(self.unrecorded.values())
+        self.work_off_backlogs(now)
+
+    def work_off_backlogs(self, now: int) -> None:
+        for order in self.endings.take():
+            order.repeat(now)
+        for order in self.requests.take():
+            _repeat_with_cancel(order, now)
+        for order in self.verdicts.take():
+            order.repeat(now)
+            order.send_verdict(now)
+
+    def unfulfilled(self, active_since: int) -> Iterator[LiveOrder]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
         for order in (*self.voidable.values(), *self.finished.values()):
             is_recent = order.more_may_follow or order.active_at > active_since
@@ -54,17 +86,17 @@ class OrderBook:
             ):
                 yield order
 
-    def add(self, order: Order) -> None:
-        name = order.name
+    def add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
+        order = self._new(name, peer, is_requester, is_standing)
         if name in self.known:
-            self.known[name].is_asking = False
             for earlier in (self.unrecorded, self.finished, self.voidable):
                 earlier.pop(name, None)
         if not order.is_requester:
             self.failures.discard(name)
         self.known[name] = self.open[name] = order
+        return order
 
-    def remove(self, order: Order) -> None:
+    def remove(self, order: LiveOrder) -> None:
         """Forget it, unless its verdict may have to be repeated."""
         name = order.name
         if self.open.get(name) is order:
@@ -72,11 +104,10 @@ class OrderBook:
             self._close(order)
         elif self.known.get(name) is order and not order.is_requester:
             del self.known[name]
-            order.is_asking = False
             self.finished.pop(name, None)
             self.voidable.pop(name, None)
 
-    def review(self, order: Order) -> None:
+    def review(self, order: LiveOrder) -> None:
         """Call after anything that may have changed the order."""
         if order.is_over:
             self._file(order)
@@ -86,10 +117,16 @@ class OrderBook:
             self._stop_timer(order)  # or each period that was served would wake the client
             self.untimed[order] = None
 
-    def restore(self, order: Order, past: Past) -> None:
+    def restore(self, name: str, opened: int) -> LiveOrder | None:
+        """Bring back an order that was put away, if it is the one that the node speaks of."""
+        past = self.past.get(name)
+        if past is None or past.opened != opened:
+            return None
+        is_own, is_standing = name.startswith(f"{self._owner}/"), past.terms.periods is not None
+        order = self.known[name] = self._new(name, past.peer, is_own, is_standing)
         order.restore(past)
-        self.known[order.name] = order
         self._finish(order)
+        return order
 
     def set_timers(self) -> None:
         for order in self.untimed:
@@ -103,7 +140,7 @@ class OrderBook:
         if len(self._timers) > 4 * len(self.open) + 64:
             self._timers = sorted(t for t in self._timers if t[0] == t[2].scheduled_at)
 
-    def due(self, now: int) -> Iterator[Order]:
+    def due(self, now: int) -> Iterator[LiveOrder]:
         """The caller reviews each."""
         self.set_timers()
         while self.wake_at <= now:
@@ -112,19 +149,31 @@ class OrderBook:
             yield order
             self.set_timers()
 
-    def _stop_timer(self, order: Order) -> None:
+    def _new(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
+        self._last_claim += 1
+        known, end = (name, peer, is_requester), (is_requester, self._owner)
+        out, clock, claim = self._out, self._clock, self._last_claim
+        if is_standing:
+            return StandingOrder(*known, SetStream(*end), clock, _out=out, claim=claim)
+        return LiveOrder(*known, PairStream(*end), clock, _out=out, claim=claim)
+
+    def _awaits_status(self, order: LiveOrder) -> bool:
+        is_asking = order.awaits is Awaits.STATUS and order.stage is ENDED
+        return is_asking and self.known.get(order.name) is order
+
+    def _stop_timer(self, order: LiveOrder) -> None:
         order.scheduled_at, timers = NEVER, self._timers
         while timers and timers[0][0] != timers[0][2].scheduled_at:
             heapq.heappop(timers)
         self.wake_at = timers[0][0] if timers else NEVER
 
-    def _close(self, order: Order) -> None:
+    def _close(self, order: LiveOrder) -> None:
         del self.open[order.name]
         self.untimed.pop(order, None)
         if order.scheduled_at < NEVER:
             self._stop_timer(order)
 
-    def _file(self, order: Order) -> None:
+    def _file(self, order: LiveOrder) -> None:
         name = order.name
         if self.open.get(name) is order:
             self._close(order)
@@ -142,7 +191,7 @@ class OrderBook:
         elif not order.unrecorded and self.unrecorded.get(name) is order:
             self._finish(order)
 
-    def _finish(self, order: Order) -> None:
+    def _finish(self, order: LiveOrder) -> None:
         self.unrecorded.pop(order.name, None)
         if order.may_be_voided:
             self.voidable[order.name] = order
@@ -164,10 +213,16 @@ class OrderBook:
             del kept[order.name], self.known[order.name]
             self._put_away(order)
 
-    def _put_away(self, order: Order) -> None:
-        stream, outcome, order.is_asking = order.stream, order.outcome, False
+    def _put_away(self, order: LiveOrder) -> None:
+        stream, outcome = order.stream, order.outcome
         if outcome and order.opened and order.holding == order.is_requester:
             place = stream.acknowledged, stream.saved_lost, stream.settled, stream.last_seen
             past = Past(order.peer, order.opened, order.terms, outcome, *place)
             self.past.forget_before(outcome.at_ns - self.follow_ns)
             self.past.put(order.name, past, outcome.at_ns)
+
+
+def _repeat_with_cancel(order: LiveOrder, now: int) -> None:
+    order.repeat(now)
+    if order.cancelling:
+        order.send_cancel(now)

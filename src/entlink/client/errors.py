@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from entlink.model.orders import Quote, Reason
-from entlink.wire.client_messages import Status
+from entlink.wire.client_messages import Error, Status
 
 
 class EntlinkError(Exception):
@@ -86,3 +86,9 @@ class HeldElsewhere(EntlinkError):
         status = self.status
         hint = "" if status.attended else ": if that client is gone, use `resume`"
         return f"{status.order} belongs to another client, and is {status.state}{hint}"
+
+
+def error_for(error: Error) -> EntlinkError:
+    """The exception that an `error` line stands for."""
+    kinds = {"denied": Denied, "version": ProtocolError, "too_fast": NodeBusy, "busy": NodeBusy}
+    return kinds.get(error.code, InvalidRequest)(error.message)

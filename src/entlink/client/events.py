@@ -1,39 +1,18 @@
 """What a session tells its application."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING, Literal
-
 from msgspec import Struct
 
 from entlink.client.blocks import Block
 from entlink.client.errors import EntlinkError
+from entlink.client.order import Order
+from entlink.client.order import Outcome as Outcome
 from entlink.model.orders import Lost, Quote, Reason
 from entlink.wire import client_messages as wire
-
-if TYPE_CHECKING:
-    from entlink.client.order import Order
 
 Answer = (
     wire.Ok | wire.Error | wire.Quoted | wire.Status | wire.Orders | wire.Results | wire.Links
     | wire.Report
 )  # fmt: skip
-OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
-
-
-class Outcome(Struct, frozen=True, gc=False):
-    """How an order ended. Its holder never gets `unconfirmed`, unless it is taken over."""
-
-    state: OutcomeState
-    reason: Reason | None
-    at_ns: int
-
-    @property
-    def fulfilled(self) -> bool:
-        return self.state == "fulfilled"
-
-    def __str__(self) -> str:
-        return f"{self.state}: {self.reason}" if self.reason else self.state
 
 
 class Event(Struct, frozen=True):

@@ -11,6 +11,9 @@ from entlink.wire import client_messages as wire
 
 MAX_LONG_HOLDS = 4_096
 """Qubits that have not been freed: far more than a node can hold at once."""
+MAX_UNSENT_RELEASES = 4_096
+"""Releases that wait for a connection. The node reclaims any others when their hold is up."""
+RELEASES_PER_LINE = 256
 
 
 class Outbox:
@@ -28,7 +31,13 @@ class Outbox:
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""
         self._long_holds: dict[str, int] = {}  # until when, by pair
+        self.unsent_releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
         self._lines: list[bytes] = []
+        self._last_ref = 0
+
+    def next_ref(self) -> int:
+        self._last_ref += 1
+        return self._last_ref
 
     def hold(self, block: Block, until: int) -> None:
         """These qubits are to be released if the client closes before then."""
@@ -58,10 +67,17 @@ class Outbox:
             if by < self.due_at:
                 self.due_at = by
 
-    def send_first(self, request: wire.Request) -> None:
-        """At once, and ahead of any lines that are only waiting for company."""
-        self._lines.insert(0 if self.due_at else len(self._lines), encode(request))
-        self.due_at = 0
+    def release(self, pairs: list[str], now: int) -> None:
+        """A release goes at once, ahead of any lines that are only waiting for company."""
+        self.freed(pairs)
+        if not self.online:
+            self.unsent_releases.extend(pairs)
+            return
+        while pairs:
+            line = encode(wire.Release(pairs[:RELEASES_PER_LINE], now=now))
+            self._lines.insert(0 if self.due_at else len(self._lines), line)
+            self.due_at = 0
+            del pairs[:RELEASES_PER_LINE]
 
     def advance(self, now: int) -> None:
         if now >= self.due_at:

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from entlink.client.events import Outcome
+from entlink.client.order import Outcome
 from entlink.model.orders import Terms
 from entlink.model.runs import Runs
 from entlink.wire.client_messages import Landmark

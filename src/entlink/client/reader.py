@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from entlink.client.blocks import Block
 from entlink.client.errors import ClientClosed
 from entlink.client.events import Outcome
+from entlink.client.live_order import live
 from entlink.client.order import Order
 from entlink.client.session import Session
 from entlink.client.stream import Cursor
@@ -34,7 +35,7 @@ class Reader(Generic[B]):
 
     def __init__(self, session: Session, order: Order, *, auto_ack: bool) -> None:
         self.session = session
-        self.order = order
+        self.order = order = live(order)
         self._auto_ack = auto_ack
         self._given = order.unread_from
         self._finished = False

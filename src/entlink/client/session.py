@@ -6,7 +6,6 @@ is a fresh reading of one monotonic clock.
 """
 
 import logging
-from collections import deque
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -15,20 +14,15 @@ from entlink.client.blocks import Block
 from entlink.client.book import MIN_FOLLOW_NS, OrderBook
 from entlink.client.codec import LineReader, check
 from entlink.client.credential import Credential
-from entlink.client.errors import (
-    ClientClosed,
-    Denied,
-    EntlinkError,
-    InvalidRequest,
-    NodeBusy,
-    ProtocolError,
-)
-from entlink.client.last_words import UnrecordedReports
+from entlink.client.errors import ClientClosed, Denied, EntlinkError, InvalidRequest, error_for
 from entlink.client.leavings import Leavings
+from entlink.client.live_order import LiveOrder, live
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
-from entlink.client.standing import SetStream, StandingOrder
-from entlink.client.stream import Cursor, PairStream
+from entlink.client.questions import Question as Question
+from entlink.client.questions import Questions
+from entlink.client.stages import HEIR
+from entlink.client.stream import Cursor
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
@@ -39,25 +33,11 @@ from entlink.wire import client_messages as wire
 logger = logging.getLogger("entlink.client")
 
 MAX_OPEN_ORDERS = 8_192
-MAX_QUESTIONS = 1_024
-MAX_UNSENT_RELEASES = 4_096
-"""Releases that wait for a connection. The node reclaims any others when their hold is up."""
-RELEASES_PER_LINE = 256
 LONG_READ_BYTES = 16 * 1024
 CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its orders, and save its last words."""
 
-Question = (
-    wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
-    | wire.GetLinks | wire.Inspect | wire.Drain
-)  # fmt: skip
-_NEWS_OF_AN_ORDER = Order.news.keys() - {wire.Status}  # which may answer a question
-
-
-def error_for(error: wire.Error) -> EntlinkError:
-    """The exception that an `error` line stands for."""
-    kinds = {"denied": Denied, "version": ProtocolError, "too_fast": NodeBusy, "busy": NodeBusy}
-    return kinds.get(error.code, InvalidRequest)(error.message)
+_NEWS_OF_AN_ORDER = LiveOrder.news.keys() - {wire.Status}  # That may answer a question.
 
 
 class Session:
@@ -79,7 +59,7 @@ class Session:
         self.rejection: EntlinkError | None = None
         self.complaint = ""
         """Why the node last hung up."""
-        self._clock, self._steady = clock, steady
+        self._steady = steady
         self.owner = f"{credential.node}/{credential.app}"
         """This end, as the handles of its qubits name it."""
         self._own_prefix = order_name(credential.node, credential.app, "")
@@ -87,15 +67,11 @@ class Session:
         self.events = self._out.events
         """Those that `next_event` has yet to give. A host may pop them itself."""
         self._reader = LineReader()
-        self._orders = OrderBook()
-        self._leavings = Leavings()
-        self._last_words = UnrecordedReports()
+        self._orders = OrderBook(self._out, self.owner, clock)
+        self._leavings = Leavings(self._out, self._orders)
+        self._questions = Questions(self._out)
         self._lifeline: Lifeline | None = None
-        self._questions: dict[int, Question] = {}
-        self._accepting: wire.Accept | None = None
-        self._accepted: wire.Accept | None = None
-        self._releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
-        self._last_ref = self._last_order = self._last_claim = 0
+        self._last_order = 0
         self._disconnected_at = NEVER
 
     # The host's side
@@ -111,27 +87,13 @@ class Session:
         )
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
-        for line in (*self._last_words.again(now), *self._leavings.lines(now)):
-            out.send(line)
-        ended = list(orders.unfulfilled(active_since=self._disconnected_at - orders.follow_ns))
-        for order in ended:
-            order.is_asking = order.declined is None and not order.detached
-        orders.endings.restart(ended)
-        for order in orders.endings.take():
-            order.repeat(now)
-        for order in orders.open.values():
-            if not order.is_unanswered:
-                self._repeat(order, now)
-        orders.requests.restart(orders.open.values())
-        orders.verdicts.restart(orders.unrecorded.values())
-        self._work_off_backlogs(now)
-        for question in self._questions.values():
-            if type(question) is not wire.Accept:
-                self._send(question, now)
-        releases, self._releases = self._releases, deque(maxlen=MAX_UNSENT_RELEASES)
-        self.release(releases, now)
-        self._repeat_accept(now)
-        self._sync_if_due(now)
+        self._leavings.repeat(now)
+        orders.repeat_all(self._disconnected_at, now)
+        self._questions.repeat(now)
+        out.release(list(out.unsent_releases), now)
+        out.unsent_releases.clear()
+        self._questions.repeat_accept(now)
+        self._leavings.sync_if_due(now)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
@@ -149,9 +111,9 @@ class Session:
                 self._receive(message, now)
         orders = self._orders
         if orders.requests.by_peer or orders.verdicts.by_peer or orders.endings.by_peer:
-            self._work_off_backlogs(now)
-        if self._last_words.is_due:
-            self._sync_if_due(now)
+            orders.work_off_backlogs(now)
+        if self._leavings.needs_sync:
+            self._leavings.sync_if_due(now)
         if self.closed:
             self._finish_closing(now)
 
@@ -188,12 +150,12 @@ class Session:
 
     @property
     def is_accepting(self) -> bool:
-        return bool(self._accepting and self._accepting.senders)
+        return bool(self._questions.accepting and self._questions.accepting.senders)
 
     @property
     def settled(self) -> bool:
         """Whether the nodes have recorded every verdict so far, and closing has no more to do."""
-        is_closing = self.closed and (self._is_lingering or self._releases)
+        is_closing = self.closed and (self._is_lingering or self._out.unsent_releases)
         return not (self._orders.unrecorded or is_closing)
 
     @property
@@ -203,7 +165,7 @@ class Session:
 
     @property
     def _is_lingering(self) -> bool:
-        return bool(self._orders.open) or not self._last_words.are_safe
+        return bool(self._orders.open) or not self._leavings.are_safe
 
     # The application's side
 
@@ -243,7 +205,7 @@ class Session:
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
         submitted: int | None = None,
         may_repeat: bool = False,
-    ) -> Order:
+    ) -> LiveOrder:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
 
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
@@ -260,14 +222,13 @@ class Session:
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer, True, terms.periods is not None)
-        order.may_be_anothers = may_repeat
-        order.place(request)
+        order.place(request, may_repeat=may_repeat)
         self._orders.review(order)
         return order
 
     def resume(
         self, cursor: Cursor, now: int, *, if_gone: str | None = None, report_gap: bool = False
-    ) -> Order:
+    ) -> LiveOrder:
         """Carry on with a resumable order where an earlier client, now gone, left off.
 
         With `if_gone`, the node declines unless that client has let go, or had this lifeline.
@@ -282,57 +243,38 @@ class Session:
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
         order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
-        order.if_gone, order.reports_gap = if_gone, report_gap
-        order.resume_from(cursor, now)
+        order.resume_from(cursor, if_gone, report_gap, now)
         return order
 
     def accept(self, senders: Sequence[str], now: int, **limits: Any) -> int:
         """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
-        for line in self._leavings.welcome_back(now):
-            self._out.send(line)
-        ref = self.ask(
-            wire.Accept, now, senders=tuple(senders), lifeline=self._out.lifeline, **limits
-        )
-        question = self._questions[ref]
-        assert isinstance(question, wire.Accept)
-        self._accepting = question
-        return ref
+        self._leavings.welcome_back(now)
+        lifeline = self._out.lifeline
+        return self.ask(wire.Accept, now, senders=tuple(senders), lifeline=lifeline, **limits)
 
     def take(self, order: Order, now: int) -> Block | None:
         """The order's next pairs. This is their delivery, and `now` is its time."""
-        block = order.take(now)
+        block = (order := live(order)).take(now)
         self._orders.review(order)
         return block
 
     def acknowledge(self, order: Order, through: int, now: int) -> None:
         """The measured pairs before `through` are saved, and the node may erase them."""
-        order.acknowledge(through, now)
+        live(order).acknowledge(through, now)
 
     def release(self, pair_ids: Iterable[str], now: int) -> None:
         """Free delivered qubits. Never name a lost pair: the node reclaims those."""
-        self._out.freed(pairs := list(pair_ids))
-        if not self._out.online:
-            self._releases.extend(pairs)
-            return
-        while pairs:
-            self._out.send_first(wire.Release(pairs[:RELEASES_PER_LINE], now=now))
-            del pairs[:RELEASES_PER_LINE]
+        self._out.release(list(pair_ids), now)
 
     def cancel(self, order: Order, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
-        order.expire(now)
-        if not order.is_over and not order.cancelling:
-            order.cancel(now)
-            self._send_cancel(order, now)
+        (order := live(order)).cancel(now)
         self._orders.review(order)
 
     def abandon(self, order: Order, now: int) -> None:
         """Give up placing it. Unlike `cancel`, this spares an earlier client's order of that ID."""
-        if order.is_resumable and not order.is_unanswered:
-            self.cancel(order, now)
-        else:
-            order.give_up(Reason.CANCELLED, now)
-            self._orders.review(order)
+        (order := live(order)).give_up(Reason.CANCELLED, now)
+        self._orders.review(order)
 
     def detach(self, order: Order, now: int, *, is_unseen: bool = False) -> None:
         """Leave a measured or standing order running, for another client to resume.
@@ -343,25 +285,17 @@ class Session:
             raise InvalidRequest(
                 "only a measured or standing order can be resumed by another client"
             )
-        order.resuming |= is_unseen
-        self._let_go(order, now)
-        self._sync_if_due(now)
+        self._leavings.let_go(live(order), now, is_unseen=is_unseen)
+        self._leavings.sync_if_due(now)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
         """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
         self.ensure_open()
-        if len(self._questions) >= MAX_QUESTIONS:
-            raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
-        self._last_ref += 1
-        question = kind(now=now, ref=self._last_ref, **fields)
-        check(question)
-        self._questions[question.ref] = question
-        self._out.send(question)
-        return question.ref
+        return self._questions.ask(kind, fields, now)
 
     def forget(self, ref: int) -> None:
         """Stop waiting for an answer. An `accept` still stands."""
-        self._questions.pop(ref, None)
+        self._questions.forget(ref)
 
     def close(self, now: int, *, detach: bool = False) -> None:
         """Cancel this client's orders and free its qubits. The host then lingers until `settled`.
@@ -371,7 +305,7 @@ class Session:
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
             self.release(self._out.still_held(now), now)
-        self._sync_if_due(now)
+        self._leavings.sync_if_due(now)
 
     def ensure_open(self) -> None:
         if self.closed:
@@ -404,7 +338,7 @@ class Session:
     def _route(self, message: Any, now: int) -> None:
         order = self._orders.known.get(message.order)
         if order is None and type(message) is wire.Status and message.holding:
-            order = self._restored(message.order, message.opened)
+            order = self._orders.restore(message.order, message.opened)
             if order is None and message.peer and not message.claim:  # Its node awaits a verdict.
                 self._out.send(wire.LetGo(message.order, message.peer, now=now))
         if order:
@@ -413,7 +347,7 @@ class Session:
 
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
         name, is_standing = incoming.order, incoming.terms.periods is not None
-        order = self._orders.known.get(name) or self._restored(name, incoming.opened)
+        order = self._orders.known.get(name) or self._orders.restore(name, incoming.opened)
         if order and (order.opened == incoming.opened or not (order.opened or order.is_over)):
             if not (order.is_over or order.resuming):
                 order.offered(incoming, now)
@@ -422,54 +356,19 @@ class Session:
         if order:  # The nodes have forgotten it, and its name is now another order's.
             order.end("unconfirmed", Reason.HISTORY_LOST, now)
             self._orders.review(order)
-        order = self._add(name, incoming.peer, False, is_standing)
+        self._leavings.take_back(name)
+        order = self._orders.add(name, incoming.peer, False, is_standing)
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
 
-    def _restored(self, name: str, opened: int) -> Order | None:
-        past = self._orders.past.get(name)
-        if past is None or past.opened != opened:
-            return None
-        is_own, is_standing = name.startswith(self._own_prefix), past.terms.periods is not None
-        self._orders.restore(order := self._new(name, past.peer, is_own, is_standing), past)
-        return order
-
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
         assert answer.ref is not None
-        if answer.ref == self._last_words.ref:
-            self._last_words.answered()
-        question = self._questions.pop(answer.ref, None)
+        self._leavings.answered(answer.ref)
         if isinstance(answer, wire.Status) and answer.state == "failed":
             name, peer, terms = answer.order, answer.peer, answer.terms
             if terms and peer == origin_of(name):
                 self._orders.failures.add(name, peer, terms, answer.reason, now, answer.opened)
-        elif isinstance(answer, wire.Results) and isinstance(question, wire.Operate):
-            self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
-        if type(question) is wire.Accept:
-            self._accept_answered(question, answer, now)
-        elif self._accepting and answer == wire.Ok(self._accepting.ref):  # Its call has given up.
-            self._accept_answered(self._accepting, answer, now)
-        if question:
-            self.events.append(events.Answered(now, answer.ref, answer))
-
-    def _accept_answered(self, accept: wire.Accept, answer: events.Answer, now: int) -> None:
-        """A new connection is sent only the last. Unless refused, that replaces the others."""
-        earlier = [
-            q for q in self._questions.values() if type(q) is wire.Accept and q.ref < accept.ref
-        ]
-        if isinstance(answer, wire.Ok):
-            self._accepted = accept
-            for replaced in earlier:
-                del self._questions[replaced.ref]
-                self.events.append(events.Answered(now, replaced.ref, wire.Ok(replaced.ref)))
-        elif accept is self._accepting:
-            self._accepting = earlier[-1] if earlier else self._accepted
-            self._repeat_accept(now)
-
-    def _repeat_accept(self, now: int) -> None:
-        if accept := self._accepting:
-            accept.again |= accept.ref not in self._questions
-            self._send(accept, now)
+        self._questions.answered(answer.ref, answer, now)
 
     def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:
         if welcome.node != self.credential.node:
@@ -490,68 +389,11 @@ class Session:
 
     # Shared steps
 
-    def _open(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
+    def _open(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        return self._add(name, peer, is_requester, is_standing)
-
-    def _add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
-        self._leavings.discard(name)
-        self._orders.add(order := self._new(name, peer, is_requester, is_standing))
-        return order
-
-    def _new(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> Order:
-        self._last_claim += 1
-        own = self._out, self._clock, self._last_claim
-        if is_standing:
-            return StandingOrder(
-                name, peer, is_requester, SetStream(is_requester, self.owner), *own
-            )
-        return Order(name, peer, is_requester, PairStream(is_requester, self.owner), *own)
-
-    def _let_go(self, order: Order, now: int) -> None:
-        """A receiver whose `resume` had no answer has not had the order, and may be offered it."""
-        offer_again = order.resuming and not order.is_requester
-        if self._orders.known.get(order.name) is order and not order.detached:
-            self._out.send(wire.LetGo(order.name, order.peer, offer_again, now=now))
-            self._leavings.add(order, offer_again, now)
-            if order.has_acknowledged:
-                self._last_words.add(order.last_ack(now))
-        order.detach(now)
-        self._orders.remove(order)
-
-    def _send(self, question: Question, now: int) -> None:
-        question.now = now
-        self._out.send(question)
-
-    def _repeat(self, order: Order, now: int) -> None:
-        order.repeat(now)
-        if order.cancelling:
-            self._send_cancel(order, now)
-
-    def _work_off_backlogs(self, now: int) -> None:
-        for order in self._orders.endings.take():
-            order.repeat(now)
-        for order in self._orders.requests.take():
-            self._repeat(order, now)
-        for order in self._orders.verdicts.take():
-            order.repeat(now)
-            order.send_verdict(now)
-
-    def _send_cancel(self, order: Order, now: int) -> wire.Cancel:
-        self._last_ref += 1
-        cancel = wire.Cancel(order.name, peer=order.peer, ref=self._last_ref, now=now)
-        self._out.send(cancel)
-        return cancel
-
-    def _sync_if_due(self, now: int) -> None:
-        """One at a time, and only after all that a new connection has to repeat."""
-        words, orders = self._last_words, self._orders
-        is_repeating = orders.endings.by_peer or orders.verdicts.by_peer
-        if words.is_due and words.ref is None and self._out.online and not is_repeating:
-            self._last_ref += 1
-            words.asked(self._last_ref)
-            self._out.send(wire.Sync(ref=self._last_ref, now=now))
+        self._leavings.take_back(name)
+        return self._orders.add(name, peer, is_requester, is_standing)
 
     def _reject(self, error: EntlinkError, now: int) -> None:
         self.rejection = error
@@ -564,34 +406,29 @@ class Session:
     def _shut(self, reason: Reason, now: int, *, detach: bool) -> None:
         """Another client could fulfil a resumable order, so only the nodes can fail that."""
         self.closed, self.closed_at = True, min(self.closed_at, now + CLOSING_NS)
-        self._accepting = None
-        self._questions.clear()
-        for order in list(self._orders.open.values()):
+        self._questions.forget_all()
+        orders, leavings = self._orders, self._leavings
+        for order in list(orders.open.values()):
             order.expire(now)
-            if order.is_over:
-                pass
-            elif not order.holding or (detach and order.is_resumable and not order.cancelling):
-                if order.cancelling or (order.is_heir and not detach):
-                    self._last_words.add(self._send_cancel(order, now))
+            is_left = not order.holding or (detach and order.is_resumable and not order.cancelling)
+            if is_left and not order.is_over:
+                if order.cancelling or (order.role is HEIR and not detach):
+                    leavings.keep_saying(order.send_cancel(now))
                 order.abandon_stored_pairs(now)
-                self._let_go(order, now)
-                continue
-            elif order.is_resumable and not order.is_unanswered:
-                self.cancel(order, now)
+                leavings.let_go(order, now)
             else:
                 order.give_up(reason, now)
-            self._orders.review(order)
-        orders = self._orders
+                orders.review(order)
         ended = orders.unfulfilled(active_since=now - orders.follow_ns)
         repeated = *orders.open.values(), *orders.unrecorded.values(), *ended  # by `resume`
-        self._last_words.is_due |= any(order.has_acknowledged for order in repeated)
+        leavings.needs_sync |= any(order.has_acknowledged for order in repeated)
         self._out.hurry()
         self._finish_closing(now)
 
     def _finish_closing(self, now: int) -> None:
         if now >= self.closed_at:
             for order in list(self._orders.open.values()):
-                self._let_go(order, now)
-            self._last_words.give_up()
+                self._leavings.let_go(order, now)
+            self._leavings.give_up()
         if self._lifeline and not self._orders.open:
             self._lifeline.cut()

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.blocks import Block, StoredBlock
-from entlink.client.events import OutcomeState
-from entlink.client.order import Order
+from entlink.client.live_order import LiveOrder
+from entlink.client.order import OutcomeState
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.orders import Reason
 from entlink.model.runs import reaching
@@ -49,7 +49,7 @@ class SetStream(PairStream, eq=False, gc=False):
         return super().lose(now)
 
 
-class StandingOrder(Order, eq=False):
+class StandingOrder(LiveOrder, eq=False):
     stream: SetStream
     _timed_period: int = 0
     _missed_at: int = NEVER  # when that period is, unless it has had a set
@@ -79,11 +79,11 @@ class StandingOrder(Order, eq=False):
     def _periods(self) -> int:
         return (self.stream.terms and self.stream.terms.periods) or 0
 
-    def resume_from(self, cursor: Cursor, now: int) -> None:
+    def resume_from(self, cursor: Cursor, if_gone: str | None, report_gap: bool, now: int) -> None:
         self.stream.skip_periods(cursor.period or 0)
         if self._clock and cursor.clock == self._clock:
             self._timed_period, self._saved_missed_at = cursor.period or 0, cursor.missed_at
-        super().resume_from(cursor, now)
+        super().resume_from(cursor, if_gone, report_gap, now)
 
     def take(self, now: int) -> Block | None:
         """Voids count as saved once the application comes back from a later block."""
@@ -141,7 +141,7 @@ class StandingOrder(Order, eq=False):
         super()._skip_to(position, news, now)
         if news.period > given:
             stream.skip_periods(news.period)
-            if self.reports_gap and not self.is_over:
+            if self._reports_gap and not self.is_over:
                 stream.periods_given, stream.periods_in_doubt = given, news.period
                 self._out.events.append(events.PairsReady(now, self))
 
@@ -191,7 +191,7 @@ class StandingOrder(Order, eq=False):
     def _resumption(self, now: int) -> wire.Resume:
         return replace(super()._resumption(now), period=self.stream.periods_given)
 
-    news = Order.news | {wire.StoredPairs: _receive_pairs, wire.Period: _receive_period}
+    news = LiveOrder.news | {wire.StoredPairs: _receive_pairs, wire.Period: _receive_period}
 
 
 def _period_of(pairs: Pairs) -> int | None:

@@ -145,9 +145,8 @@ class PairStream(Struct, eq=False, gc=False):
             return "repeated"  # Two old disks have given the order another past.
         self.seen += count - repeated
         self._last_pair = pairs.prefix, pairs.seqs[-1]
-        if (
-            self.both_ends_restarted or type(pairs) is wire.StoredPairs
-        ):  # A grant can be closed anew.
+        # Old disks can change the past, and a grant of stored pairs can be closed anew.
+        if self.both_ends_restarted or type(pairs) is wire.StoredPairs:
             self.last_seen = self.seen - 1, pair_id(*self._last_pair)
         if not self.waiting:
             self.expires_at = _expiry(pairs)

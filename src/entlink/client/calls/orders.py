@@ -26,7 +26,7 @@ from entlink.client.errors import (
     Refused,
     Unanswered,
 )
-from entlink.client.order import Order
+from entlink.client.live_order import LiveOrder
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
@@ -161,7 +161,7 @@ def create(
 
 
 def _inherit(
-    client: BaseClient, order: Order, status: wire.Status, auto_ack: bool
+    client: BaseClient, order: LiveOrder, status: wire.Status, auto_ack: bool
 ) -> Steps[Reader[Any]]:
     """Carry on with an earlier client's resumable order. Of another, only the end is left."""
     terms, name = order.terms, order.name

@@ -5,9 +5,9 @@ from contextlib import suppress
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.errors import NodeBusy, NodeUnreachable, ProtocolError
+from entlink.client.errors import NodeBusy, NodeUnreachable, ProtocolError, error_for
+from entlink.client.questions import Question
 from entlink.client.reader import Steps, T
-from entlink.client.session import Question, error_for
 from entlink.model.time import NEVER, SECOND
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire

@@ -1,0 +1,165 @@
+"""Hands one order's pairs and voids to the application, and acknowledges them to the node."""
+
+from operator import index
+
+from msgspec import field
+
+from entlink.client import events
+from entlink.client.blocks import Block
+from entlink.client.errors import InvalidRequest
+from entlink.client.order import Order
+from entlink.client.outbox import Outbox
+from entlink.model.limits import SHORT_HOLD_NS
+from entlink.model.orders import Terms
+from entlink.model.physics import Basis
+from entlink.model.runs import Runs
+from entlink.model.time import MS, NEVER
+from entlink.wire import client_messages as wire
+
+RELEASE_SLACK_NS = 5 * MS
+
+
+class Delivery(Order, eq=False, kw_only=True):
+    """The half of `LiveOrder` that never changes the order's stage."""
+
+    _out: Outbox
+    active_at: int = -NEVER
+    """When the order last did something that the nodes may have more to say about."""
+    _keeps: bool = False  # The order is known to be for stored pairs.
+    _reports_gap: bool = False  # The application is told of positions that it is moved past.
+    _is_forfeited: bool = False  # No client will ever save the order's measured pairs.
+    _release_by: int = 0  # By then the application should have released what it last took.
+    _unread: list[Block] = field(default_factory=list)  # These are lost, and not yet taken.
+    _overdue_since: int = NEVER  # The holder found then that it had not run at its deadline.
+
+    @property
+    def has_blocks(self) -> bool:
+        """If not, `take` would give nothing."""
+        return bool(self.stream.waiting or self._unread)
+
+    @property
+    def unread_from(self) -> int:
+        """The application has been given every position before this."""
+        return self._unread[0].position if self._unread else self.stream.reported
+
+    @property
+    def may_be_voided(self) -> bool:
+        """Whether the order has pairs that the other end may yet turn out to have lost."""
+        is_whole = (
+            self.outcome and self.outcome.fulfilled and not (self._keeps and self.is_resumable)
+        )
+        return self.stream.seen > 0 and not is_whole
+
+    def acknowledge(self, through: int, now: int) -> None:
+        try:
+            through = index(through)
+        except TypeError:
+            raise InvalidRequest(f"a position is a whole number, not {through!r}") from None
+        if not 0 <= through <= self.stream.reported:
+            raise InvalidRequest(
+                f"cannot acknowledge {through} pairs of {self.name}: "
+                f"{self.stream.reported} have been handed over"
+            )
+        before = self.stream.acknowledged
+        self.stream.acknowledge(through)
+        self.voids.blocks_saved(through)
+        self._send_ack(before, now)
+
+    def take_void(self, *, forget: bool = False) -> Runs:
+        return self.voids.take(forget_before=self.stream.settled if forget else 0)
+
+    def abandon_stored_pairs(self, now: int) -> None:
+        """Nobody will take the waiting pairs, and the other end should hear so at once."""
+        self._report_losses(now, barred=self._keeps)
+
+    def forfeit(self, now: int) -> None:
+        """Unsaved pairs would use up the application's room at its node for the retention time."""
+        if not (self._keeps or self.detached):
+            acknowledged, self._is_forfeited = self.stream.acknowledged, True
+            self.stream.disown_unsaved()
+            self._send_ack(acknowledged, now)
+            self._report_losses(now)
+
+    def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
+        self.stream.terms, self.stream.bases = terms, bases
+        self._keeps = terms is not None and terms.mode == "keep"
+        self.is_resumable = terms is None or terms.is_resumable
+
+    def _hand_over(self, now: int) -> Block:
+        """Deliver the next pairs in line, which must not have expired."""
+        stream = self.stream
+        acknowledged = stream.acknowledged
+        block = stream.deliver(now)
+        if not self._keeps:
+            self.voids.block_given(stream.reported)
+        elif 0 < (hold_ns := self.terms.hold_ns) <= SHORT_HOLD_NS:
+            self._release_by = now + hold_ns + RELEASE_SLACK_NS
+        elif hold_ns:
+            self._out.hold(block, now + hold_ns)
+        self._out.events.append(events.PairsReported(now, self, block))
+        self._send_ack(acknowledged, now)
+        if stream.waiting:
+            self._report_losses(now)
+        return block
+
+    def _announce_pairs(self, now: int) -> None:
+        is_ending = self.outcome or self._is_forfeited or now >= self._overdue_since
+        if now >= self.stream.expires_at or is_ending:
+            self._report_losses(now)
+        if self.stream.waiting and not self._request:
+            self._out.events.append(events.PairsReady(now, self))
+
+    def _report_losses(self, now: int, *, barred: bool = False) -> None:
+        """Report the pairs at the head of the line that can no longer be handed over."""
+        stream = self.stream
+        if not stream.waiting or (self._request and not self.outcome):
+            return
+        has_failed = self.outcome is not None or now >= self._overdue_since
+        barred |= self._is_forfeited
+        barred |= has_failed and (self._keeps or self._request is not None)
+        reported, acknowledged = stream.reported, stream.acknowledged
+        while stream.waiting and (barred or now >= stream.expires_at):
+            block = stream.lose(now)
+            self._unread.append(block)
+            self._out.events.append(events.PairsReported(now, self, block))
+        if stream.reported > reported:
+            self._out.events.append(events.PairsReady(now, self))
+            self._send_ack(acknowledged, now)
+            self._note_missed_pair(now)
+
+    def _add_voids(self, runs: Runs, now: int) -> None:
+        if not self.is_resumable and self.outcome and self.outcome.fulfilled:
+            return  # The other end had every pair. Only a later client there can have missed any.
+        for positions, run in self.voids.add(runs):
+            self._out.events.append(events.PairsVoided(now, self, positions, run))
+        if self.void:
+            self._note_missed_pair(now)
+
+    def _note_missed_pair(self, now: int) -> None:
+        """One end has lost a pair. `LiveOrder` decides what that means for the outcome."""
+
+    def _follow(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
+        """Another client has read on while this one was away."""
+        is_behind = position > self.stream.seen
+        self._skip_to(position, news, now)
+        if is_behind and self._reports_gap:
+            self._out.events.append(events.OrderResumed(now, self, position))
+
+    def _skip_to(self, position: int, news: wire.Incoming | wire.Status, now: int) -> None:
+        stream, start = self.stream, self.stream.reported
+        stream.skip_to(position, news.lost, news.settled, news.last_seen)
+        if stream.reported > start and self._reports_gap and not self.is_over:
+            self._unread.append(stream.gap(self.name, start, now))
+            self._out.events.append(events.PairsReady(now, self))
+
+    def _send_ack(self, known_through: int, now: int) -> None:
+        stream = self.stream
+        if stream.acknowledged > known_through:
+            self.active_at = now
+            lost = stream.lost and stream.saved_lost
+            ack = wire.Ack(self.name, stream.acknowledged, lost, stream.settled, now=now)
+            if not self._keeps:
+                ack.void_saved = self.voids.saved
+            unawaited = self._release_by > now and not lost
+            completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
+            self._out.send(ack, self._release_by if unawaited and not completes else 0)

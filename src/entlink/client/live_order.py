@@ -1,0 +1,492 @@
+"""Moves one order through its `stages`, as the application, the clock and the node act on it.
+
+The holder decides the outcome by its own clock, and tells the node. Any other client repeats what
+the node says.
+"""
+
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+from entlink.client import events
+from entlink.client.blocks import Block
+from entlink.client.delivery import Delivery
+from entlink.client.order import Order, Outcome, OutcomeState
+from entlink.client.past import Past
+from entlink.client.stages import (
+    DECLINED,
+    DETACHED,
+    ENDED,
+    HEIR,
+    HOLDER,
+    NEW,
+    PLACING,
+    READER,
+    RESUMING,
+    RUNNING,
+    UNSENT,
+    WITHDRAWN,
+    Awaits,
+    Cancel,
+)
+from entlink.client.stream import Cursor, Pairs
+from entlink.model.limits import VERDICT_GRACE_NS
+from entlink.model.orders import Quote, Reason
+from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
+from entlink.wire import client_messages as wire
+
+GAP_RETRY_NS = 100 * MS
+READ_ON_NS, MAX_READ_ON_NS = MS, 100 * MS
+"""A holder that wakes past its deadline first reads what is waiting, for so long at a time."""
+CANCEL_PATIENCE_NS = SECOND
+"""How long the holder of a stored order, which nobody else can fulfil, waits for the nodes."""
+
+
+class LiveOrder(Delivery, eq=False, kw_only=True):
+    claim: int
+    """It tells the answers to this client's `resume` from those to one that it has given up."""
+    scheduled_at: int = NEVER
+    """The time of the order's timer in the `OrderBook`."""
+    more_may_follow: bool = False
+    """Whether the order has failed, but its node still has it open."""
+    is_crowded: bool = False
+    """Whether the node has just asked for the room that the order's unread pairs take."""
+    _displaced: bool = False  # Another client has taken this one's place.
+    _may_be_anothers: bool = False  # Another client may have made the order, or may fulfil it.
+    _if_gone: str | None = None  # The holder must have let go, or have had this lifeline.
+    _deadline: int = NEVER
+    _resumed_at: int = -NEVER
+    _complete_through: int = NEVER  # The node's `complete` gives this position.
+    _ending: wire.Status | None = None  # This outcome waits for the last pairs.
+
+    @property
+    def wake_at(self) -> int:
+        return self.fail_at if self._request else min(self.fail_at, self.stream.expires_at)
+
+    @property
+    def has_acknowledged(self) -> bool:
+        """Whether the order has pairs that would be voided if the nodes never heard so."""
+        is_ours = self.opened and self.stage is not RESUMING and self.declined is None
+        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
+
+    # The ways to begin
+
+    def place(self, request: wire.Order, *, may_repeat: bool) -> None:
+        terms, self._may_be_anothers = request.terms, may_repeat
+        self._request, self.submitted_ns = request, request.submitted
+        self._set_terms(terms, request.bases)
+        self._hold_until(request.submitted + terms.deadline_ns, terms.unanswered_margin_ns)
+        self._move(PLACING if self._out.online else UNSENT)
+        self._out.send(request)
+
+    def offered(self, incoming: wire.Incoming, now: int) -> None:
+        """The node may offer an order again, to a client that already runs it."""
+        self._set_terms(incoming.terms, incoming.bases)
+        self.opened, self._displaced = incoming.opened, False
+        if self.stage is NEW:
+            self._move(RUNNING)
+        if incoming.position or incoming.period:
+            self._follow(incoming.position, incoming, now)
+        self.stream.both_ends_restarted |= incoming.doubted
+        self._reports_gap = True
+
+    def resume_from(self, cursor: Cursor, if_gone: str | None, report_gap: bool, now: int) -> None:
+        self.resumed, self.opened = True, cursor.opened
+        self._if_gone, self._reports_gap = if_gone, report_gap
+        self.stream.skip_to(cursor.through, cursor.lost, cursor.settled, cursor.last_seen)
+        self.voids.add(cursor.void)
+        self.stream.last_seen = cursor.last_seen
+        if self.is_requester and self._clock and cursor.clock == self._clock:
+            self._known_deadline = cursor.deadline
+        self._move(RESUMING)
+        self.repeat(now)
+
+    def recall(self, status: wire.Status, now: int) -> None:
+        """The node declined the request, as an earlier client's order of that ID has ended so."""
+        self.resumed, self.chance = True, status.chance
+        self.stream.skip_to(status.acknowledged[0], status.lost, status.settled, None)
+        self.voids.add(status.void)
+        match status.state:
+            case "fulfilled" | "failed" | "unconfirmed":
+                self.outcome = Outcome(status.state, status.reason, now)
+            case _ if status.refusal:
+                self.outcome = Outcome("failed", status.refusal.reason, now)
+            case _:
+                self.outcome = Outcome("unconfirmed", Reason.HISTORY_LOST, now)
+
+    def restore(self, past: Past) -> None:
+        """The session had put the order away, and two old disks have brought it back."""
+        self._set_terms(past.terms, ())
+        self.outcome, self.opened = past.outcome, past.opened
+        self.role = HOLDER if self.is_requester else READER
+        self.stream.skip_to(past.acknowledged, past.lost, past.settled, past.last_seen)
+        self._move(ENDED)
+
+    # What the client tells its node
+
+    def repeat(self, now: int) -> None:
+        """Tell a new connection where the order stands."""
+        if not self._out.online or self.stage in (DECLINED, DETACHED):
+            return
+        if self._request and not self.outcome:
+            if self.stage is UNSENT:
+                self._move(PLACING)
+            self._request.now = now
+            self._out.send(self._request)
+        else:
+            self._resumed_at = now
+            self._out.send(self._resumption(now))
+
+    def ask_what_followed(self) -> None:
+        """The order is over, and a new connection will be asked about it in its turn."""
+        if self.stage is ENDED:
+            self.awaits = Awaits.STATUS
+
+    def _resumption(self, now: int) -> wire.Resume:
+        stream, resuming = self.stream, self.resuming
+        place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
+        past = stream.last_seen, stream.settled
+        deadline = self._known_deadline if self.holding or resuming else None
+        claim = wire.Resume(*place, resuming, deadline, *past, now=now)
+        claim.claim, claim.opened, claim.watching = self.claim, self.opened, self._displaced
+        if self._request:
+            claim.submitted = self._request.submitted
+        elif resuming and self.is_requester:
+            claim.if_abandoned, claim.gone = self._if_gone is not None, self._if_gone or ""
+        if resuming or not self.is_requester:
+            claim.lifeline = self._out.lifeline
+        return claim
+
+    def last_ack(self, now: int) -> wire.Ack:
+        """This acknowledgement stands alone, and can be repeated however late."""
+        said = self._resumption(now)
+        place = said.through, said.lost, said.settled
+        void_saved = self.voids.saved if self.is_resumable else None
+        return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
+
+    def send_verdict(self, now: int) -> None:
+        outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
+        assert outcome.state != "unconfirmed"
+        state, reason = outcome.state, outcome.reason
+        can_wait = state == "fulfilled" and self._release_by > now
+        submitted = self._request.submitted if self._request else None
+        verdict = wire.Verdict(self.name, self.peer, state, reason, False, submitted, now=now)
+        verdict.opened = self.opened
+        self._out.send(verdict, self._release_by if can_wait else 0)
+
+    def send_cancel(self, now: int) -> wire.Cancel:
+        cancel = wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now)
+        self._out.send(cancel)
+        return cancel
+
+    # What the application does
+
+    def take(self, now: int) -> Block | None:
+        stream = self.stream
+        if now >= stream.expires_at or now > self._deadline or self.outcome:
+            self._catch_up(now)
+        if self._unread:
+            return self._unread.pop(0)
+        if self._request or not stream.waiting:
+            return None
+        block = self._hand_over(now)
+        if stream.reported >= self._complete_through:
+            self._fulfil(now)
+        return block
+
+    def cancel(self, now: int) -> None:
+        """Another client could fulfil a resumable order, until both nodes have failed it."""
+        self.expire(now)
+        if self.is_over or self.cancelling:
+            return
+        self.cancel_state = Cancel.ASKED
+        if self.holding and not (self.is_resumable and self.may_be_admitted):
+            self.fail_at = min(self.fail_at, now + CANCEL_PATIENCE_NS)
+            if not self._out.online:
+                self.end("failed", Reason.CANCELLED, now)
+        self.send_cancel(now)
+
+    def give_up(self, reason: Reason, now: int) -> None:
+        """Fail the order without the nodes. Only they can fail a resumable one that is running."""
+        if self.is_resumable and not self.is_unanswered:
+            self.cancel(now)
+        else:
+            self._may_be_anothers |= self.is_resumable and self.stage is PLACING
+            self.end("failed", reason, now)
+
+    def detach(self, now: int) -> None:
+        if not self.is_over:
+            self._stop_holding()
+        if self.stage is not DETACHED:
+            self._move(DETACHED)
+        self._out.events.append(events.OrderDetached(now, self))
+
+    # What the clock does
+
+    def expire(self, now: int) -> None:
+        """This comes before a cancel or a close, which are too late after the deadline."""
+        if now > self._deadline:
+            self._time_out(now)
+        self._catch_up(now)
+
+    def advance(self, now: int) -> None:
+        self._catch_up(now)
+        if now >= self.fail_at:
+            if self._out.is_behind and 0 <= now - self._overdue_since < MAX_READ_ON_NS:
+                self.fail_at = now + READ_ON_NS
+            else:
+                self._time_out(now)
+        self._report_losses(now)
+
+    def _catch_up(self, now: int) -> None:
+        """This comes before every input, so that a client that was paused acts on nothing stale.
+
+        Past its deadline the order has failed, but the node may already have told others why.
+        """
+        if now > self._deadline:
+            if self._request or not self._out.welcomed:
+                self._time_out(now)
+            elif self._overdue_since == NEVER:
+                self._overdue_since, self.fail_at = now, now + READ_ON_NS
+        if now >= self.stream.expires_at or self.outcome or now >= self._overdue_since:
+            self._report_losses(now)
+
+    # What the node says
+
+    def receive(self, message: wire.Event, now: int) -> None:
+        """The message may be any of `news`."""
+        if self.stage is RESUMING and not (
+            type(message) is wire.Status and message.claim == self.claim
+        ):
+            return  # The message is meant for a request that this client has given up.
+        if self.declined is None or type(message) is wire.Recorded:
+            if now > self._deadline or self.stream.waiting:
+                self._catch_up(now)
+            self.news[type(message)](self, message, now)
+
+    def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
+        if self.is_unanswered:
+            if not self.cancelling:
+                self.fail_at = self._deadline - self.terms.verdict_margin_ns
+            self._request, self.chance, self.opened = None, message.chance, message.opened
+            self._move(RUNNING)
+            self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
+            if self.stream.waiting:
+                self._announce_pairs(now)
+
+    def _receive_refused(self, message: wire.Refused, now: int) -> None:
+        if not self.is_unanswered:
+            self.end("failed", message.quote.reason, now)
+            return
+        self._decline(message.quote)
+        if message.quote.reason is Reason.LINK_DOWN and not message.final:  # It may be admitted.
+            self.awaits = Awaits.RECORD
+            self.send_verdict(now)
+        self._out.events.append(events.OrderRefused(now, self, message.quote))
+
+    def _receive_complete(self, message: wire.Complete, now: int) -> None:
+        if self.role is HOLDER:
+            self._complete_through = message.through
+            if self.stream.reported >= message.through:
+                self._fulfil(now)
+
+    def _receive_recorded(self, _: wire.Recorded, now: int) -> None:
+        if self.awaits is Awaits.RECORD:
+            self.awaits = Awaits.NOTHING
+        if not self._keeps:  # Measured pairs that wait for the device may still follow.
+            self.active_at = now
+
+    def _receive_pairs(self, pairs: Pairs, now: int) -> None:
+        arrival = self.stream.add(pairs)
+        if arrival == "new":
+            self._announce_pairs(now)
+            if self._ending:
+                self._end_if_caught_up(now)
+        elif arrival == "repeated":
+            self._release_by = 0
+            self._send_ack(pairs.position, now)  # The node has forgotten the last one.
+        elif now - self._resumed_at > GAP_RETRY_NS:
+            self.repeat(now)  # This asks for the pairs that are missing.
+
+    def _receive_lost(self, pairs: wire.LostPairs, now: int) -> None:
+        self._hear_of_cancel(pairs.cancelled)
+        self._receive_pairs(pairs, now)
+
+    def _receive_period(self, news: wire.Period, now: int) -> None:
+        """Only a standing order has periods."""
+
+    def _receive_void(self, message: wire.Void, now: int) -> None:
+        self._hear_of_cancel(message.cancelled)
+        self.stream.settle(message.settled)
+        self._expect_more(message.more, now)
+        self._add_voids(message.lost, now)
+        if message.expired:
+            self._report_losses(now, barred=True)
+        if message.crowded and self.is_over:
+            self.is_crowded = True
+            self._out.events.append(events.PairsReady(now, self))
+
+    def _hear_of_cancel(self, is_cancelled: bool) -> None:
+        if is_cancelled and not self.cancelling:
+            self.cancel_state = Cancel.HEARD
+
+    def _expect_more(self, more: bool, now: int) -> None:
+        if self.more_may_follow:
+            self.active_at = now  # The order's retention time has only just begun.
+        self.more_may_follow = more
+
+    def _receive_end(self, news: wire.Ended | wire.Status, now: int) -> None:
+        state, reason = news.state, news.reason
+        if state == "failed":
+            self.end("failed", reason, now)
+        elif not self.holding:
+            self.end("fulfilled" if state == "fulfilled" else "unconfirmed", reason, now)
+
+    def _receive_status(self, status: wire.Status, now: int) -> None:
+        if status.state == "catching_up" or status.claim not in (0, self.claim):
+            return
+        if self.awaits is Awaits.STATUS or status.state == "unknown":
+            self.awaits = Awaits.NOTHING
+        if self._request and self.outcome and not status.holding:
+            return  # Another request made the order.
+        if self.stream.terms is None:  # Old disks can bring pairs of an order that had ended.
+            self._set_terms(status.terms, status.bases or self.stream.bases)
+        self.stream.both_ends_restarted |= status.doubted
+        self._expect_more(False, now)  # A `void` follows if the order is still open.
+        if self.outcome:
+            if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
+                self.send_verdict(now)  # Both nodes came back with old disks.
+            self._add_voids(status.void, now)
+        elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
+            self._decline(status)
+            self._out.events.append(events.OrderKnown(now, self, status))
+        elif status.state != "unknown":
+            self._carry_on(status, now)
+        elif self.holding:
+            self.end("failed", Reason.HISTORY_LOST, now)
+        else:
+            self.end("unconfirmed", status.reason or Reason.HISTORY_LOST, now)
+
+    def _carry_on(self, status: wire.Status, now: int) -> None:
+        if self.resuming:
+            self._adopt(status, now)
+        elif status.holding or status.reading:
+            self._follow(status.acknowledged[not self.is_requester], status, now)
+        self._displaced = status.attended and not status.holding
+        self._add_voids(status.void, now)
+        if self.holding and not status.holding and self.is_resumable and status.state != "failed":
+            self.role, self._displaced = READER, True  # The verdict is the other client's to give.
+            self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
+        elif status.state != "running":
+            self._ending = status
+            self._end_if_caught_up(now)
+
+    def _adopt(self, status: wire.Status, now: int) -> None:
+        self.chance, self.opened = status.chance, status.opened
+        self._set_terms(status.terms, status.bases or self.stream.bases)
+        self._move(RUNNING)
+        self._skip_to(status.acknowledged[not self.is_requester], status, now)
+        self._reports_gap = True
+        if self.is_requester and status.state == "running":
+            remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
+            deadline = self._known_deadline or self._resumed_at + int(remaining_ns)
+            self.role = HEIR
+            if status.holding:
+                self._hold_until(deadline, self.terms.verdict_margin_ns)
+            elif self._known_deadline or status.remaining_ms is not None:
+                self.fail_at = max(deadline, now + VERDICT_GRACE_NS)
+        self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
+        for run in self.void:  # These came with the cursor.
+            self._out.events.append(
+                events.PairsVoided(now, self, range(run.position, run.end), run)
+            )
+
+    # The outcome
+
+    def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
+        """The first call wins, which is what makes the outcome single."""
+        if self.is_over or self.stage is DETACHED:
+            return
+        self.outcome = Outcome(state, reason, now)
+        self._deadline = self.fail_at = NEVER
+        self._move(WITHDRAWN if self.stage is UNSENT else ENDED)
+        if state != "fulfilled":
+            self._out.hurry()
+            if self.may_be_voided:
+                self.active_at = now
+        if self.stream.waiting:
+            self._report_losses(now)
+        if self.role is HOLDER and self.stage is ENDED:
+            self.awaits = Awaits.RECORD
+            self.send_verdict(now)
+        if self._request and self._may_be_anothers:
+            self._out.events.append(events.OrderUnanswered(now, self, reason))
+        else:
+            self._out.events.append(events.OrderEnded(now, self, self.outcome))
+
+    def _hold_until(self, deadline: int, margin_ns: int) -> None:
+        self.role = HOLDER
+        self._deadline = self._known_deadline = deadline
+        self.fail_at = deadline - margin_ns
+
+    def _stop_holding(self) -> None:
+        self.role = READER
+        self._deadline = self.fail_at = NEVER
+
+    def _decline(self, answer: Quote | wire.Status) -> None:
+        self.declined = answer
+        self._stop_holding()
+        self._move(DECLINED)
+
+    def _fail(self, reason: Reason, now: int) -> None:
+        """A cancel comes first. It stops the two ends at different moments, and can cost a pair."""
+        self.end("failed", reason if self.cancel_state is Cancel.NONE else Reason.CANCELLED, now)
+
+    def _note_missed_pair(self, now: int) -> None:
+        if self.holding and not self.is_resumable and now < self._overdue_since:
+            self._fail(Reason.HANDOVER_MISSED, now)
+
+    def _time_out(self, now: int) -> None:
+        """The nodes say `deadline` of any order that they have, whoever was out of reach."""
+        if self.role is HEIR:
+            self.end("unconfirmed", None, now)
+        self._fail(Reason.DEADLINE if self.may_be_admitted else Reason.NODE_UNREACHABLE, now)
+
+    def _fulfil(self, now: int) -> None:
+        """By now a lost or void stored pair has ended the order, unless the order is overdue."""
+        if now >= self._overdue_since:
+            self._time_out(now)  # The nodes have no other reason to give.
+        elif self.role is HOLDER:
+            self.end("fulfilled", None, now)
+
+    def _end_if_caught_up(self, now: int) -> None:
+        """An order that ended while this client was away has its last pairs still to come."""
+        status = self._ending
+        if status and (self._displaced or self.stream.seen >= status.committed):
+            self._receive_end(status, now)
+
+    news: ClassVar[dict[type[wire.Event], Callable[[Any, Any, int], None]]] = {
+        wire.Acknowledged: _receive_acknowledged,
+        wire.Refused: _receive_refused,
+        wire.StoredPairs: _receive_pairs,
+        wire.MeasuredPairs: _receive_pairs,
+        wire.LostPairs: _receive_lost,
+        wire.Void: _receive_void,
+        wire.Complete: _receive_complete,
+        wire.Ended: _receive_end,
+        wire.Recorded: _receive_recorded,
+        wire.Status: _receive_status,
+        wire.Period: _receive_period,
+    }
+    """What a node can say about an order."""
+
+
+def live(order: Order) -> LiveOrder:
+    """The order behind the record that an event has given to the application."""
+    assert isinstance(order, LiveOrder)
+    return order
+
+
+def _is_closed_to_us(status: wire.Status) -> bool:
+    """A client that does not hold an order may still read what is left of it."""
+    is_stored = status.terms is not None and not status.terms.is_resumable
+    return not status.reading and (status.state == "running" or status.attended or is_stored)

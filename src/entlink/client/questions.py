@@ -1,0 +1,81 @@
+"""The requests that wait for an answer, and the `accept` that stands after its answer."""
+
+from typing import Any
+
+from entlink.client import events
+from entlink.client.codec import check
+from entlink.client.errors import InvalidRequest
+from entlink.client.outbox import Outbox
+from entlink.wire import client_messages as wire
+
+MAX_QUESTIONS = 1_024
+
+Question = (
+    wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
+    | wire.GetLinks | wire.Inspect | wire.Drain
+)  # fmt: skip
+
+
+class Questions:
+    def __init__(self, out: Outbox) -> None:
+        self.accepting: wire.Accept | None = None
+        """The last `accept` that the node has not refused."""
+        self._accepted: wire.Accept | None = None
+        self._waiting: dict[int, Question] = {}
+        self._out = out
+
+    def ask(self, kind: type[Question], fields: dict[str, Any], now: int) -> int:
+        if len(self._waiting) >= MAX_QUESTIONS:
+            raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
+        question = kind(now=now, ref=self._out.next_ref(), **fields)
+        check(question)
+        self._waiting[question.ref] = question
+        if type(question) is wire.Accept:
+            self.accepting = question
+        self._out.send(question)
+        return question.ref
+
+    def forget(self, ref: int) -> None:
+        self._waiting.pop(ref, None)
+
+    def forget_all(self) -> None:
+        self._waiting.clear()
+        self.accepting = None
+
+    def repeat(self, now: int) -> None:
+        """Ask a new connection again. The `accept` comes later, after all else that is repeated."""
+        for question in self._waiting.values():
+            if type(question) is not wire.Accept:
+                question.now = now
+                self._out.send(question)
+
+    def repeat_accept(self, now: int) -> None:
+        if accept := self.accepting:
+            accept.again |= accept.ref not in self._waiting
+            accept.now = now
+            self._out.send(accept)
+
+    def answered(self, ref: int, answer: events.Answer, now: int) -> None:
+        question = self._waiting.pop(ref, None)
+        if isinstance(answer, wire.Results) and isinstance(question, wire.Operate):
+            self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
+        elif type(question) is wire.Accept:
+            self._accept_answered(question, answer, now)
+        elif self.accepting and answer == wire.Ok(self.accepting.ref):  # Its call has given up.
+            self._accept_answered(self.accepting, answer, now)
+        if question:
+            self._out.events.append(events.Answered(now, ref, answer))
+
+    def _accept_answered(self, accept: wire.Accept, answer: events.Answer, now: int) -> None:
+        """A new connection is sent only the last one. Unless refused, that replaces the others."""
+        earlier = [
+            q for q in self._waiting.values() if type(q) is wire.Accept and q.ref < accept.ref
+        ]
+        if isinstance(answer, wire.Ok):
+            self._accepted = accept
+            for replaced in earlier:
+                del self._waiting[replaced.ref]
+                self._out.events.append(events.Answered(now, replaced.ref, wire.Ok(replaced.ref)))
+        elif accept is self.accepting:
+            self.accepting = earlier[-1] if earlier else self._accepted
+            self.repeat_accept(now)
